@@ -1,0 +1,36 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.tidewater</groupId>
+    <artifactId>tidewater</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>tidewater-cli</artifactId>
+  <description>The tidewater command</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.tidewater</groupId>
+      <artifactId>tidewater-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tidewater</groupId>
+      <artifactId>tidewater-simulator</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tidewater</groupId>
+      <artifactId>tidewater-harness</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,66 @@
+package org.tidewater.ledger.command;
+
+import org.tidewater.protocol.message.MessageCodec;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
+
+/** Encodes commands for the log. The log entry around them carries the version. */
+public final class CommandCodec {
+  private CommandCodec() {}
+
+  public static void write(Command command, ByteWriter out) {
+    switch (command) {
+      case Command.Open open -> open.account().write(out.writeByte(1));
+      case Command.Instruct instruct -> {
+        instruct.client().write(out.writeByte(2));
+        instruct.reference().write(out);
+        OrderCodec.write(instruct.order(), out);
+        out.writeNullable(instruct.secret(), Secret::write);
+      }
+      case Command.Cancel cancel -> {
+        cancel.client().write(out.writeByte(3));
+        cancel.reference().write(out);
+      }
+      case Command.ClearAlarms _ -> out.writeByte(4);
+      case Command.Deliver deliver -> {
+        deliver.from().write(out.writeByte(5));
+        out.writeLong(deliver.firstPosition()).writeList(deliver.messages(), MessageCodec::write);
+        out.writeLong(deliver.acknowledged());
+      }
+      case Command.LinkState state -> {
+        state.neighbour().write(out.writeByte(6));
+        out.writeBoolean(state.stalled());
+      }
+      case Command.Tick _ -> out.writeByte(7);
+    }
+  }
+
+  /** Throws {@link MalformedException} for anything but a valid command. */
+  public static Command read(ByteReader in) {
+    return in.read(CommandCodec::decode);
+  }
+
+  private static Command decode(ByteReader in) {
+    int tag = in.readByte();
+    return switch (tag) {
+      case 1 -> new Command.Open(AccountPath.read(in));
+      case 2 ->
+          new Command.Instruct(
+              ClientId.read(in),
+              Reference.read(in),
+              OrderCodec.read(in),
+              in.readNullable(Secret::read));
+      case 3 -> new Command.Cancel(ClientId.read(in), Reference.read(in));
+      case 4 -> new Command.ClearAlarms();
+      case 5 ->
+          new Command.Deliver(
+              LedgerName.read(in), in.readLong(), in.readList(MessageCodec::read), in.readLong());
+      case 6 -> new Command.LinkState(LedgerName.read(in), in.readBoolean());
+      case 7 -> new Command.Tick();
+      default -> throw new MalformedException("no such command: " + tag);
+    };
+  }
+}

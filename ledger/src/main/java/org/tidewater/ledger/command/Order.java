@@ -1,0 +1,91 @@
+package org.tidewater.ledger.command;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Ticket;
+import org.tidewater.protocol.value.Tree;
+
+/**
+ * What an instruction asks for. Sending an equal order under the same reference changes nothing.
+ */
+public sealed interface Order {
+  /**
+   * A trade if it has both legs, and a one-leg transfer otherwise.
+   *
+   * @param priority from 0 to 9; when funds are short, higher goes first
+   * @param ticket the other party's, needed exactly when this one does not {@link #holdsSecret}
+   */
+  record Settle(
+      Side side,
+      @Nullable Split securities,
+      @Nullable Split cash,
+      Deadline deadline,
+      Scope scope,
+      int priority,
+      @Nullable Ticket ticket)
+      implements Order {
+    public static final int MAX_PRIORITY = 9;
+
+    public Settle {
+      if ((securities == null && cash == null)
+          || (securities != null && securities.asset().tree() != Tree.SECURITIES)
+          || (cash != null && cash.asset().tree() != Tree.CASH)) {
+        throw new IllegalArgumentException(
+            "an instruction has a securities leg, a cash leg or both");
+      }
+      if (priority < 0 || priority > MAX_PRIORITY) {
+        throw new IllegalArgumentException("priority is from 0 to " + MAX_PRIORITY);
+      }
+    }
+
+    public Kind kind() {
+      return securities != null && cash != null ? Kind.TRADE : Kind.TRANSFER;
+    }
+
+    /** A trade's seller and a transfer's receiver draw the secret, and are given the ticket. */
+    public boolean holdsSecret() {
+      return (kind() == Kind.TRADE) == (side == Side.DELIVER);
+    }
+
+    /** What this party gives, which is nothing for a transfer's receiver. */
+    public @Nullable Split gives() {
+      return side == Side.DELIVER ? mainLeg() : counterLeg();
+    }
+
+    /** What this party gets, which is nothing for a transfer's payer. */
+    public @Nullable Split gets() {
+      return side == Side.DELIVER ? counterLeg() : mainLeg();
+    }
+
+    /** The ticket that stands for this order under the given hash. */
+    public Ticket ticketFor(HashLock hash) {
+      return new Ticket(
+          hash,
+          scope.isInternal(),
+          securities == null ? null : securities.leg(),
+          cash == null ? null : cash.leg(),
+          deadline);
+    }
+
+    private @Nullable Split mainLeg() {
+      return securities != null ? securities : cash;
+    }
+
+    private @Nullable Split counterLeg() {
+      return securities != null ? cash : null;
+    }
+  }
+
+  /** Between two of this ledger's own accounts, at once. */
+  record Move(AccountPath from, AccountPath to, Leg leg) implements Order {}
+
+  /** At a root: creates value in one of its own accounts. */
+  record Issue(AccountPath account, Leg leg) implements Order {}
+
+  /** At a root: destroys value in one of its own accounts. */
+  record Redeem(AccountPath account, Leg leg) implements Order {}
+}

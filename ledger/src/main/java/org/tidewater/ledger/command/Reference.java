@@ -1,0 +1,39 @@
+package org.tidewater.ledger.command;
+
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/** A client's own name for an instruction, which makes sending it again safe. */
+public record Reference(String value) implements Comparable<Reference> {
+  private static final int MAX_LENGTH = 128;
+
+  public Reference {
+    boolean valid = !value.isBlank() && value.length() <= MAX_LENGTH;
+    for (int i = 0; valid && i < value.length(); i++) {
+      // A lone surrogate would not survive UTF-8, so replicas could disagree on the reference.
+      valid = !Character.isISOControl(value.charAt(i)) && !Character.isSurrogate(value.charAt(i));
+    }
+    if (!valid) {
+      throw new IllegalArgumentException(
+          "a reference is 1 to " + MAX_LENGTH + " characters, with no control character or emoji");
+    }
+  }
+
+  public void write(ByteWriter out) {
+    out.writeString(value);
+  }
+
+  public static Reference read(ByteReader in) {
+    return new Reference(in.readString());
+  }
+
+  @Override
+  public int compareTo(Reference other) {
+    return value.compareTo(other.value);
+  }
+
+  @Override
+  public String toString() {
+    return value;
+  }
+}

@@ -1,0 +1,40 @@
+package org.tidewater.ledger.command;
+
+/** Why a request changed nothing. */
+public enum Refusal {
+  UNKNOWN_ACCOUNT("no such account is open"),
+  NOT_A_LEAF("the account has sub-accounts, and only leaves hold"),
+  UNDER_A_LEAF("an account above this one is a leaf, so it cannot have sub-accounts"),
+  OMNIBUS_ACCOUNT("a child's omnibus account moves only on that child's messages"),
+  SAME_ACCOUNT("a move needs two different accounts"),
+  TOO_MANY_ACCOUNTS("the ledger has reached its limit of accounts"),
+  ASSET_NOT_HELD_HERE("this ledger is not in that asset's tree"),
+  NOT_A_ROOT("only the root of an asset's tree issues and redeems it"),
+  INSUFFICIENT_BALANCE("the account's unlocked balance is too small"),
+  TOO_LARGE("the amount in issue would not fit in 63 bits"),
+  REFERENCE_CONFLICT("this reference is in use for a different instruction"),
+  UNKNOWN_REFERENCE("no instruction has this reference"),
+  DEADLINE_TOO_NEAR("the deadline leaves no time to settle"),
+  DEADLINE_TOO_FAR("the deadline is more than 31 days away"),
+  TICKET_REQUIRED("a buyer, and a transfer's payer, instructs with the other party's ticket"),
+  TICKET_UNEXPECTED("a seller, and a transfer's receiver, is given the ticket and sends none"),
+  TICKET_MISMATCH("this term differs from the ticket's"),
+  TICKET_IN_USE("another instruction here has used this ticket"),
+  OWN_TICKET("this ledger issued the ticket, so both sides must instruct as internal"),
+  BAD_SECRET("the instruction came without a fresh secret"),
+  NOT_INTERNAL("there is no ledger of this institution that many steps up"),
+  /** Worth retrying. */
+  OVERLOADED("the ledger has too many instructions"),
+  /** Worth retrying once an operator has acted. */
+  FROZEN("the books differ from the parent's figure, and an operator must clear the alarm");
+
+  private final String explanation;
+
+  Refusal(String explanation) {
+    this.explanation = explanation;
+  }
+
+  public String explanation() {
+    return explanation;
+  }
+}

@@ -1,0 +1,50 @@
+package org.tidewater.ledger.command;
+
+import java.util.List;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/** A leg as its owner sees it: shared among accounts. Only the sum ever leaves the ledger. */
+public record Split(Asset asset, List<Allocation> allocations) {
+  public static final int MAX_ALLOCATIONS = 1_000;
+
+  public Split {
+    allocations = List.copyOf(allocations);
+    if (allocations.isEmpty() || allocations.size() > MAX_ALLOCATIONS) {
+      throw new IllegalArgumentException("a leg has 1 to " + MAX_ALLOCATIONS + " allocations");
+    }
+    if (allocations.size() > 1
+        && allocations.stream().map(Allocation::account).distinct().count() < allocations.size()) {
+      throw new IllegalArgumentException("a leg names each account once");
+    }
+    var _ = sum(allocations); // Refuses a sum past 63 bits.
+  }
+
+  public static Split of(Asset asset, Amount amount, AccountPath account) {
+    return new Split(asset, List.of(new Allocation(account, amount)));
+  }
+
+  public Leg leg() {
+    return new Leg(asset, sum(allocations));
+  }
+
+  private static Amount sum(List<Allocation> allocations) {
+    Amount sum = Amount.ZERO;
+    for (Allocation allocation : allocations) {
+      sum = sum.plus(allocation.amount());
+    }
+    return sum;
+  }
+
+  public void write(ByteWriter out) {
+    asset.write(out);
+    out.writeList(allocations, Allocation::write);
+  }
+
+  public static Split read(ByteReader in) {
+    return new Split(Asset.read(in), in.readList(Allocation::read));
+  }
+}

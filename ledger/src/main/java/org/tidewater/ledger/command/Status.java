@@ -1,0 +1,19 @@
+package org.tidewater.ledger.command;
+
+/** Where an instruction stands. The last three are outcomes, and never change. */
+public enum Status {
+  /** This party cannot pay its side yet. Nothing is locked. */
+  SHORT,
+  /** Funded, and waiting for the other party or the next attempt. Nothing is locked. */
+  PENDING,
+  /** An attempt holds a lock. */
+  LOCKED,
+  SETTLED,
+  /** No attempt can start any more, and this party has paid nothing. */
+  EXPIRED,
+  CANCELLED;
+
+  public boolean isFinal() {
+    return this == SETTLED || this == EXPIRED || this == CANCELLED;
+  }
+}

@@ -1,0 +1,39 @@
+package org.tidewater.ledger.config;
+
+/**
+ * The bounds on a ledger's tables. Work past a bound is refused or waits, with nothing locked.
+ *
+ * @param accounts leaf accounts
+ * @param openInstructions instructions that have no outcome yet
+ * @param keptInstructions finished instructions kept for look-up and idempotency
+ * @param keepMillis how long one is kept, after its outcome or its deadline if that is later
+ * @param expectsPerChild open EXPECTs of one child in one tree
+ * @param locksPerChild open locks of one child in one tree
+ * @param unacknowledged messages waiting on one link, past which no new work goes there
+ * @param openAttempts attempts that the cash root runs at once
+ */
+public record Limits(
+    int accounts,
+    int openInstructions,
+    int keptInstructions,
+    long keepMillis,
+    int expectsPerChild,
+    int locksPerChild,
+    int unacknowledged,
+    int openAttempts) {
+  public static final Limits DEFAULT =
+      new Limits(2_000_000, 200_000, 10_000_000, 24 * 3_600_000L, 500_000, 25_000, 200_000, 50_000);
+
+  public Limits {
+    if (accounts <= 0
+        || openInstructions <= 0
+        || keptInstructions <= 0
+        || keepMillis <= 0
+        || expectsPerChild <= 0
+        || locksPerChild <= 0
+        || unacknowledged <= 0
+        || openAttempts <= 0) {
+      throw new IllegalArgumentException("every limit must be positive");
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package org.tidewater.ledger.link;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageCodec;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * One neighbour's FIFO, exactly-once link. A message enters the outbox in the same log entry as the
+ * change that caused it, and stays until the neighbour has applied it.
+ */
+public final class Link {
+  private final LedgerName neighbour;
+  private final List<Link> news;
+  private final List<Message> outbox = new ArrayList<>();
+
+  /** Acknowledged messages at the front of the outbox, removed in bulk. */
+  private int spent;
+
+  private long acknowledged;
+  private long received;
+  private boolean stalled;
+  private boolean inNews;
+
+  Link(LedgerName neighbour, List<Link> news) {
+    this.neighbour = neighbour;
+    this.news = news;
+  }
+
+  public LedgerName neighbour() {
+    return neighbour;
+  }
+
+  /** The position of the last message put in the outbox. */
+  public long sent() {
+    return acknowledged + backlog();
+  }
+
+  /** How many messages the log says that the neighbour has applied. */
+  public long acknowledged() {
+    return acknowledged;
+  }
+
+  /** How many of the neighbour's messages this ledger has applied. */
+  public long received() {
+    return received;
+  }
+
+  public int backlog() {
+    return outbox.size() - spent;
+  }
+
+  public boolean isStalled() {
+    return stalled;
+  }
+
+  /**
+   * A copy of up to {@code limit} messages that follow a position of at least {@link
+   * #acknowledged}.
+   */
+  public List<Message> after(long position, int limit) {
+    int from = spent + Math.toIntExact(Objects.checkIndex(position - acknowledged, backlog() + 1L));
+    return List.copyOf(outbox.subList(from, from + Math.min(limit, outbox.size() - from)));
+  }
+
+  public void send(Message message) {
+    outbox.add(message);
+    announce();
+  }
+
+  /** Records a delivery's positions, and returns the messages in it that are new. */
+  public List<Message> accept(Command.Deliver delivery) {
+    trim(delivery.acknowledged());
+    announce();
+    List<Message> messages = delivery.messages();
+    long first = delivery.firstPosition();
+    if (first < 1 || first > received + 1 || received + 1 - first >= messages.size()) {
+      return List.of();
+    }
+    List<Message> fresh = messages.subList((int) (received + 1 - first), messages.size());
+    received += fresh.size();
+    return fresh;
+  }
+
+  public void setStalled(boolean stalled) {
+    this.stalled = stalled;
+  }
+
+  private void trim(long position) {
+    if (position <= acknowledged || position > sent()) {
+      return;
+    }
+    spent += (int) (position - acknowledged);
+    acknowledged = position;
+    if (spent >= backlog()) {
+      outbox.subList(0, spent).clear();
+      spent = 0;
+    }
+  }
+
+  private void announce() {
+    if (!inNews) {
+      inNews = true;
+      news.add(this);
+    }
+  }
+
+  void newsTaken() {
+    inNews = false;
+  }
+
+  void write(ByteWriter out) {
+    out.writeLong(acknowledged).writeLong(received).writeBoolean(stalled);
+    out.writeList(outbox.subList(spent, outbox.size()), MessageCodec::write);
+  }
+
+  void restore(ByteReader in) {
+    acknowledged = in.readLong();
+    received = in.readLong();
+    stalled = in.readBoolean();
+    outbox.addAll(in.readList(MessageCodec::read));
+  }
+}

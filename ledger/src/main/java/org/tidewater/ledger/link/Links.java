@@ -1,0 +1,68 @@
+package org.tidewater.ledger.link;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
+
+/** All of a ledger's links, by neighbour. */
+public final class Links {
+  private final Map<LedgerName, Link> links = new LinkedHashMap<>();
+  private final List<Link> news = new ArrayList<>();
+
+  public Links(SortedSet<LedgerName> neighbours) {
+    neighbours.forEach(neighbour -> links.put(neighbour, new Link(neighbour, news)));
+  }
+
+  public @Nullable Link find(LedgerName name) {
+    return links.get(name);
+  }
+
+  public Link get(LedgerName neighbour) {
+    return requireNonNull(links.get(neighbour), "not a neighbour");
+  }
+
+  public Collection<Link> all() {
+    return Collections.unmodifiableCollection(links.values());
+  }
+
+  /** Hands over each link that has sent or received since the last call. Not replicated state. */
+  public void takeNews(Consumer<Link> listener) {
+    for (Link link : news) {
+      link.newsTaken();
+      listener.accept(link);
+    }
+    news.clear();
+  }
+
+  public void write(ByteWriter out) {
+    out.writeInt(links.size());
+    for (Link link : links.values()) {
+      link.neighbour().write(out);
+      link.write(out);
+    }
+  }
+
+  public void restore(ByteReader in) {
+    for (int left = in.readCount(); left > 0; left--) {
+      LedgerName name = LedgerName.read(in);
+      Link link = find(name);
+      if (link == null) {
+        throw new MalformedException(
+            "the snapshot has a link to " + name + ", which is not a configured neighbour");
+      }
+      link.restore(in);
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package org.tidewater.ledger.view;
+
+import java.util.List;
+import org.tidewater.ledger.command.Instruction;
+
+/**
+ * A run of one client's outcomes, in order and without gaps.
+ *
+ * @param expired whether some event after the cursor is no longer kept, in which case none is given
+ * @param last the number of this client's newest event here, or 0
+ */
+public record Events(List<Instruction> outcomes, boolean expired, long last) {}

@@ -1,0 +1,84 @@
+package org.tidewater.protocol.message;
+
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Terms;
+import org.tidewater.protocol.value.Tree;
+
+/** A message on a link. Messages of one type have one size, and none can name an account. */
+public sealed interface Message {
+  /** From a child to its parent. */
+  sealed interface Up extends Message {
+    Tree tree();
+  }
+
+  /** From a parent to its child. */
+  sealed interface Down extends Message {
+    Tree tree();
+  }
+
+  /** Between the two roots. */
+  sealed interface Across extends Message {}
+
+  /** Step 1: someone below is to receive on these terms. Nothing is locked. */
+  record Expect(HashLock hash, Terms terms) implements Up {
+    @Override
+    public Tree tree() {
+      return terms.tree();
+    }
+  }
+
+  /** Step 2: a buyer is waiting at the securities root. */
+  record Wanted(HashLock hash) implements Across {}
+
+  /** That buyer's EXPECT has ended. */
+  record Unwanted(HashLock hash) implements Across {}
+
+  /** Step 3: the cash root has bound the seller's EXPECT to this attempt. */
+  record Ready(Attempt attempt) implements Down {
+    @Override
+    public Tree tree() {
+      return Tree.CASH;
+    }
+  }
+
+  /** Steps 4 and 6: the payment is locked below. */
+  record Lock(Attempt attempt, Terms terms) implements Up {
+    @Override
+    public Tree tree() {
+      return terms.tree();
+    }
+  }
+
+  /** Steps 5 and 7: a lock matched the EXPECT, on exactly its terms, and ends it. */
+  record Locked(Tree tree, Attempt attempt) implements Down {}
+
+  /** Step 8: the secret, on its way to the ledger that decides. */
+  record Claim(Tree tree, Attempt attempt, Secret secret) implements Up {}
+
+  /** Step 9, from the cash root to the securities root: the trade is settled. */
+  record Decided(Attempt attempt, Secret secret) implements Across {}
+
+  /** Step 9: book this lock. {@code balance} is the child's omnibus afterwards. */
+  record Settled(Tree tree, Attempt attempt, Direction direction, Secret secret, Amount balance)
+      implements Down {}
+
+  /** Step 9, otherwise: release this lock. */
+  record Refunded(Tree tree, Attempt attempt, Direction direction) implements Down {}
+
+  /** Asks the parent to end an EXPECT. */
+  record Withdraw(Tree tree, HashLock hash) implements Up {}
+
+  /** The EXPECT has ended without a lock. */
+  record Gone(Tree tree, HashLock hash) implements Down {}
+
+  /** The receiver asks for a matched lock to be refunded. */
+  record Decline(Tree tree, Attempt attempt) implements Up {}
+
+  /** The cash root's clock has reached this time, and every earlier decision has been sent. */
+  record Watermark(Cutoff reached) implements Across {}
+}

@@ -1,0 +1,102 @@
+package org.tidewater.protocol.message;
+
+import org.tidewater.protocol.message.Message.Claim;
+import org.tidewater.protocol.message.Message.Decided;
+import org.tidewater.protocol.message.Message.Decline;
+import org.tidewater.protocol.message.Message.Expect;
+import org.tidewater.protocol.message.Message.Gone;
+import org.tidewater.protocol.message.Message.Lock;
+import org.tidewater.protocol.message.Message.Locked;
+import org.tidewater.protocol.message.Message.Ready;
+import org.tidewater.protocol.message.Message.Refunded;
+import org.tidewater.protocol.message.Message.Settled;
+import org.tidewater.protocol.message.Message.Unwanted;
+import org.tidewater.protocol.message.Message.Wanted;
+import org.tidewater.protocol.message.Message.Watermark;
+import org.tidewater.protocol.message.Message.Withdraw;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Terms;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
+
+/** A tag byte, then fixed-size fields. The frame or log entry around it carries the version. */
+public final class MessageCodec {
+  private MessageCodec() {}
+
+  public static void write(Message message, ByteWriter out) {
+    switch (message) {
+      case Expect m -> {
+        m.hash().write(out.writeByte(1));
+        m.terms().write(out);
+      }
+      case Wanted m -> m.hash().write(out.writeByte(2));
+      case Unwanted m -> m.hash().write(out.writeByte(3));
+      case Ready m -> m.attempt().write(out.writeByte(4));
+      case Lock m -> {
+        m.attempt().write(out.writeByte(5));
+        m.terms().write(out);
+      }
+      case Locked m -> m.attempt().write(out.writeByte(6).writeEnum(m.tree()));
+      case Claim m -> {
+        m.attempt().write(out.writeByte(7).writeEnum(m.tree()));
+        m.secret().write(out);
+      }
+      case Decided m -> {
+        m.attempt().write(out.writeByte(8));
+        m.secret().write(out);
+      }
+      case Settled m -> {
+        m.attempt().write(out.writeByte(9).writeEnum(m.tree()));
+        m.secret().write(out.writeEnum(m.direction()));
+        m.balance().write(out);
+      }
+      case Refunded m -> {
+        m.attempt().write(out.writeByte(10).writeEnum(m.tree()));
+        out.writeEnum(m.direction());
+      }
+      case Withdraw m -> m.hash().write(out.writeByte(11).writeEnum(m.tree()));
+      case Gone m -> m.hash().write(out.writeByte(12).writeEnum(m.tree()));
+      case Decline m -> m.attempt().write(out.writeByte(13).writeEnum(m.tree()));
+      case Watermark m -> m.reached().write(out.writeByte(14));
+    }
+  }
+
+  /** Throws {@link MalformedException} for anything but a valid message. */
+  public static Message read(ByteReader in) {
+    return in.read(MessageCodec::decode);
+  }
+
+  private static Message decode(ByteReader in) {
+    int tag = in.readByte();
+    return switch (tag) {
+      case 1 -> new Expect(HashLock.read(in), Terms.read(in));
+      case 2 -> new Wanted(HashLock.read(in));
+      case 3 -> new Unwanted(HashLock.read(in));
+      case 4 -> new Ready(Attempt.read(in));
+      case 5 -> new Lock(Attempt.read(in), Terms.read(in));
+      case 6 -> new Locked(Tree.read(in), Attempt.read(in));
+      case 7 -> new Claim(Tree.read(in), Attempt.read(in), Secret.read(in));
+      case 8 -> new Decided(Attempt.read(in), Secret.read(in));
+      case 9 ->
+          new Settled(
+              Tree.read(in),
+              Attempt.read(in),
+              Direction.read(in),
+              Secret.read(in),
+              Amount.read(in));
+      case 10 -> new Refunded(Tree.read(in), Attempt.read(in), Direction.read(in));
+      case 11 -> new Withdraw(Tree.read(in), HashLock.read(in));
+      case 12 -> new Gone(Tree.read(in), HashLock.read(in));
+      case 13 -> new Decline(Tree.read(in), Attempt.read(in));
+      case 14 -> new Watermark(Cutoff.read(in));
+      default -> throw new MalformedException("no such message: " + tag);
+    };
+  }
+}

@@ -1,0 +1,26 @@
+package org.tidewater.protocol.value;
+
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/** What moves in one tree: a positive amount of one asset. */
+public record Leg(Asset asset, Amount amount) {
+  public Leg {
+    if (amount.units() == 0) {
+      throw new IllegalArgumentException("an amount must be more than zero");
+    }
+  }
+
+  public Tree tree() {
+    return asset.tree();
+  }
+
+  public void write(ByteWriter out) {
+    asset.write(out);
+    amount.write(out);
+  }
+
+  public static Leg read(ByteReader in) {
+    return new Leg(Asset.read(in), Amount.read(in));
+  }
+}

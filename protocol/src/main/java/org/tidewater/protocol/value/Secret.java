@@ -1,0 +1,41 @@
+package org.tidewater.protocol.value;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/** s: 256 random bits, drawn by the seller's ledger. */
+public record Secret(long word0, long word1, long word2, long word3) {
+  private static final int BYTES = 32;
+
+  public HashLock hash() {
+    ByteWriter bytes = new ByteWriter(BYTES);
+    write(bytes);
+    try {
+      MessageDigest sha256 = MessageDigest.getInstance("SHA-256");
+      sha256.update(bytes.view());
+      return HashLock.read(new ByteReader(sha256.digest()));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  public boolean opens(HashLock lock) {
+    return hash().equals(lock);
+  }
+
+  public void write(ByteWriter out) {
+    out.writeLong(word0).writeLong(word1).writeLong(word2).writeLong(word3);
+  }
+
+  public static Secret read(ByteReader in) {
+    return new Secret(in.readLong(), in.readLong(), in.readLong(), in.readLong());
+  }
+
+  /** A secret must never reach a log line. */
+  @Override
+  public String toString() {
+    return "Secret[hidden]";
+  }
+}

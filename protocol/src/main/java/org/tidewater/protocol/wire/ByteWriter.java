@@ -1,0 +1,121 @@
+package org.tidewater.protocol.wire;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A growing buffer that encoders append to. {@link ByteReader} is its mirror. */
+public final class ByteWriter {
+  static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  private byte[] bytes;
+  private int size;
+
+  public ByteWriter() {
+    this(256);
+  }
+
+  public ByteWriter(int capacity) {
+    bytes = new byte[capacity];
+  }
+
+  public ByteWriter writeByte(int value) {
+    int at = extend(1);
+    bytes[at] = (byte) value;
+    return this;
+  }
+
+  public ByteWriter writeBoolean(boolean value) {
+    return writeByte(value ? 1 : 0);
+  }
+
+  public ByteWriter writeInt(int value) {
+    int at = extend(Integer.BYTES);
+    INT.set(bytes, at, value);
+    return this;
+  }
+
+  public ByteWriter writeLong(long value) {
+    int at = extend(Long.BYTES);
+    LONG.set(bytes, at, value);
+    return this;
+  }
+
+  /** Writes the constant's position, so constants of a stored enum are only ever appended. */
+  @SuppressWarnings("EnumOrdinal")
+  public ByteWriter writeEnum(Enum<?> value) {
+    return writeByte(value.ordinal());
+  }
+
+  /** Appends bytes with no length before them. */
+  public ByteWriter writeRaw(byte[] source, int offset, int length) {
+    int at = extend(length);
+    System.arraycopy(source, offset, bytes, at, length);
+    return this;
+  }
+
+  public ByteWriter writeBytes(byte[] value) {
+    return writeInt(value.length).writeRaw(value, 0, value.length);
+  }
+
+  public ByteWriter writeString(String value) {
+    return writeBytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public <T> ByteWriter writeList(Collection<T> items, BiConsumer<T, ByteWriter> encoder) {
+    writeInt(items.size());
+    for (T item : items) {
+      encoder.accept(item, this);
+    }
+    return this;
+  }
+
+  public <T> ByteWriter writeNullable(@Nullable T value, BiConsumer<T, ByteWriter> encoder) {
+    writeBoolean(value != null);
+    if (value != null) {
+      encoder.accept(value, this);
+    }
+    return this;
+  }
+
+  /** Overwrites four bytes written earlier, for a length or checksum that was not yet known. */
+  public void setInt(int offset, int value) {
+    INT.set(bytes, Objects.checkFromIndexSize(offset, Integer.BYTES, size), value);
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  /** The bytes so far, not copied: valid until the next write. */
+  public ByteBuffer view() {
+    return ByteBuffer.wrap(bytes, 0, size);
+  }
+
+  public byte[] toArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  private int extend(int length) {
+    int at = size;
+    size = Math.addExact(size, length);
+    if (size > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(size, bytes.length * 2));
+    }
+    return at;
+  }
+}

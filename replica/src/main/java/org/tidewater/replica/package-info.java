@@ -1,0 +1,5 @@
+/** Consensus, the write-ahead log, rejoin, links and reads. */
+@NullMarked
+package org.tidewater.replica;
+
+import org.jspecify.annotations.NullMarked;
