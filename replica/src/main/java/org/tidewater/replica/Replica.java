@@ -1,0 +1,58 @@
+package org.tidewater.replica;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.ReplicaStatus;
+
+/**
+ * One replica of one ledger, as its clients see it. Leader and followers serve alike.
+ *
+ * <p>Call it only on its host's loop, and run a {@link Host#turn} soon after. Each callback runs
+ * once, on the loop, at the end of a turn and never inside the call that asked for it; none runs
+ * after a halt. A callback may call the replica again. Nobody may change the ledger that it lends.
+ */
+public interface Replica {
+  /** A write or a fresh read is answered within this time. */
+  long TIMEOUT_MILLIS = 4_000;
+
+  LedgerName name();
+
+  /** Commits the requests in one log entry, at most once, and gives their results in order. */
+  void submit(List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done);
+
+  /**
+   * Runs a query on books that reflect everything acknowledged before this call: at this ledger,
+   * and to either party of a settlement in the given trees. With no trees it asks no other ledger,
+   * which suits a look-up.
+   */
+  <T> void readFresh(Set<Tree> trees, Function<Ledger, T> query, Consumer<Answer<T>> done);
+
+  /** Runs a query at once on the committed books here, which may be stale. Fails if rejoining. */
+  <T> Answer<T> readAsItStands(Function<Ledger, T> query);
+
+  /** Adds a listener for each turn in which the ledger gained outcomes. It is never removed. */
+  void onEvents(Runnable listener);
+
+  ReplicaStatus status();
+
+  /** The committed books even while rejoining. For metrics and checks, never for a client. */
+  Ledger inspect();
+
+  /** A digest of the whole state, equal on replicas at one applied index. Costs a snapshot. */
+  String stateHash();
+
+  /**
+   * An operator's word that this replica's disk is the one that it last wrote, so that it may vote
+   * without hearing from a peer that is gone. If the disk is older, acknowledged writes may be
+   * lost. Does nothing once the replica has caught up.
+   */
+  void vouchForDisk();
+}

@@ -1,0 +1,14 @@
+package org.tidewater.replica.answer;
+
+/**
+ * Counts since a host started.
+ *
+ * @param refusedFrames malformed, or from a host that may not speak for their ledger
+ */
+public record HostStats(
+    long turns,
+    long syncs,
+    long loggedBytes,
+    long snapshots,
+    long sentFrames,
+    long refusedFrames) {}

@@ -1,0 +1,46 @@
+package org.tidewater.replica.config;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.port.HostId;
+
+/**
+ * One replica. A replica's number is its place in a list of hosts, so all lists of one ledger's
+ * hosts must be in the same order.
+ *
+ * @param members the hosts of this ledger's three or five replicas, this one included
+ * @param neighbours the same list for each of the ledger's neighbours
+ */
+public record ReplicaConfig(
+    LedgerConfig ledger, List<HostId> members, Map<LedgerName, List<HostId>> neighbours) {
+  public ReplicaConfig {
+    members = List.copyOf(members);
+    neighbours = Collections.unmodifiableMap(new TreeMap<>(neighbours));
+    checkGroup(ledger.name(), members);
+    neighbours.forEach(ReplicaConfig::checkGroup);
+    if (!neighbours.keySet().equals(ledger.neighbours())) {
+      throw new IllegalArgumentException(
+          ledger.name() + " needs hosts for exactly its neighbours, " + ledger.neighbours());
+    }
+  }
+
+  public LedgerName name() {
+    return ledger.name();
+  }
+
+  /** The replica that stands for election first, which spreads leaders over hosts. */
+  public int preferredLeader() {
+    return Math.floorMod(name().value().hashCode(), members.size());
+  }
+
+  private static void checkGroup(LedgerName name, List<HostId> hosts) {
+    if ((hosts.size() != 3 && hosts.size() != 5) || Set.copyOf(hosts).size() != hosts.size()) {
+      throw new IllegalArgumentException(name + " needs 3 or 5 different hosts, not " + hosts);
+    }
+  }
+}

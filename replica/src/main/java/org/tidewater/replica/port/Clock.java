@@ -1,0 +1,10 @@
+package org.tidewater.replica.port;
+
+/** This machine's two clocks. */
+public interface Clock {
+  /** Never goes back and is never negative. Every timeout is measured on it. */
+  long monotonicMillis();
+
+  /** Since the Unix epoch. It may be wrong, and may jump either way. */
+  long wallMillis();
+}

@@ -1,0 +1,38 @@
+package org.tidewater.replica.port;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * One flat directory that belongs to one host. The loop and background work may call it at the same
+ * time, but never about the same file. Any exception halts the host.
+ */
+public interface Disk {
+  /** Every file's name, in any order. */
+  List<String> list() throws IOException;
+
+  /** Opens a file, creating it empty if need be. A crash may undo a creation. */
+  File open(String name) throws IOException;
+
+  /** Replaces any file called {@code to}, atomically. Durable when it returns. */
+  void rename(String from, String to) throws IOException;
+
+  /** Does nothing if there is no such file. Durable when it returns. */
+  void delete(String name) throws IOException;
+
+  /** An open file. Until {@link #sync}, a crash may lose or tear any of its writes. */
+  interface File extends Closeable {
+    long size() throws IOException;
+
+    /** Reads exactly this many bytes, all of which lie inside the file. */
+    byte[] read(long offset, int length) throws IOException;
+
+    /** Writes all that remains in the buffer, growing the file if need be, and does not keep it. */
+    void write(long offset, ByteBuffer bytes) throws IOException;
+
+    /** Makes the contents and the size durable, as {@code fdatasync} does. */
+    void sync() throws IOException;
+  }
+}

@@ -1,0 +1,13 @@
+package org.tidewater.replica.port;
+
+/** Carries packets between hosts. It may lose, delay, repeat and reorder them. */
+public interface Network {
+  /** No host sends a longer packet, so a receiver may refuse one. */
+  int MAX_PACKET_BYTES = 8 << 20;
+
+  /**
+   * Sends without blocking, or drops the packet. The array is the network's to keep. A host hands
+   * packets for its own replicas straight to them, so {@code to} is always another host.
+   */
+  void send(HostId to, byte[] packet);
+}
