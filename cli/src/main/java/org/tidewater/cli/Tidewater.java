@@ -1,0 +1,99 @@
+package org.tidewater.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/**
+ * The entry point. A command fails by throwing: the user sees the exception's message on one line,
+ * and its stack only with {@code --debug}.
+ */
+@Command(
+    name = "tidewater",
+    description = "Settles securities against cash, atomically, across independent ledgers.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      HelpCommand.class,
+    })
+public final class Tidewater {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Shows this help.")
+  boolean help;
+
+  @Option(
+      names = "--debug",
+      scope = ScopeType.INHERIT,
+      description = "Prints the stack trace of an error.")
+  boolean debug;
+
+  private Tidewater() {}
+
+  public static void main(String[] arguments) {
+    System.exit(commandLine().execute(arguments));
+  }
+
+  /** The whole CLI, ready to execute. */
+  public static CommandLine commandLine() {
+    Tidewater root = new Tidewater();
+    return new CommandLine(root)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler((misuse, arguments) -> reportMisuse(misuse))
+        .setExecutionExceptionHandler((error, command, parsed) -> root.report(error, command));
+  }
+
+  private static int reportMisuse(ParameterException misuse) {
+    CommandLine command = misuse.getCommandLine();
+    String name = command.getCommandSpec().qualifiedName();
+    command.getErr().println(name + ": " + misuse.getMessage());
+    UnmatchedArgumentException.printSuggestions(misuse, command.getErr());
+    command.getErr().println("Try '" + name + " --help'.");
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private int report(Exception error, CommandLine command) {
+    if (debug) {
+      error.printStackTrace(command.getErr());
+    }
+    command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + describe(error));
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  private static String describe(Throwable error) {
+    Throwable cause = error.getCause();
+    boolean wrapper =
+        error instanceof UncheckedIOException
+            || error instanceof CompletionException
+            || error instanceof ExecutionException;
+    if (wrapper && cause != null) {
+      return describe(cause);
+    }
+    String message = error.getMessage();
+    return switch (error) {
+      case NoSuchFileException missing -> missing.getFile() + ": no such file or folder";
+      case AccessDeniedException denied -> denied.getFile() + ": permission denied";
+      case NotDirectoryException file -> file.getFile() + ": not a folder";
+      case FileAlreadyExistsException existing -> existing.getFile() + ": already exists";
+      case IOException _ when message != null -> message;
+      default ->
+          message == null || error instanceof NullPointerException
+              ? error + " (--debug shows where)"
+              : message;
+    };
+  }
+}
