@@ -10,7 +10,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
@@ -24,9 +23,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     name = "tidewater",
     description = "Settles securities against cash, atomically, across independent ledgers.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {
-      HelpCommand.class,
-    })
+    subcommands = {})
 public final class Tidewater {
   @Option(
       names = {"-h", "--help"},
