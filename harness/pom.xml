@@ -15,5 +15,9 @@
       <groupId>org.tidewater</groupId>
       <artifactId>tidewater-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
+    </dependency>
   </dependencies>
 </project>

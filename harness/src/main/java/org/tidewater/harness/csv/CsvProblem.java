@@ -1,0 +1,15 @@
+package org.tidewater.harness.csv;
+
+/**
+ * One thing wrong with a table.
+ *
+ * @param row the line of the file, from 1, or 0 if no one row is at fault
+ * @param field the column's name, or empty if no one column is at fault
+ */
+public record CsvProblem(long row, String field, String message) {
+  @Override
+  public String toString() {
+    String where = row == 0 ? field : "row " + row + (field.isEmpty() ? "" : ", " + field);
+    return where.isEmpty() ? message : where + ": " + message;
+  }
+}

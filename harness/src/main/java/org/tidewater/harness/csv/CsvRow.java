@@ -1,0 +1,80 @@
+package org.tidewater.harness.csv;
+
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** One row of a {@link CsvTable}. A bad field ends the row with a {@link CsvException}. */
+public final class CsvRow {
+  private static final int MAX_QUOTED = 40;
+
+  private final String source;
+  private final char separator;
+  private final Map<String, Integer> positions;
+  private final CsvRecord fields;
+
+  CsvRow(String source, char separator, Map<String, Integer> positions, CsvRecord fields) {
+    this.source = source;
+    this.separator = separator;
+    this.positions = positions;
+    this.fields = fields;
+  }
+
+  /** The line on which this row starts, from 1. */
+  public long number() {
+    return fields.getStartingLineNumber();
+  }
+
+  /** The file's separator, which tells a decimal comma from a grouping one. */
+  public char separator() {
+    return separator;
+  }
+
+  /** The field without surrounding space; empty if the row or the table leaves it out. */
+  public String text(String column) {
+    int position = positions.getOrDefault(column, Integer.MAX_VALUE);
+    return position < fields.getFieldCount() ? fields.getField(position).strip() : "";
+  }
+
+  /** A field that must be filled in. The parser refuses with an IllegalArgumentException. */
+  public <T> T parse(String column, Function<String, T> parser) {
+    String text = text(column);
+    if (text.isEmpty()) {
+      throw problem(column, "is empty");
+    }
+    try {
+      return parser.apply(text);
+    } catch (IllegalArgumentException e) {
+      throw problem(column, quote(text) + ": " + e.getMessage());
+    }
+  }
+
+  /** A whole number of up to 63 bits, in plain digits. */
+  public long wholeNumber(String column) {
+    return parse(column, CsvRow::parseWholeNumber);
+  }
+
+  /** For the caller to throw. */
+  public CsvException problem(String column, String message) {
+    return new CsvException(source, List.of(new CsvProblem(number(), column, message)));
+  }
+
+  private static long parseWholeNumber(String text) {
+    String rule = "expected plain digits, from 0 to " + Long.MAX_VALUE;
+    try {
+      long number = Long.parseLong(text);
+      if (number < 0) {
+        throw new IllegalArgumentException(rule);
+      }
+      return number;
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException(rule, e);
+    }
+  }
+
+  private static String quote(String text) {
+    String start = text.length() > MAX_QUOTED ? text.substring(0, MAX_QUOTED) + "..." : text;
+    return "'" + start.replaceAll("\\p{Cc}", "?") + "'";
+  }
+}

@@ -1,0 +1,72 @@
+package org.tidewater.harness.workload;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.tidewater.harness.csv.CsvException;
+import org.tidewater.harness.csv.CsvOutput;
+import org.tidewater.harness.csv.CsvTable;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.harness.topology.TopologyFile;
+
+/** Reads and writes a workload's folder. */
+public final class WorkloadFiles {
+  static final CsvTable HOLDINGS_TABLE = CsvTable.of("ledger", "account", "asset", "amount");
+  static final CsvTable TRADES_TABLE =
+      CsvTable.of(
+          "id",
+          "seller_at_ms",
+          "buyer_at_ms",
+          "seller_ledger",
+          "seller_account",
+          "buyer_ledger",
+          "buyer_account",
+          "isin",
+          "quantity",
+          "currency",
+          "amount",
+          "deadline_ms");
+
+  private static final String HOLDINGS = "holdings.csv";
+  private static final String TRADES = "trades.csv";
+
+  private WorkloadFiles() {}
+
+  /** Throws a {@link CsvException} that names the file, row and field of whatever is wrong. */
+  public static Workload read(Path folder) throws IOException {
+    Topology topology = TopologyFile.read(folder.resolve(TopologyFile.NAME));
+    WorkloadReader reader = new WorkloadReader(topology);
+    List<Holding> holdings = reader.holdings(folder.resolve(HOLDINGS));
+    return new Workload(topology, holdings, reader.trades(folder.resolve(TRADES)));
+  }
+
+  public static void write(Workload workload, Path folder) throws IOException {
+    Files.createDirectories(folder);
+    TopologyFile.write(workload.topology(), folder.resolve(TopologyFile.NAME));
+    CsvOutput.write(
+        folder.resolve(HOLDINGS), HOLDINGS_TABLE, workload.holdings(), WorkloadFiles::fields);
+    CsvOutput.write(folder.resolve(TRADES), TRADES_TABLE, workload.trades(), WorkloadFiles::fields);
+  }
+
+  private static List<Object> fields(Holding holding) {
+    Account account = holding.account();
+    return List.of(account.ledger(), account.path(), holding.asset(), holding.amount());
+  }
+
+  private static List<Object> fields(Trade trade) {
+    return List.of(
+        trade.id(),
+        trade.sellerAtMillis(),
+        trade.hasBuyer() ? trade.buyerAtMillis() : "",
+        trade.seller().ledger(),
+        trade.seller().path(),
+        trade.buyer().ledger(),
+        trade.buyer().path(),
+        trade.isin(),
+        trade.quantity(),
+        trade.currency(),
+        trade.amount(),
+        trade.deadlineMillis());
+  }
+}
