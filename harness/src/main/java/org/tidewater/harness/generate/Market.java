@@ -1,0 +1,135 @@
+package org.tidewater.harness.generate;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.tidewater.harness.generate.Draft.Lot;
+import org.tidewater.harness.generate.Draft.Timing;
+import org.tidewater.harness.topology.LedgerKind;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.harness.workload.Account;
+import org.tidewater.harness.workload.Position;
+import org.tidewater.harness.workload.Workload;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+
+/**
+ * An ordinary day: a few institutions, accounts and instruments have most of the traffic. Four
+ * trades in a hundred cannot settle, mostly for lack of securities, and the rest are fully funded.
+ */
+final class Market {
+  /** Where the traffic is concentrated, beyond its usual unevenness. */
+  enum Focus {
+    NONE,
+    /** One instrument, and one dealer's account, are each in half of all trades. */
+    HOT_SPOTS,
+    /** Only institutions that are six deep in both trees trade, and never internally. */
+    DEEPEST
+  }
+
+  private static final double SHORT_SELLERS = 0.025;
+  private static final double SHORT_BUYERS = 0.005;
+  private static final double ABSENT_BUYERS = 0.01;
+  private static final double INTERNAL = 0.02;
+  private static final int BUYER_LAG_MILLIS = 500;
+  private static final long DEADLINE_MILLIS = 25_000;
+  private static final int PORTFOLIO_SLOTS_PER_INSTRUMENT = 20;
+
+  private final Topology topology;
+  private final RandomGenerator random;
+  private final Draft draft;
+  private final List<Asset> instruments;
+  private final List<Firm> firms = new ArrayList<>();
+
+  Market(Topology topology, int accounts, int instrumentCount, RandomGenerator random) {
+    this.topology = topology;
+    this.random = random;
+    draft = new Draft(topology);
+    instruments = Instruments.first(instrumentCount);
+    List<LedgerName> institutions = topology.names(LedgerKind.INSTITUTION);
+    WeightedChoice size = activity(institutions.size());
+    WeightedChoice popularity = WeightedChoice.zipf(instrumentCount, 0.97);
+    for (int rank = 0; rank < institutions.size(); rank++) {
+      double share = size.share(rank);
+      int slots = (int) Math.ceil(share * instrumentCount * PORTFOLIO_SLOTS_PER_INSTRUMENT);
+      List<Integer> portfolio =
+          IntStream.range(0, slots).mapToObj(_ -> popularity.draw(random)).toList();
+      int count = (int) Math.ceil(share * accounts);
+      firms.add(Firm.withAccounts(institutions.get(rank), count, portfolio));
+    }
+  }
+
+  Workload trade(Load load, Pace pace, Focus focus) {
+    List<Firm> traders =
+        focus == Focus.DEEPEST ? firms.stream().filter(this::isDeepest).toList() : firms;
+    WeightedChoice choice = activity(traders.size());
+    for (long atMillis : pace.arrivals(load.trades(), load.seconds(), random)) {
+      Firm seller = traders.get(choice.draw(random));
+      Firm buyer = seller;
+      if (focus == Focus.DEEPEST || random.nextDouble() >= INTERNAL) {
+        while (buyer.ledger().equals(seller.ledger())) {
+          buyer = traders.get(choice.draw(random));
+        }
+      }
+      addTrade(seller, buyer, atMillis, focus == Focus.HOT_SPOTS);
+    }
+    firms.forEach(this::fillIdleAccounts);
+    return draft.build();
+  }
+
+  private void addTrade(Firm selling, Firm buying, long atMillis, boolean hot) {
+    Account seller = selling.drawAccount(random);
+    Account buyer = buying.drawAccount(random);
+    if (hot && random.nextBoolean()) {
+      Account dealer = new Account(firms.getFirst().ledger(), "dealer");
+      if (random.nextBoolean()) {
+        seller = dealer;
+      } else {
+        buyer = dealer;
+      }
+    }
+    Lot lot = lot(hot && random.nextBoolean() ? 0 : selling.drawInstrument(random));
+    long buyerAtMillis = atMillis + random.nextInt(BUYER_LAG_MILLIS);
+    Timing timing = new Timing(atMillis, buyerAtMillis, atMillis + DEADLINE_MILLIS);
+
+    double fate = random.nextDouble();
+    if (fate < SHORT_SELLERS) {
+      draft.fundBuyer(draft.trade(selling.emptyAccount(), buyer, lot, timing));
+    } else if (fate < SHORT_SELLERS + SHORT_BUYERS) {
+      draft.fundSeller(draft.trade(seller, buying.emptyAccount(), lot, timing));
+    } else if (fate < SHORT_SELLERS + SHORT_BUYERS + ABSENT_BUYERS) {
+      draft.fundSeller(draft.trade(seller, buyer, lot, timing.withoutBuyer()));
+    } else {
+      draft.fundedTrade(seller, buyer, lot, timing);
+    }
+  }
+
+  /** Sizes span four orders of magnitude, and each instrument has its own price. */
+  private Lot lot(int instrument) {
+    long quantity = (long) StrictMath.pow(10, 1 + random.nextDouble(4));
+    long priceCents = 500 + instrument * 7_919L % 40_000;
+    return new Lot(instruments.get(instrument), quantity, quantity * priceCents);
+  }
+
+  private void fillIdleAccounts(Firm firm) {
+    for (Account account : firm.accounts()) {
+      if (!draft.isOpen(account)) {
+        boolean cash = random.nextInt(4) == 0;
+        Asset asset = cash ? Instruments.CURRENCY : instruments.get(firm.drawInstrument(random));
+        draft.hold(new Position(account, asset), 1 + random.nextInt(1_000_000));
+      }
+    }
+  }
+
+  private boolean isDeepest(Firm firm) {
+    return topology.depth(firm.ledger(), Tree.SECURITIES) == Ladder.MAX_ROUTE
+        && topology.depth(firm.ledger(), Tree.CASH) == Ladder.MAX_ROUTE;
+  }
+
+  private static WeightedChoice activity(int firms) {
+    return WeightedChoice.zipf(firms, 0.8);
+  }
+}

@@ -1,0 +1,92 @@
+package org.tidewater.harness.generate;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.tidewater.harness.generate.Market.Focus;
+import org.tidewater.harness.workload.Workload;
+
+/** The workloads that have names. One recipe, seed and load always give the same workload. */
+public enum Recipe {
+  TINY(20, 5, "6 ledgers, to try things out"),
+  SMALL(500, 60, "15 ledgers, with six-deep routes, funds and internal trades"),
+  MEDIUM(5_000, 60, "30 ledgers"),
+  FULL(5_000, 60, "667 ledgers, 2 million sub-accounts, 5,000 instruments"),
+  FULL_SPIKES(5_000, 60, "full, with one second in ten at twice the rate"),
+  FULL_RAMP(5_000, 60, "full-spikes, climbing to a closing burst"),
+  FULL_HOT(5_000, 60, "full-spikes, with one instrument and one dealer each in half the trades"),
+  FULL_DEEP(5_000, 60, "full-spikes, six deep on all four branches of every trade"),
+  CHAINS(200, 20, "each sale depends on an earlier purchase"),
+  DEALER(200, 20, "a dealer with one second of cash"),
+  RESALE(200, 20, "shares promised to an absent buyer, then resold"),
+  LATE_BUYERS(200, 20, "shares turned over while their buyer is late"),
+  BACKLOG(500, 20, "chains, all instructed at once"),
+  MASS_EXPIRY(1_000, 20, "most trades expire at one cut-off"),
+  STARVATION(400, 20, "a large sale among a stream of small ones"),
+  GRIDLOCK(200, 20, "rings in which each party waits for the next one's cash");
+
+  private final int rate;
+  private final int seconds;
+  private final String description;
+
+  Recipe(int rate, int seconds, String description) {
+    this.rate = rate;
+    this.seconds = seconds;
+    this.description = description;
+  }
+
+  public static Recipe named(String name) {
+    for (Recipe recipe : values()) {
+      if (recipe.label().equalsIgnoreCase(name)) {
+        return recipe;
+      }
+    }
+    String names = Arrays.stream(values()).map(Recipe::label).collect(joining(", "));
+    throw new IllegalArgumentException("no workload is named '" + name + "'; there are " + names);
+  }
+
+  public String label() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  public String description() {
+    return description;
+  }
+
+  public Load defaultLoad() {
+    return new Load(rate, seconds);
+  }
+
+  public Workload generate(long seed, Load load) {
+    RandomGenerator random = new SplittableRandom(seed);
+    return switch (this) {
+      case TINY -> steady(new Market(Networks.tiny(), 20, 10, random), load);
+      case SMALL -> steady(new Market(Networks.small(), 5_000, 2_000, random), load);
+      case MEDIUM -> steady(new Market(Networks.medium(random), 100_000, 2_000, random), load);
+      case FULL -> steady(full(random), load);
+      case FULL_SPIKES -> full(random).trade(load, Pace.SPIKES, Focus.NONE);
+      case FULL_RAMP -> full(random).trade(load, Pace.RAMP, Focus.NONE);
+      case FULL_HOT -> full(random).trade(load, Pace.SPIKES, Focus.HOT_SPOTS);
+      case FULL_DEEP -> full(random).trade(load, Pace.SPIKES, Focus.DEEPEST);
+      case CHAINS -> new Scarcity(load, random).chains();
+      case DEALER -> new Scarcity(load, random).dealer();
+      case RESALE -> new Scarcity(load, random).resale();
+      case LATE_BUYERS -> new Scarcity(load, random).lateBuyers();
+      case BACKLOG -> new Scarcity(load, random).backlog();
+      case MASS_EXPIRY -> new Scarcity(load, random).massExpiry();
+      case STARVATION -> new Scarcity(load, random).starvation();
+      case GRIDLOCK -> new Scarcity(load, random).gridlock();
+    };
+  }
+
+  private static Market full(RandomGenerator random) {
+    return new Market(Networks.full(random), 2_000_000, 5_000, random);
+  }
+
+  private static Workload steady(Market market, Load load) {
+    return market.trade(load, Pace.STEADY, Focus.NONE);
+  }
+}

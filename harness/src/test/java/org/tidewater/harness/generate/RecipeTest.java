@@ -1,0 +1,82 @@
+package org.tidewater.harness.generate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tidewater.harness.ideal.IdealSettler;
+import org.tidewater.harness.topology.LedgerKind;
+import org.tidewater.harness.topology.Member;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.harness.workload.Workload;
+import org.tidewater.harness.workload.WorkloadFiles;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+
+class RecipeTest {
+  private static final Load LOAD = new Load(120, 20);
+
+  @ParameterizedTest
+  @CsvSource({
+    "tiny, 94, 98",
+    "small, 94, 98",
+    "chains, 100, 100",
+    "dealer, 100, 100",
+    "resale, 50, 50",
+    "late-buyers, 100, 100",
+    "backlog, 100, 100",
+    "mass-expiry, 25, 25",
+    "starvation, 100, 100",
+    "gridlock, 50, 50"
+  })
+  void survivesItsFilesAndHasTheIdealShareItIsMeantTo(
+      String name, double leastPercent, double mostPercent, @TempDir Path folder)
+      throws IOException {
+    Workload drawn = Recipe.named(name).generate(1, LOAD);
+    WorkloadFiles.write(drawn, folder);
+    Workload read = WorkloadFiles.read(folder);
+
+    assertThat(read.topology().members()).isEqualTo(drawn.topology().members());
+    assertThat(read.holdings()).isEqualTo(drawn.holdings());
+    assertThat(read.trades()).isEqualTo(drawn.trades()).hasSizeBetween(2_400, 2_401);
+    assertThat(100.0 * IdealSettler.settle(read).count() / read.trades().size())
+        .isBetween(leastPercent, mostPercent);
+  }
+
+  @Test
+  void theSeedDecidesEverything() {
+    assertThat(Recipe.SMALL.generate(7, LOAD).trades())
+        .isEqualTo(Recipe.SMALL.generate(7, LOAD).trades())
+        .isNotEqualTo(Recipe.SMALL.generate(8, LOAD).trades());
+  }
+
+  @Test
+  void smallHasInternalTradesAndTradesSixDeepOnAllFourBranches() {
+    Workload small = Recipe.SMALL.generate(1, LOAD);
+    Topology network = small.topology();
+    assertThat(small.trades())
+        .anyMatch(t -> network.scope(t.seller().ledger(), t.buyer().ledger()).stepsUp() == 1)
+        .anyMatch(t ->
+            !network.scope(t.seller().ledger(), t.buyer().ledger()).isInternal()
+                && isSixDeep(network, t.seller().ledger())
+                && isSixDeep(network, t.buyer().ledger()));
+  }
+
+  @Test
+  void fullIsTheReferenceNetwork() {
+    Topology network = Networks.full(new SplittableRandom(1));
+    assertThat(network.members()).hasSize(667).anyMatch(Member::isFund);
+    assertThat(network.names(LedgerKind.CUSTODIAN)).hasSize(40);
+    assertThat(network.names(LedgerKind.BANK)).hasSize(25);
+    assertThat(network.names()).anyMatch(name -> isSixDeep(network, name));
+  }
+
+  private static boolean isSixDeep(Topology network, LedgerName name) {
+    return network.depth(name, Tree.SECURITIES) == 6 && network.depth(name, Tree.CASH) == 6;
+  }
+}

@@ -1,0 +1,37 @@
+package org.tidewater.harness.workload;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WorkloadFilesTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          holdings | nobody,x,USD,1                  | row 3, ledger: 'nobody': no ledger is named
+          holdings | alder,a/b/c/d/e/f,USD,1         | row 3, account: 'a/b/c/d/e/f': expected one
+          holdings | alder,a,USD,1                   | a has sub-accounts
+          holdings | alder,a/x/y,USD,1               | a/x holds, so it cannot have sub-accounts
+          holdings | harbor-custody,own,USD,1        | asset: harbor-custody is not in the tree
+          holdings | birch,b,USD,9223372036854775807 | add up to more than 63 bits
+          trades   | t,5,4,alder,a,birch,b,XS0000000017,1,USD,1,9 | buyer_at_ms: is before
+          trades   | t,0,0,alder,a,birch,b,USD,1,USD,1,9          | isin: USD is not an ISIN
+          trades   | a-b-1,0,0,alder,a,birch,b,XS0000000017,1,USD,1,9 | id: an earlier trade
+          """)
+  void namesWhatIsWrong(String file, String row, String message, @TempDir Path folder)
+      throws IOException {
+    WorkloadFiles.write(
+        Workloads.of(List.of(Workloads.cash("a/x", 1)), Workloads.sale("a", "b", 1, 0)), folder);
+    Files.writeString(folder.resolve(file + ".csv"), row, APPEND);
+    assertThatThrownBy(() -> WorkloadFiles.read(folder)).hasMessageContaining(message);
+  }
+}
