@@ -1,0 +1,96 @@
+package org.tidewater.api.client;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.Batch;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.ItemResult;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Wire;
+import tools.jackson.databind.ObjectReader;
+
+/** Sends a list of any length as batches within the server's limits, one after another. */
+final class BatchCall<T> {
+  private static final long RETRY_MILLIS = 1_000;
+
+  private final Session session;
+  private final String path;
+  private final List<?> items;
+  private final ObjectReader reader;
+  private final List<ItemResult<T>> results;
+  private final CompletableFuture<List<ItemResult<T>>> done = new CompletableFuture<>();
+  private final long startedNanos = System.nanoTime();
+  private final List<Integer> overloaded = new ArrayList<>();
+
+  BatchCall(Session session, String path, List<?> items, ObjectReader reader) {
+    this.session = session;
+    this.path = path;
+    this.items = List.copyOf(items);
+    this.reader = reader;
+    ItemResult<T> unsent = new ItemResult<>(null, null);
+    this.results = new ArrayList<>(Collections.nCopies(items.size(), unsent));
+  }
+
+  CompletableFuture<List<ItemResult<T>>> start() {
+    send(IntStream.range(0, items.size()).boxed().toList(), 0);
+    return done;
+  }
+
+  private void send(List<Integer> places, int from) {
+    if (from == places.size()) {
+      finishRound();
+      return;
+    }
+    int count = Math.min(places.size() - from, Wire.MAX_BATCH_ITEMS);
+    byte[] body = encode(places.subList(from, from + count));
+    // Half the limit on bytes also keeps a batch of blocks within the limit on JSON tokens.
+    while (count > 1 && body.length > Wire.MAX_BODY_BYTES / 2) {
+      count /= 2;
+      body = encode(places.subList(from, from + count));
+    }
+    int to = from + count;
+    Call<Batch.Reply<T>> call = new Call<>(session, Session.Lane.WRITES, path, body, reader);
+    var _ =
+        call.start()
+            .thenAccept(reply -> {
+              for (int i = from; i < to; i++) {
+                keep(places.get(i), reply.results().get(i - from), call);
+              }
+              send(places, to);
+            })
+            .exceptionally(failure -> {
+              done.completeExceptionally(failure);
+              return null;
+            });
+  }
+
+  private void keep(int place, ItemResult<T> result, Call<?> call) {
+    ApiError error = result.error();
+    results.set(place, error == null ? result : ItemResult.failed(call.qualified(error)));
+    if (error != null && error.code() == ErrorCode.OVERLOADED) {
+      overloaded.add(place);
+    }
+  }
+
+  private void finishRound() {
+    Duration spent = Duration.ofNanos(System.nanoTime() - startedNanos).plusMillis(RETRY_MILLIS);
+    if (overloaded.isEmpty()
+        || !session.options().retries()
+        || spent.compareTo(session.options().timeout()) > 0) {
+      done.complete(Collections.unmodifiableList(results));
+      return;
+    }
+    List<Integer> again = List.copyOf(overloaded);
+    overloaded.clear();
+    session.later(() -> send(again, 0), RETRY_MILLIS);
+  }
+
+  private byte[] encode(List<Integer> places) {
+    return Json.MAPPER.writeValueAsBytes(new Batch<>(places.stream().map(items::get).toList()));
+  }
+}

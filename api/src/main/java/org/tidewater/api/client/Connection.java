@@ -1,0 +1,189 @@
+package org.tidewater.api.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequestEncoder;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One TLS connection to one replica. Requests are pipelined, so load needs no more handshakes. */
+final class Connection extends SimpleChannelInboundHandler<HttpObject> {
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
+
+  private final EventLoop loop;
+  private final Deque<Exchange> waiting = new ArrayDeque<>();
+  private final List<FullHttpRequest> unsent = new ArrayList<>();
+  private final Supplier<Duration> patience;
+  private @Nullable Channel channel;
+  private boolean secured;
+  private boolean closed;
+  private boolean watching;
+  private boolean inHeartbeat;
+  private long heardNanos;
+
+  /** {@code patience} says how long the replica may stay silent while a request waits. */
+  Connection(EventLoop loop, Supplier<Duration> patience) {
+    this.loop = loop;
+    this.patience = patience;
+  }
+
+  void connect(SslContext tls, InetSocketAddress address) {
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(loop)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.TCP_NODELAY, true)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel opened) {
+                    install(
+                        opened,
+                        tls.newHandler(opened.alloc(), address.getHostString(), address.getPort()));
+                  }
+                })
+            .connect(address);
+    channel = connecting.channel();
+    var _ =
+        connecting.addListener(result -> {
+          if (!result.isSuccess()) {
+            // Later, so that the request that asked for this connection is waiting on it.
+            loop.execute(() -> close(result.cause()));
+          }
+        });
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void send(FullHttpRequest request, Exchange exchange) {
+    if (waiting.isEmpty()) {
+      heardNanos = System.nanoTime();
+    }
+    waiting.add(exchange);
+    if (secured) {
+      var _ = requireNonNull(channel).writeAndFlush(request);
+    } else {
+      unsent.add(request);
+    }
+    if (!watching) {
+      watch();
+    }
+  }
+
+  /** Loses every request that is waiting. */
+  void close(Throwable cause) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    unsent.forEach(FullHttpRequest::release);
+    var _ = requireNonNull(channel).close();
+    for (Exchange lost = waiting.poll(); lost != null; lost = waiting.poll()) {
+      lost.onLost(cause, secured);
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    heardNanos = System.nanoTime();
+    Exchange exchange = waiting.peek();
+    if (exchange == null || part.decoderResult().isFailure()) {
+      close(new IOException("the reply is not valid HTTP"));
+      return;
+    }
+    if (part instanceof HttpResponse head) {
+      inHeartbeat = head.status().codeClass() == HttpStatusClass.INFORMATIONAL;
+      if (!inHeartbeat) {
+        exchange.onHead(head);
+      }
+    }
+    if (part instanceof HttpContent content && !inHeartbeat && !closed) {
+      exchange.onContent(content.content());
+      if (part instanceof LastHttpContent && !closed) {
+        waiting.remove().onEnd();
+      }
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    close(new IOException("the replica closed the connection"));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    close(cause);
+  }
+
+  private void install(Channel opened, SslHandler tls) {
+    // A paused replica will never take the goodbye, and must not get queued requests with it.
+    tls.setCloseNotifyFlushTimeoutMillis(1);
+    opened
+        .pipeline()
+        .addLast(
+            tls,
+            new FlushConsolidationHandler(
+                FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
+            new HttpRequestEncoder(),
+            new HttpResponseDecoder(new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES)),
+            this);
+    var _ =
+        tls.handshakeFuture()
+            .addListener(handshake -> {
+              if (!handshake.isSuccess()) {
+                loop.execute(() -> close(handshake.cause()));
+              } else if (!closed) {
+                secured = true;
+                heardNanos = System.nanoTime();
+                for (FullHttpRequest request : unsent) {
+                  var _ = opened.writeAndFlush(request);
+                }
+                unsent.clear();
+              }
+            });
+  }
+
+  private void watch() {
+    watching = !closed && !waiting.isEmpty();
+    if (!watching) {
+      return;
+    }
+    Duration allowed = patience.get();
+    long leftNanos = heardNanos + allowed.toNanos() - System.nanoTime();
+    if (leftNanos > 0) {
+      var _ = loop.schedule(this::watch, leftNanos, TimeUnit.NANOSECONDS);
+    } else {
+      close(new IOException("no answer for " + allowed.toMillis() + " ms"));
+    }
+  }
+}

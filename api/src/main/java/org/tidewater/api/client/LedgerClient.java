@@ -1,0 +1,185 @@
+package org.tidewater.api.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.BalancePage;
+import org.tidewater.api.json.Batch;
+import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.Done;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionState;
+import org.tidewater.api.json.ItemResult;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.json.LedgerStatus;
+import org.tidewater.api.json.MoveRequest;
+import org.tidewater.api.json.OpenAccount;
+import org.tidewater.api.json.Outcome;
+import org.tidewater.api.json.Receipt;
+import org.tidewater.api.json.SupplyRequest;
+import tools.jackson.databind.ObjectReader;
+
+/**
+ * One ledger's API. Any thread may call it. Futures complete, and listeners run, on the client's
+ * event loop, which they must not block. A future fails with an {@link ApiException}.
+ *
+ * <p>Calls that overlap may take effect in any order. A list may have any length: it is sent in
+ * order as batches, and each item has its own result.
+ */
+public final class LedgerClient implements AutoCloseable {
+  private static final ObjectReader ACCOUNT = Json.MAPPER.readerFor(OpenAccount.class);
+  private static final ObjectReader ACCOUNTS = batchReader(OpenAccount.class);
+  private static final ObjectReader RECEIPT = Json.MAPPER.readerFor(Receipt.class);
+  private static final ObjectReader RECEIPTS = batchReader(Receipt.class);
+  private static final ObjectReader STATE = Json.MAPPER.readerFor(InstructionState.class);
+  private static final ObjectReader EVENTS = Json.MAPPER.readerFor(Outcome.Page.class);
+  private static final ObjectReader BALANCES = Json.MAPPER.readerFor(BalancePage.class);
+  private static final ObjectReader STATUS = Json.MAPPER.readerFor(LedgerStatus.class);
+  private static final ObjectReader DONE = Json.MAPPER.readerFor(Done.class);
+
+  private final Session session;
+  private final Consumer<LedgerClient> onClose;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  LedgerClient(Session session, Consumer<LedgerClient> onClose) {
+    this.session = session;
+    this.onClose = onClose;
+  }
+
+  public String ledger() {
+    return session.profile().ledger();
+  }
+
+  public CompletableFuture<OpenAccount> open(String account) {
+    return post("accounts", new OpenAccount(account), ACCOUNT);
+  }
+
+  public CompletableFuture<List<ItemResult<OpenAccount>>> open(List<String> accounts) {
+    return batch("accounts/batch", accounts.stream().map(OpenAccount::new).toList(), ACCOUNTS);
+  }
+
+  public CompletableFuture<Receipt> instruct(InstructionRequest instruction) {
+    return post("instructions", instruction, RECEIPT);
+  }
+
+  public CompletableFuture<List<ItemResult<Receipt>>> instruct(
+      List<InstructionRequest> instructions) {
+    return batch("instructions/batch", instructions, RECEIPTS);
+  }
+
+  public CompletableFuture<Receipt> move(MoveRequest move) {
+    return post("moves", move, RECEIPT);
+  }
+
+  public CompletableFuture<List<ItemResult<Receipt>>> move(List<MoveRequest> moves) {
+    return batch("moves/batch", moves, RECEIPTS);
+  }
+
+  public CompletableFuture<Receipt> issue(SupplyRequest issue) {
+    return post("issues", issue, RECEIPT);
+  }
+
+  public CompletableFuture<List<ItemResult<Receipt>>> issue(List<SupplyRequest> issues) {
+    return batch("issues/batch", issues, RECEIPTS);
+  }
+
+  public CompletableFuture<Receipt> redeem(SupplyRequest redemption) {
+    return post("redemptions", redemption, RECEIPT);
+  }
+
+  public CompletableFuture<List<ItemResult<Receipt>>> redeem(List<SupplyRequest> redemptions) {
+    return batch("redemptions/batch", redemptions, RECEIPTS);
+  }
+
+  /** Ends an instruction now if it holds no lock, and otherwise if its attempt fails. */
+  public CompletableFuture<InstructionState> cancel(String reference) {
+    return post(instructionPath(reference) + "/cancel", Map.of(), STATE);
+  }
+
+  public CompletableFuture<InstructionState> lookUp(String reference) {
+    return get(Session.Lane.LOOKUPS, instructionPath(reference), STATE);
+  }
+
+  /** Up to {@code limit} of the outcomes that follow the event numbered {@code after}. */
+  public CompletableFuture<Outcome.Page> events(long after, int limit) {
+    return get(Session.Lane.LOOKUPS, "events?after=" + after + "&limit=" + limit, EVENTS);
+  }
+
+  /**
+   * Gives the listener every outcome that follows the event numbered {@code after}, or 0 for all.
+   */
+  public Subscription follow(long after, Consumer<Outcome> listener) {
+    Subscription subscription = new Subscription(session, after, listener);
+    session.loop().execute(subscription::open);
+    return subscription;
+  }
+
+  public CompletableFuture<BalancePage> balances(BalanceRequest request) {
+    boolean fresh = request.consistency() == Consistency.FRESH;
+    return get(fresh ? Session.Lane.BALANCES : Session.Lane.LOOKUPS, request.path(), BALANCES);
+  }
+
+  /** The view of whichever replica answers; pin the client to ask a given one. A hash is costly. */
+  public CompletableFuture<LedgerStatus> status(boolean withStateHash) {
+    return get(Session.Lane.LOOKUPS, withStateHash ? "status?hash=true" : "status", STATUS);
+  }
+
+  /** Succeeds once a replica has a leader, over the connection that writes will then use. */
+  public CompletableFuture<Done> ready() {
+    return get(Session.Lane.WRITES, "health", DONE);
+  }
+
+  public CompletableFuture<Done> clearAlarms() {
+    return post("alarms/clear", Map.of(), DONE);
+  }
+
+  /**
+   * An operator's word that the pinned replica's disk is the one that it last wrote, so that it may
+   * vote although a peer is gone for good. If the disk is older, acknowledged writes may be lost.
+   */
+  public CompletableFuture<Done> vouchForDisk() {
+    if (session.options().pinned().isEmpty()) {
+      throw new IllegalStateException("vouching is for one replica, so the client must be pinned");
+    }
+    return post("vouch", Map.of(), DONE);
+  }
+
+  /** Fails the calls that are waiting, and ends the subscriptions. */
+  @Override
+  public void close() {
+    if (closed.compareAndSet(false, true)) {
+      onClose.accept(this);
+      session.loop().execute(session::close);
+    }
+  }
+
+  private <T> CompletableFuture<T> get(Session.Lane lane, String path, ObjectReader reader) {
+    return new Call<T>(session, lane, path, null, reader).start();
+  }
+
+  private <T> CompletableFuture<T> post(String path, Object body, ObjectReader reader) {
+    return new Call<T>(
+            session, Session.Lane.WRITES, path, Json.MAPPER.writeValueAsBytes(body), reader)
+        .start();
+  }
+
+  private <T> CompletableFuture<List<ItemResult<T>>> batch(
+      String path, List<?> items, ObjectReader reader) {
+    return new BatchCall<T>(session, path, items, reader).start();
+  }
+
+  private static String instructionPath(String reference) {
+    return "instructions/" + URLEncoder.encode(reference, UTF_8).replace("+", "%20");
+  }
+
+  private static ObjectReader batchReader(Class<?> item) {
+    return Json.MAPPER.readerFor(
+        Json.MAPPER.getTypeFactory().constructParametricType(Batch.Reply.class, item));
+  }
+}

@@ -1,0 +1,55 @@
+package org.tidewater.api.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpStatusClass;
+import java.io.ByteArrayOutputStream;
+import java.util.concurrent.TimeUnit;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.Json;
+
+/** Gathers one reply. */
+final class ReplyBuffer {
+  private static final int MAX_BYTES = 256 << 20;
+
+  private final HttpResponse head;
+  private final ByteArrayOutputStream body = new ByteArrayOutputStream(256);
+
+  ReplyBuffer(HttpResponse head) {
+    this.head = head;
+  }
+
+  void add(ByteBuf content) {
+    if (body.size() + content.readableBytes() > MAX_BYTES) {
+      throw new IllegalStateException("the reply is over " + MAX_BYTES + " bytes");
+    }
+    body.writeBytes(ByteBufUtil.getBytes(content));
+  }
+
+  boolean isSuccess() {
+    return head.status().codeClass() == HttpStatusClass.SUCCESS;
+  }
+
+  HttpHeaders headers() {
+    return head.headers();
+  }
+
+  long retryAfterMillis() {
+    return TimeUnit.SECONDS.toMillis(
+        Math.max(1, head.headers().getInt(HttpHeaderNames.RETRY_AFTER, 1)));
+  }
+
+  byte[] bytes() {
+    return body.toByteArray();
+  }
+
+  /** Throws if the body is not one of the API's errors. */
+  ApiError error() {
+    return requireNonNull(Json.MAPPER.readValue(body.toByteArray(), ApiError.Reply.class).error());
+  }
+}

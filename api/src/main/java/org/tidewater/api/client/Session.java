@@ -1,0 +1,190 @@
+package org.tidewater.api.client;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.AsciiString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.Wire;
+
+/** A client's connections to one ledger, and its choice of replica. Used on its event loop only. */
+final class Session {
+  /** Replies on a connection come in order, so calls that wait for different things stay apart. */
+  enum Lane {
+    WRITES,
+    BALANCES,
+    LOOKUPS
+  }
+
+  private record Route(int replica, Lane lane) {}
+
+  private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int MAX_PATIENCE_FACTOR = 5;
+  private static final long FIRST_BACKOFF_MILLIS = 25;
+  private static final long MAX_BACKOFF_MILLIS = 400;
+
+  private final EventLoop loop;
+  private final SslContext tls;
+  private final ClientProfile profile;
+  private final ClientOptions options;
+  private final String basePath;
+  private final AsciiString authorization;
+  private final Map<Route, Connection> connections = new HashMap<>();
+  private final int replicas;
+  private final long[] shunnedUntilNanos;
+  private final Set<Subscription> subscriptions = new HashSet<>();
+  private int current;
+  private int failuresInARow;
+  private boolean closed;
+
+  Session(EventLoop loop, SslContext tls, ClientProfile profile, ClientOptions options) {
+    this.loop = loop;
+    this.tls = tls;
+    this.profile = profile;
+    this.options = options;
+    this.basePath = Wire.LEDGERS_PATH + profile.ledger() + "/";
+    this.authorization = new AsciiString("Bearer " + profile.token());
+    this.replicas = profile.addresses().size();
+    this.shunnedUntilNanos = new long[replicas];
+    Arrays.fill(shunnedUntilNanos, System.nanoTime());
+    this.current = options.pinned().orElse(0);
+    if (current < 0 || current >= replicas) {
+      throw new IllegalArgumentException(
+          "the replicas of " + profile.ledger() + " are 0 to " + (replicas - 1));
+    }
+  }
+
+  EventLoop loop() {
+    return loop;
+  }
+
+  ClientProfile profile() {
+    return profile;
+  }
+
+  ClientOptions options() {
+    return options;
+  }
+
+  int current() {
+    return current;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  Set<Subscription> subscriptions() {
+    return subscriptions;
+  }
+
+  void later(Runnable task, long delayMillis) {
+    var _ = loop.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /** A POST if it has a body, and otherwise a GET. */
+  FullHttpRequest request(String path, byte @Nullable [] body) {
+    FullHttpRequest request =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1,
+            body == null ? HttpMethod.GET : HttpMethod.POST,
+            basePath + path,
+            body == null ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(body));
+    request
+        .headers()
+        .add(HttpHeaderNames.HOST, profile.addresses().get(current))
+        .add(HttpHeaderNames.AUTHORIZATION, authorization)
+        .add(Wire.HEARTBEAT_HEADER, "on");
+    if (body != null) {
+      request
+          .headers()
+          .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+          .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+    }
+    return request;
+  }
+
+  /** The shared connection to the current replica. */
+  Connection connection(Lane lane) {
+    Route route = new Route(current, lane);
+    Connection connection = connections.get(route);
+    if (connection == null || connection.isClosed()) {
+      connection = connect();
+      connections.put(route, connection);
+    }
+    return connection;
+  }
+
+  /** A new connection to the current replica, which the caller closes. */
+  Connection connect() {
+    Connection connection = new Connection(loop, this::patience);
+    connection.connect(tls, ClientProfile.socketAddress(profile.addresses().get(current)));
+    return connection;
+  }
+
+  /** Follows a follower's hint to the leader, which saves forwarding every write. */
+  void answered(int replica, HttpHeaders headers) {
+    failuresInARow = 0;
+    int leader = headers.getInt(Wire.LEADER_HEADER, -1);
+    if (replica == current
+        && leader >= 0
+        && leader < replicas
+        && headers.getInt(Wire.REPLICA_HEADER, -1) == replica
+        && System.nanoTime() - shunnedUntilNanos[leader] >= 0) {
+      moveTo(leader);
+    }
+  }
+
+  void failed(int replica) {
+    shunnedUntilNanos[replica] = System.nanoTime() + SHUN_NANOS;
+    if (replica == current) {
+      failuresInARow++;
+      moveTo((replica + 1) % replicas);
+    }
+  }
+
+  /** Nothing until each replica has been tried once, and then more with each round. */
+  long backoffMillis(int failedAttempts) {
+    int rounds = options.pinned().isPresent() ? failedAttempts : failedAttempts / replicas;
+    return Math.min(MAX_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS * rounds);
+  }
+
+  void close() {
+    closed = true;
+    List.copyOf(subscriptions).forEach(Subscription::close);
+    connections.values().forEach(open -> open.close(new IOException("the client was closed")));
+  }
+
+  /** Grows while every replica fails, so that a slow ledger is not buried in handshakes. */
+  private Duration patience() {
+    if (!options.retries() || options.pinned().isPresent()) {
+      return options.timeout();
+    }
+    return options
+        .silence()
+        .multipliedBy(Math.min(MAX_PATIENCE_FACTOR, 1 + failuresInARow / replicas));
+  }
+
+  private void moveTo(int replica) {
+    if (options.pinned().isEmpty() && replica != current) {
+      current = replica;
+      loop.execute(() -> List.copyOf(subscriptions).forEach(Subscription::followSession));
+    }
+  }
+}

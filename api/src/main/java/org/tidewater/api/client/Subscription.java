@@ -1,0 +1,193 @@
+package org.tidewater.api.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Outcome;
+import org.tidewater.api.json.Wire;
+import tools.jackson.databind.ObjectReader;
+
+/** A client's outcomes, in order, with no gap or repeat whichever replicas fail. */
+public final class Subscription implements AutoCloseable {
+  private static final ByteBuf DATA =
+      Unpooled.unreleasableBuffer(Unpooled.copiedBuffer("data: ", UTF_8));
+  private static final int MAX_LINE_BYTES = 4 << 10;
+  private static final ObjectReader OUTCOME = Json.MAPPER.readerFor(Outcome.class);
+
+  private final Session session;
+  private final Consumer<Outcome> listener;
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private volatile long last;
+  private @Nullable Stream stream;
+  private int failedAttempts;
+
+  Subscription(Session session, long after, Consumer<Outcome> listener) {
+    this.session = session;
+    this.last = after;
+    this.listener = listener;
+  }
+
+  /** The number of the last event that the listener took. */
+  public long last() {
+    return last;
+  }
+
+  /**
+   * Completes on {@link #close}. Fails if the cursor or token is refused, or the listener throws.
+   */
+  public CompletableFuture<Void> ended() {
+    return ended;
+  }
+
+  @Override
+  public void close() {
+    if (ended.complete(null)) {
+      session.loop().execute(this::release);
+    }
+  }
+
+  void open() {
+    if (session.isClosed()) {
+      ended.complete(null);
+    }
+    if (ended.isDone() || stream != null) {
+      return;
+    }
+    session.subscriptions().add(this);
+    FullHttpRequest request = session.request("events/stream", null);
+    request.headers().add(Wire.LAST_EVENT_HEADER, last);
+    stream = new Stream(session.current(), session.connect());
+    stream.connection.send(request, stream);
+  }
+
+  /**
+   * Moves with the session's calls: away from a failed replica, or to the leader, which knows
+   * first.
+   */
+  void followSession() {
+    if (stream != null && stream.replica != session.current()) {
+      drop();
+      open();
+    }
+  }
+
+  private void drop() {
+    Stream dropped = stream;
+    stream = null;
+    if (dropped != null) {
+      dropped.connection.close(new IOException("no longer needed"));
+    }
+  }
+
+  private void release() {
+    session.subscriptions().remove(this);
+    drop();
+  }
+
+  private void fail(Throwable cause) {
+    ended.completeExceptionally(cause);
+    release();
+  }
+
+  /** One replica's stream of server-sent events. */
+  private final class Stream implements Exchange {
+    private final int replica;
+    private final Connection connection;
+    private final ByteBuf line = Unpooled.wrappedBuffer(new byte[MAX_LINE_BYTES]).clear();
+    private @Nullable ReplyBuffer refusal;
+
+    Stream(int replica, Connection connection) {
+      this.replica = replica;
+      this.connection = connection;
+    }
+
+    @Override
+    public void onHead(HttpResponse head) {
+      ReplyBuffer reply = new ReplyBuffer(head);
+      if (reply.isSuccess()) {
+        failedAttempts = 0;
+        session.answered(replica, head.headers());
+      } else {
+        refusal = reply;
+      }
+    }
+
+    @Override
+    public void onContent(ByteBuf content) {
+      if (refusal != null) {
+        refusal.add(content);
+        return;
+      }
+      while (content.isReadable() && !ended.isDone()) {
+        int length = content.bytesBefore((byte) '\n');
+        // A line too long for the buffer throws, which drops the connection.
+        line.writeBytes(content, length < 0 ? content.readableBytes() : length + 1);
+        if (length >= 0) {
+          if (line.readableBytes() > DATA.readableBytes()
+              && ByteBufUtil.equals(line, 0, DATA, 0, DATA.readableBytes())) {
+            deliver(
+                OUTCOME.readValue(
+                    line.array(),
+                    DATA.readableBytes(),
+                    line.readableBytes() - DATA.readableBytes()));
+          }
+          line.clear();
+        }
+      }
+    }
+
+    @Override
+    public void onEnd() {
+      ApiError error;
+      try {
+        error = refusal == null ? null : refusal.error();
+      } catch (RuntimeException e) {
+        onLost(e, true);
+        return;
+      }
+      if (error != null && !error.retry()) {
+        fail(new ApiException(error));
+      } else {
+        onLost(new IOException(error == null ? "the stream ended" : error.message()), true);
+      }
+    }
+
+    @Override
+    public void onLost(Throwable cause, boolean sent) {
+      if (this != stream) {
+        return;
+      }
+      drop();
+      session.failed(replica);
+      if (session.options().retries()) {
+        session.later(Subscription.this::open, session.backoffMillis(++failedAttempts));
+      } else {
+        fail(new ApiException(ErrorCode.UNAVAILABLE, null, String.valueOf(cause.getMessage())));
+      }
+    }
+
+    private void deliver(Outcome outcome) {
+      try {
+        if (outcome.event() != last + 1) {
+          throw new IllegalStateException("event " + outcome.event() + " followed event " + last);
+        }
+        listener.accept(outcome);
+        last = outcome.event();
+      } catch (RuntimeException e) {
+        fail(e);
+      }
+    }
+  }
+}

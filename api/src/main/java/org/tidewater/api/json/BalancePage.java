@@ -1,0 +1,49 @@
+package org.tidewater.api.json;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.text.Decimals;
+import org.tidewater.protocol.value.Asset;
+
+/**
+ * One snapshot of one ledger.
+ *
+ * @param totals the sum over all that was asked for; for the whole ledger, its omnibus
+ * @param parentPositions for each tree with a parent, how many of that parent's messages are booked
+ * @param next the cursor of the next page, absent on the last
+ */
+public record BalancePage(
+    Consistency consistency,
+    List<Holding> totals,
+    List<Account> accounts,
+    Positions parentPositions,
+    @Nullable String next) {
+
+  /**
+   * One account, rolled up if it is not a leaf. A child's omnibus is {@code @child}.
+   *
+   * @param linkPosition for a child's omnibus, how many messages that child has been sent
+   */
+  public record Account(
+      String account, boolean leaf, List<Holding> holdings, @Nullable Long linkPosition) {}
+
+  /**
+   * One asset's figures.
+   *
+   * @param balance settled, including what is locked
+   * @param since in a child's omnibus, the link position of the last settlement that changed it
+   */
+  public record Holding(
+      String asset, String balance, String locked, String available, @Nullable Long since) {
+    public long balanceUnits() {
+      return Decimals.parse(Asset.of(asset), balance).units();
+    }
+
+    public long lockedUnits() {
+      return Decimals.parse(Asset.of(asset), locked).units();
+    }
+  }
+
+  /** A link position in each tree. */
+  public record Positions(@Nullable Long securities, @Nullable Long cash) {}
+}

@@ -1,0 +1,68 @@
+package org.tidewater.api.json;
+
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
+
+/**
+ * Why a request failed. The names are stable. Only {@link #UNKNOWN_OUTCOME} may have changed
+ * anything.
+ */
+public enum ErrorCode {
+  MALFORMED_REQUEST(400),
+  UNKNOWN_FIELD(400),
+  MISSING_FIELD(400),
+  INVALID_VALUE(400),
+  UNAUTHENTICATED(401),
+  FORBIDDEN(403),
+  NOT_FOUND(404),
+  METHOD_NOT_ALLOWED(405),
+  REQUEST_TOO_LARGE(413),
+  CURSOR_EXPIRED(410),
+  CURSOR_AHEAD(422),
+
+  UNKNOWN_REFERENCE(404),
+  REFERENCE_CONFLICT(409),
+  TICKET_IN_USE(409),
+  UNKNOWN_ACCOUNT(422),
+  NOT_A_LEAF(422),
+  UNDER_A_LEAF(422),
+  OMNIBUS_ACCOUNT(422),
+  SAME_ACCOUNT(422),
+  TOO_MANY_ACCOUNTS(422),
+  ASSET_NOT_HELD_HERE(422),
+  NOT_A_ROOT(422),
+  INSUFFICIENT_BALANCE(422),
+  AMOUNT_TOO_LARGE(422),
+  DEADLINE_TOO_NEAR(422),
+  DEADLINE_TOO_FAR(422),
+  TICKET_REQUIRED(422),
+  TICKET_UNEXPECTED(422),
+  TICKET_MISMATCH(422),
+  OWN_TICKET(422),
+  NOT_INTERNAL(422),
+
+  OVERLOADED(429),
+  /** No replica with a leader was reached. */
+  UNAVAILABLE(503),
+  NOT_FRESH(503),
+  FROZEN(503),
+  /** The write may or may not take effect. Sending it again, to any replica, is safe. */
+  UNKNOWN_OUTCOME(504),
+  INTERNAL_ERROR(500),
+  /** A code from a later version of the server. */
+  @JsonEnumDefaultValue
+  OTHER(500);
+
+  private final int httpStatus;
+
+  ErrorCode(int httpStatus) {
+    this.httpStatus = httpStatus;
+  }
+
+  public int httpStatus() {
+    return httpStatus;
+  }
+
+  public boolean isWorthRetrying() {
+    return httpStatus == 429 || httpStatus > 500;
+  }
+}

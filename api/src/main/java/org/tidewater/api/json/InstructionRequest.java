@@ -1,0 +1,134 @@
+package org.tidewater.api.json;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.text.Decimals;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Tree;
+
+/**
+ * A trade if it has both legs, and a one-leg transfer otherwise. A leg has one account or a list of
+ * allocations. A trade's cash account, if left out, is its securities account.
+ *
+ * @param priority from 0, the default, to 9; when funds are short, higher goes first
+ * @param internal for a trade inside one institution: how many ledgers up the one that decides is
+ * @param ticket sent by a trade's buyer and a transfer's payer; the other party is given it
+ */
+public record InstructionRequest(
+    String reference,
+    Side side,
+    @Nullable String isin,
+    @Nullable String quantity,
+    @Nullable String amount,
+    @Nullable String currency,
+    String deadline,
+    @Nullable String securitiesAccount,
+    @Nullable String cashAccount,
+    @Nullable List<Share> securitiesAllocations,
+    @Nullable List<Share> cashAllocations,
+    @Nullable Integer priority,
+    @Nullable Integer internal,
+    @Nullable String ticket) {
+
+  /** Which way the securities go, or a cash payment's cash. */
+  public enum Side {
+    DELIVER,
+    RECEIVE
+  }
+
+  /** One account's allocation in a block. */
+  public record Share(String account, String amount) {}
+
+  public static Builder deliver(String reference, Instant deadline) {
+    return new Builder(reference, Side.DELIVER, deadline);
+  }
+
+  public static Builder receive(String reference, Instant deadline) {
+    return new Builder(reference, Side.RECEIVE, deadline);
+  }
+
+  /** Takes amounts in whole shares or minor units, and spells them at each asset's scale. */
+  public static final class Builder {
+    private record Part(
+        @Nullable String asset,
+        @Nullable String total,
+        @Nullable String account,
+        @Nullable List<Share> shares) {
+      static final Part ABSENT = new Part(null, null, null, null);
+    }
+
+    private final String reference;
+    private final Side side;
+    private final Instant deadline;
+    private Part securities = Part.ABSENT;
+    private Part cash = Part.ABSENT;
+    private @Nullable Integer priority;
+    private @Nullable Integer internal;
+    private @Nullable String ticket;
+
+    private Builder(String reference, Side side, Instant deadline) {
+      this.reference = reference;
+      this.side = side;
+      this.deadline = deadline;
+    }
+
+    /** Sets the securities leg or the cash leg, whichever the asset belongs to. */
+    public Builder leg(Asset asset, long units, String account) {
+      return set(asset, new Part(asset.code(), Decimals.format(asset, units), account, null));
+    }
+
+    /** Sets a leg that is shared among up to 1,000 accounts, in the map's order. */
+    public Builder block(Asset asset, Map<String, Long> unitsByAccount) {
+      List<Share> shares = new ArrayList<>();
+      unitsByAccount.forEach(
+          (account, units) -> shares.add(new Share(account, Decimals.format(asset, units))));
+      long total = unitsByAccount.values().stream().reduce(0L, Math::addExact);
+      return set(asset, new Part(asset.code(), Decimals.format(asset, total), null, shares));
+    }
+
+    public Builder priority(@Nullable Integer priority) {
+      this.priority = priority;
+      return this;
+    }
+
+    public Builder internal(@Nullable Integer stepsUp) {
+      this.internal = stepsUp;
+      return this;
+    }
+
+    public Builder ticket(@Nullable String ticket) {
+      this.ticket = ticket;
+      return this;
+    }
+
+    public InstructionRequest build() {
+      return new InstructionRequest(
+          reference,
+          side,
+          securities.asset,
+          securities.total,
+          cash.total,
+          cash.asset,
+          deadline.toString(),
+          securities.account,
+          cash.account,
+          securities.shares,
+          cash.shares,
+          priority,
+          internal,
+          ticket);
+    }
+
+    private Builder set(Asset asset, Part part) {
+      if (asset.tree() == Tree.SECURITIES) {
+        securities = part;
+      } else {
+        cash = part;
+      }
+      return this;
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package org.tidewater.api.json;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a ledger knows of an instruction. Exactly one of the last four holds what was asked for.
+ *
+ * @param ticket for a trade's seller and a transfer's receiver
+ * @param dueAt while it holds a lock, when it becomes overdue
+ * @param event the number of its outcome, once it has one
+ */
+public record InstructionState(
+    String reference,
+    InstructionStatus status,
+    boolean cancelRequested,
+    @Nullable String ticket,
+    @Nullable Instant dueAt,
+    @Nullable Long event,
+    @Nullable Instant finishedAt,
+    @Nullable InstructionRequest instruction,
+    @Nullable MoveRequest move,
+    @Nullable SupplyRequest issue,
+    @Nullable SupplyRequest redemption) {}

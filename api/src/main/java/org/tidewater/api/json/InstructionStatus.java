@@ -1,0 +1,20 @@
+package org.tidewater.api.json;
+
+/** Where an instruction stands. The last three are outcomes, and never change. */
+public enum InstructionStatus {
+  /** This party cannot pay its side yet. Nothing is locked. */
+  SHORT,
+  /** Funded, and waiting for the other party or the next attempt. Nothing is locked. */
+  PENDING,
+  LOCKED,
+  /** Still locked past this ledger's rung, because it has not heard the outcome. */
+  OVERDUE,
+  SETTLED,
+  /** No attempt can start any more, and this party has paid nothing. */
+  EXPIRED,
+  CANCELLED;
+
+  public boolean isFinal() {
+    return this == SETTLED || this == EXPIRED || this == CANCELLED;
+  }
+}

@@ -1,0 +1,65 @@
+package org.tidewater.api.json;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's own view of itself and its ledger.
+ *
+ * @param replica its place among the ledger's replicas, from 0, as is {@code leader}
+ * @param backlog requests submitted here that have no answer yet
+ * @param lastEvent the number of the caller's newest event
+ * @param alarms how often each has been raised since they were last cleared
+ * @param stateHash if asked for; equal on replicas at one {@code appliedIndex}
+ */
+public record LedgerStatus(
+    String ledger,
+    int replica,
+    Phase role,
+    @Nullable Integer leader,
+    int term,
+    long appliedIndex,
+    int backlog,
+    long lastEvent,
+    boolean frozen,
+    Map<String, Long> alarms,
+    List<String> stalledLinks,
+    Work work,
+    @Nullable String stateHash) {
+
+  /** A replica counts as failed until it is a follower or the leader. */
+  public enum Phase {
+    PROBING,
+    CATCHING_UP,
+    FOLLOWER,
+    LEADER
+  }
+
+  /**
+   * The sizes of the ledger's tables.
+   *
+   * @param overdueLocks locks past their rung
+   * @param matching records held as the ledger that decides
+   * @param unacknowledged messages in all outboxes
+   * @param settledLocks locks ended by a settlement since the ledger began; likewise refunded
+   */
+  public record Work(
+      int accounts,
+      int openInstructions,
+      int expects,
+      int locks,
+      int overdueLocks,
+      int matching,
+      long unacknowledged,
+      long settledLocks,
+      long refundedLocks) {}
+
+  public boolean isLeader() {
+    return role == Phase.LEADER;
+  }
+
+  public boolean isCaughtUp() {
+    return role == Phase.LEADER || role == Phase.FOLLOWER;
+  }
+}

@@ -1,0 +1,27 @@
+package org.tidewater.api.json;
+
+/** The limits and headers on which client and server agree. */
+public final class Wire {
+  public static final int MAX_BODY_BYTES = 1 << 20;
+  public static final int MAX_BATCH_ITEMS = 1_000;
+  public static final int MAX_PAGE_SIZE = 10_000;
+  public static final int DEFAULT_PAGE_SIZE = 1_000;
+
+  /** How often a replica that has a leader shows a waiting client that it is alive. */
+  public static final long HEARTBEAT_MILLIS = 400;
+
+  public static final String LEDGERS_PATH = "/v1/ledgers/";
+
+  /** In a request: asks for heartbeats, as {@code 102 Processing}, until the reply. */
+  public static final String HEARTBEAT_HEADER = "tidewater-heartbeat";
+
+  /** In a follower's reply: its own place among the ledger's replicas. */
+  public static final String REPLICA_HEADER = "tidewater-replica";
+
+  /** In a follower's reply: the leader's place. */
+  public static final String LEADER_HEADER = "tidewater-leader";
+
+  public static final String LAST_EVENT_HEADER = "last-event-id";
+
+  private Wire() {}
+}

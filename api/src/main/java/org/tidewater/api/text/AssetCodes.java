@@ -1,0 +1,72 @@
+package org.tidewater.api.text;
+
+import java.util.Currency;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.apache.commons.validator.routines.checkdigit.ISINCheckDigit;
+import org.tidewater.protocol.value.Asset;
+
+/** The checks on an asset's code that go beyond its shape. */
+public final class AssetCodes {
+  private static final int ISIN_LENGTH = 12;
+  private static final int CURRENCY_LENGTH = 3;
+
+  /** Leaves out codes such as XAU and XXX, for which ISO 4217 defines no minor unit. */
+  private static final Map<Asset, Integer> CURRENCY_SCALES =
+      Currency.getAvailableCurrencies().stream()
+          .filter(currency -> currency.getDefaultFractionDigits() >= 0)
+          .collect(
+              Collectors.toUnmodifiableMap(
+                  currency -> Asset.of(currency.getCurrencyCode()),
+                  Currency::getDefaultFractionDigits));
+
+  private AssetCodes() {}
+
+  /** An ISIN or a currency. */
+  public static Asset parse(String code) {
+    return switch (code.length()) {
+      case ISIN_LENGTH -> isin(code);
+      case CURRENCY_LENGTH -> currency(code);
+      default ->
+          throw new IllegalArgumentException(
+              "an asset is a 12-character ISIN or a 3-letter currency code");
+    };
+  }
+
+  public static Asset isin(String code) {
+    Asset asset =
+        shaped(
+            code,
+            ISIN_LENGTH,
+            "an ISIN is 2 capital letters, 9 capital letters or digits, and a check digit");
+    if (!ISINCheckDigit.ISIN_CHECK_DIGIT.isValid(code)) {
+      throw new IllegalArgumentException("the ISIN's check digit is wrong");
+    }
+    return asset;
+  }
+
+  public static Asset currency(String code) {
+    String rule = "a currency is an ISO 4217 code in capitals, such as USD";
+    Asset asset = shaped(code, CURRENCY_LENGTH, rule);
+    if (!CURRENCY_SCALES.containsKey(asset)) {
+      throw new IllegalArgumentException(rule);
+    }
+    return asset;
+  }
+
+  /** How many decimals the asset's amounts have: ISO 4217's for a currency, and none otherwise. */
+  public static int scale(Asset asset) {
+    return CURRENCY_SCALES.getOrDefault(asset, 0);
+  }
+
+  private static Asset shaped(String code, int length, String rule) {
+    if (code.length() != length) {
+      throw new IllegalArgumentException(rule);
+    }
+    try {
+      return Asset.of(code);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(rule, e);
+    }
+  }
+}

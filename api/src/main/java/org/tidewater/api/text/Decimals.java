@@ -1,0 +1,45 @@
+package org.tidewater.api.text;
+
+import java.math.BigDecimal;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+
+/** Amounts as decimal strings at their asset's scale. Nothing is ever rounded. */
+public final class Decimals {
+  private static final int MAX_LENGTH = 40;
+
+  private Decimals() {}
+
+  public static String format(Asset asset, long units) {
+    return BigDecimal.valueOf(units, AssetCodes.scale(asset)).toPlainString();
+  }
+
+  /** Reads plain digits with an optional point. Zeros past the scale change nothing, and pass. */
+  public static Amount parse(Asset asset, String text) {
+    if (!isPlain(text)) {
+      throw new IllegalArgumentException(
+          "an amount is digits with an optional decimal point, and no sign, exponent or grouping");
+    }
+    int scale = AssetCodes.scale(asset);
+    BigDecimal units = new BigDecimal(text).movePointRight(scale);
+    if (units.scale() > 0 && units.stripTrailingZeros().scale() > 0) {
+      throw new IllegalArgumentException(
+          asset + " has " + (scale == 0 ? "no" : scale) + " decimals, and nothing is rounded");
+    }
+    try {
+      return new Amount(units.longValueExact());
+    } catch (ArithmeticException e) {
+      throw new IllegalArgumentException(
+          "an amount of " + asset + " is at most " + format(asset, Long.MAX_VALUE), e);
+    }
+  }
+
+  private static boolean isPlain(String text) {
+    int point = text.indexOf('.');
+    boolean plain = text.length() <= MAX_LENGTH && point != 0 && point != text.length() - 1;
+    for (int i = 0; plain && i < text.length(); i++) {
+      plain = i == point || (text.charAt(i) >= '0' && text.charAt(i) <= '9');
+    }
+    return plain;
+  }
+}
