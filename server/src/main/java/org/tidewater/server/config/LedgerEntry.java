@@ -1,0 +1,34 @@
+package org.tidewater.server.config;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.config.ReplicaConfig;
+import org.tidewater.replica.port.HostId;
+
+/**
+ * One ledger of which a loop holds a replica.
+ *
+ * @param replicas the hosts of its three or five replicas, in the same order in every file
+ * @param neighbours the same list for each neighbour
+ */
+public record LedgerEntry(
+    LedgerName name,
+    Role role,
+    @Nullable Branch securities,
+    @Nullable Branch cash,
+    @Nullable LedgerName otherRoot,
+    List<HostId> replicas,
+    Map<LedgerName, List<HostId>> neighbours) {
+
+  ReplicaConfig toReplicaConfig(Ladder ladder, Limits limits) {
+    LedgerConfig ledger = new LedgerConfig(name, role, securities, cash, otherRoot, ladder, limits);
+    return new ReplicaConfig(ledger, replicas, neighbours);
+  }
+}

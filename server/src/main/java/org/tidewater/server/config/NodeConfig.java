@@ -1,0 +1,49 @@
+package org.tidewater.server.config;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.config.Tuning;
+
+/**
+ * One process of one operator. Files are named relative to the configuration's own folder.
+ *
+ * @param operator which of {@code operators} this process belongs to
+ * @param credentials the file that lists who may call the API
+ * @param ladder the same across the network
+ * @param limits the same on every replica of a ledger
+ */
+public record NodeConfig(
+    int version,
+    String operator,
+    String certificate,
+    String privateKey,
+    String credentials,
+    String dataDirectory,
+    Map<String, OperatorConfig> operators,
+    List<LoopConfig> loops,
+    Ladder ladder,
+    Limits limits,
+    Tuning tuning) {
+  public static final int VERSION = 1;
+
+  public NodeConfig {
+    operators = Collections.unmodifiableMap(new TreeMap<>(operators));
+    loops = List.copyOf(loops);
+    new PlacementRules(operator, operators).check(loops);
+    for (LoopConfig loop : loops) {
+      loop.ledgers().forEach(ledger -> ledger.toReplicaConfig(ladder, limits));
+    }
+  }
+
+  public HostConfig hostConfig(LoopConfig loop) {
+    return new HostConfig(
+        loop.host(),
+        loop.ledgers().stream().map(ledger -> ledger.toReplicaConfig(ladder, limits)).toList(),
+        tuning);
+  }
+}

@@ -1,0 +1,55 @@
+package org.tidewater.server.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.tidewater.replica.port.Disk;
+import org.tidewater.replica.port.HostId;
+
+/** A process's data: one folder for each host, under a lock that ends with the process. */
+public final class DataDirectory implements Closeable {
+  private final Path path;
+  private final FileChannel lockFile;
+
+  private DataDirectory(Path path, FileChannel lockFile) {
+    this.path = path;
+    this.lockFile = lockFile;
+  }
+
+  /** Creates the folder if need be. Fails if another process is using it. */
+  public static DataDirectory lock(Path path) throws IOException {
+    createDurably(path.toAbsolutePath());
+    FileChannel lockFile = FileChannel.open(path.resolve(".lock"), CREATE, WRITE);
+    if (lockFile.tryLock() == null) {
+      lockFile.close();
+      throw new IOException(path + " is in use by another process");
+    }
+    return new DataDirectory(path, lockFile);
+  }
+
+  public Disk disk(HostId host) throws IOException {
+    Path folder = path.resolve(host.value()).toAbsolutePath();
+    createDurably(folder);
+    return new FileDisk(folder);
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockFile.close();
+  }
+
+  private static void createDurably(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      Path parent = Objects.requireNonNull(folder.getParent());
+      createDurably(parent);
+      PrivateFiles.createDirectories(folder);
+      FileDisk.syncDirectory(parent);
+    }
+  }
+}

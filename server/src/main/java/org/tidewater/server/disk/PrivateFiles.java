@@ -1,0 +1,28 @@
+package org.tidewater.server.disk;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/** Files and folders that only their owner can read, from the moment that they exist. */
+public final class PrivateFiles {
+  static final FileAttribute<?> FILE = permissions("rw-------");
+  private static final FileAttribute<?> FOLDER = permissions("rwx------");
+
+  private PrivateFiles() {}
+
+  /** Fails if the file exists, so that a key is never overwritten. */
+  public static void write(Path file, String text) throws IOException {
+    Files.writeString(Files.createFile(file, FILE), text);
+  }
+
+  public static Path createDirectories(Path directory) throws IOException {
+    return Files.createDirectories(directory, FOLDER);
+  }
+
+  private static FileAttribute<?> permissions(String mode) {
+    return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode));
+  }
+}

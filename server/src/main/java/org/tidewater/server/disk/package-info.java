@@ -1,0 +1,5 @@
+/** The disk port: real files. */
+@NullMarked
+package org.tidewater.server.disk;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,111 @@
+package org.tidewater.server.loop;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.tidewater.replica.port.Clock;
+import org.tidewater.server.config.Address;
+
+/**
+ * One thread that takes all the input that is ready, then runs one turn, and repeats. The busier it
+ * is, the more each turn's one sync covers.
+ */
+public final class EventLoop implements AutoCloseable {
+  private static final boolean EPOLL = Epoll.isAvailable();
+  private static final long DO_NOT_WAIT = -1;
+  private static final long LONGEST_WAIT_MILLIS = 1_000;
+
+  private final Clock clock;
+  private final Thread thread;
+  private final ManualIoEventLoop netty;
+  private LongSupplier turn = () -> Long.MAX_VALUE;
+
+  /** Starts the thread. An exception that ends it goes to {@code onFailure}. */
+  public EventLoop(String name, Clock clock, Consumer<Throwable> onFailure) {
+    this.clock = clock;
+    thread = new FastThreadLocalThread(this::run, name);
+    thread.setUncaughtExceptionHandler((_, error) -> onFailure.accept(error));
+    netty =
+        new ManualIoEventLoop(
+            thread, EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    thread.start();
+  }
+
+  /**
+   * Sets what runs after each round of input. It returns the monotonic time when it is next due.
+   */
+  public void drive(LongSupplier turn) {
+    netty.execute(() -> this.turn = turn);
+  }
+
+  public EventExecutor executor() {
+    return netty;
+  }
+
+  /** Listens until the loop closes. It blocks, so call it from another thread. */
+  public void listen(Address address, Consumer<Channel> onAccept) throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(netty)
+            .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(initializer(onAccept))
+            .bind(address.resolve())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException("cannot listen on " + address + ": " + bound.cause(), bound.cause());
+    }
+  }
+
+  /** For connections that live on this loop. */
+  public Bootstrap dialler(Consumer<Channel> onCreate) {
+    return new Bootstrap()
+        .group(netty)
+        .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+        .option(ChannelOption.TCP_NODELAY, true)
+        .handler(initializer(onCreate));
+  }
+
+  /** Closes every connection, and waits for the thread to end. */
+  @Override
+  public void close() {
+    netty.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+  }
+
+  private void run() {
+    long dueMillis = 0;
+    while (!netty.isTerminated()) {
+      long waitMillis = Math.min(dueMillis - clock.monotonicMillis(), LONGEST_WAIT_MILLIS);
+      netty.run(waitMillis <= 0 ? DO_NOT_WAIT : TimeUnit.MILLISECONDS.toNanos(waitMillis));
+      dueMillis = netty.isShuttingDown() ? 0 : turn.getAsLong();
+    }
+  }
+
+  private static ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        setUp.accept(channel);
+      }
+    };
+  }
+}

@@ -1,0 +1,55 @@
+package org.tidewater.server.metrics;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tidewater.ledger.view.Health;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.Replica;
+import org.tidewater.replica.port.Clock;
+
+/** Logs each change in a ledger's alarms, overdue locks and stalled links. Used on the loop. */
+public final class AlarmLog {
+  private static final Logger LOG = LoggerFactory.getLogger(AlarmLog.class);
+
+  private final List<Replica> replicas;
+  private final Clock clock;
+  private final Map<LedgerName, SortedSet<String>> logged = new HashMap<>();
+
+  public AlarmLog(List<Replica> replicas, Clock clock) {
+    this.replicas = replicas;
+    this.clock = clock;
+  }
+
+  public void check() {
+    for (Replica replica : replicas) {
+      // While it catches up, its books are old and every lock in them would look overdue.
+      if (replica.status().isCaughtUp()) {
+        check(replica.name(), troubles(replica.inspect().health(clock.wallMillis())));
+      }
+    }
+  }
+
+  private void check(LedgerName ledger, SortedSet<String> troubles) {
+    SortedSet<String> before = logged.put(ledger, troubles);
+    if (!troubles.isEmpty() && !troubles.equals(before)) {
+      LOG.warn("{} has alarms: {}", ledger, String.join(", ", troubles));
+    } else if (troubles.isEmpty() && before != null && !before.isEmpty()) {
+      LOG.info("{} has no alarm any more", ledger);
+    }
+  }
+
+  private static SortedSet<String> troubles(Health health) {
+    SortedSet<String> troubles = new TreeSet<>();
+    health.alarms().keySet().forEach(alarm -> troubles.add(alarm.name()));
+    health.stalledLinks().forEach(neighbour -> troubles.add("STALLED link to " + neighbour));
+    if (health.overdueLocks() > 0) {
+      troubles.add("OVERDUE locks");
+    }
+    return troubles;
+  }
+}

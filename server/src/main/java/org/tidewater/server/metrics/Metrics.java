@@ -1,0 +1,118 @@
+package org.tidewater.server.metrics;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.ledger.view.Health;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.Host;
+import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.HostStats;
+import org.tidewater.replica.answer.ReplicaStatus;
+import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.config.ReplicaConfig;
+import org.tidewater.replica.port.Clock;
+import org.tidewater.replica.port.HostId;
+import org.tidewater.server.peer.PeerNetwork;
+
+/**
+ * One replica's figures in Prometheus's text format. They are read when asked for, so they cost a
+ * trade nothing. The only names in them are the ledger's own and its neighbours'.
+ */
+public record Metrics(
+    Host host, HostConfig config, PeerNetwork network, Clock clock, Instant certificateExpiry) {
+
+  /** Call it on the host's loop. */
+  public String scrape(LedgerName ledger) {
+    Replica replica = Objects.requireNonNull(host.replica(ledger));
+    ReplicaConfig placement =
+        config.replicas().stream().filter(r -> r.name().equals(ledger)).findAny().orElseThrow();
+    Health health = replica.inspect().health(clock.wallMillis());
+    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    try {
+      registry.config().commonTags("ledger", ledger.value());
+      Page page = new Page(registry);
+      addReplica(page, replica.status());
+      addLedger(page, health);
+      addLinks(page, placement, health);
+      addHost(page, host.stats());
+      return registry.scrape();
+    } finally {
+      registry.close();
+    }
+  }
+
+  private static void addReplica(Page page, ReplicaStatus status) {
+    page.flag("replica.leader", status.isLeader());
+    page.flag("replica.caught.up", status.isCaughtUp());
+    page.flag("replica.knows.leader", status.leader().isPresent());
+    page.gauge("replica.term", status.term());
+    page.gauge("replica.last.index", status.lastIndex());
+    page.gauge("replica.applied.index", status.appliedIndex());
+    page.gauge("replica.backlog", status.backlog());
+  }
+
+  private static void addLedger(Page page, Health health) {
+    page.gauge("open.instructions", health.openInstructions());
+    page.gauge("open.expects", health.expects());
+    page.gauge("open.locks", health.locks());
+    page.gauge("overdue.locks", health.overdueLocks());
+    page.gauge("matching.records", health.matching());
+    page.gauge("unacknowledged.messages", health.unacknowledged());
+    page.counter("locks.settled", health.settledLocks());
+    page.counter("locks.refunded", health.refundedLocks());
+    page.flag("frozen", health.isFrozen());
+    for (Alarm alarm : Alarm.values()) {
+      long raised = health.alarms().getOrDefault(alarm, 0L);
+      page.gauge("alarms", raised, "alarm", alarm.name().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  private void addLinks(Page page, ReplicaConfig placement, Health health) {
+    page.gauge("replicas.connected", connected(placement.members()));
+    placement
+        .neighbours()
+        .forEach((neighbour, hosts) -> {
+          String[] tag = {"neighbour", neighbour.value()};
+          page.gauge("link.connected.replicas", connected(hosts), tag);
+          page.flag("link.stalled", health.stalledLinks().contains(neighbour), tag);
+        });
+  }
+
+  private void addHost(Page page, HostStats stats) {
+    page.counter("host.turns", stats.turns());
+    page.counter("host.syncs", stats.syncs());
+    page.counter("host.logged.bytes", stats.loggedBytes());
+    page.counter("host.snapshots", stats.snapshots());
+    page.counter("host.sent.frames", stats.sentFrames());
+    page.counter("host.refused.frames", stats.refusedFrames());
+    page.counter("host.refused.connections", network.refusedConnections());
+    Runtime runtime = Runtime.getRuntime();
+    page.gauge("heap.used.bytes", runtime.totalMemory() - runtime.freeMemory());
+    page.gauge("certificate.expiry.timestamp.seconds", certificateExpiry.getEpochSecond());
+  }
+
+  private long connected(List<HostId> hosts) {
+    return hosts.stream().filter(network::reaches).count();
+  }
+
+  private record Page(MeterRegistry registry) {
+    void gauge(String name, long value, String... tags) {
+      Gauge.builder("tidewater." + name, () -> value).tags(tags).register(registry);
+    }
+
+    void flag(String name, boolean value, String... tags) {
+      gauge(name, value ? 1 : 0, tags);
+    }
+
+    void counter(String name, long value) {
+      registry.counter("tidewater." + name).increment((double) value);
+    }
+  }
+}

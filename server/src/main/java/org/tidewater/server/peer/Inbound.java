@@ -1,0 +1,89 @@
+package org.tidewater.server.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.protocol.wire.MalformedException;
+import org.tidewater.replica.port.HostId;
+import org.tidewater.server.tls.NodeTls;
+
+/** The receiving end of one connection. It passes nothing on until it knows who is speaking. */
+final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
+  static final long HEARTBEAT_MILLIS = 1_000;
+
+  private final PeerNetwork network;
+  private final NodeTls tls;
+  private final BiConsumer<HostId, byte[]> receiver;
+  private @Nullable HostId from;
+  private boolean refused;
+
+  Inbound(PeerNetwork network, NodeTls tls, BiConsumer<HostId, byte[]> receiver) {
+    this.network = network;
+    this.tls = tls;
+    this.receiver = receiver;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    if (refused) {
+      return;
+    }
+    if (from == null) {
+      identify(context, Hello.decode(ByteBufUtil.getBytes(frame)));
+    } else if (network.isCurrent(from, context.channel())) {
+      receiver.accept(from, ByteBufUtil.getBytes(frame));
+    }
+  }
+
+  private void identify(ChannelHandlerContext context, Hello hello) {
+    SSLSession session = context.pipeline().get(SslHandler.class).engine().getSession();
+    if (!tls.speaksFor(session, hello.from()) || !network.admit(hello, context.channel())) {
+      // The names stay out of the log: they are a stranger's text, and may be a non-neighbour's.
+      refuse(context, "its operator may not connect those two hosts");
+      return;
+    }
+    from = hello.from();
+    IdleStateHandler timer = new IdleStateHandler(0, HEARTBEAT_MILLIS, 0, TimeUnit.MILLISECONDS);
+    context.pipeline().addBefore(context.name(), null, timer);
+    heartbeat(context);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent && context.channel().isWritable()) {
+      heartbeat(context);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    switch (error) {
+      case MalformedException _ -> refuse(context, "unknown greeting; is it another release?");
+      case DecoderException _ -> refuse(context, "no trusted certificate, or a frame too long");
+      default -> {
+        var _ = context.close();
+      }
+    }
+  }
+
+  private void refuse(ChannelHandlerContext context, String reason) {
+    if (!refused) {
+      refused = true;
+      network.refused(context.channel(), reason);
+    }
+    var _ = context.close();
+  }
+
+  private static void heartbeat(ChannelHandlerContext context) {
+    var _ = context.writeAndFlush(context.alloc().buffer(1).writeByte(0));
+  }
+}

@@ -1,0 +1,190 @@
+package org.tidewater.server.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tidewater.server.config.Address;
+import org.tidewater.server.loop.EventLoop;
+import org.tidewater.server.tls.NodeTls;
+
+/**
+ * The connection to one peer. It dials when there is something to send, and drops packets rather
+ * than hold more than a fixed amount for a peer that is slow, paused or gone.
+ */
+final class Outbound {
+  private static final Logger LOG = LoggerFactory.getLogger(Outbound.class);
+
+  private static final int MAX_UNSENT_BYTES = 16 << 20;
+  private static final int MAX_WAITING_BYTES = 256 << 10;
+  private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+  private static final long SILENCE_MILLIS = 5 * Inbound.HEARTBEAT_MILLIS;
+  private static final long FIRST_BACKOFF_MILLIS = 50;
+  private static final long LONGEST_BACKOFF_MILLIS = 500;
+
+  private final Hello hello;
+  private final Address address;
+  private final EventLoop loop;
+  private final NodeTls tls;
+
+  /** Packets for the connection that is being made. They go if it fails. */
+  private final Queue<byte[]> waiting = new ArrayDeque<>();
+
+  private int waitingBytes;
+  private @Nullable Channel up;
+  private @Nullable Future<?> backoff;
+  private boolean dialling;
+  private long backoffMillis;
+  private boolean reportedDown;
+
+  Outbound(Hello hello, Address address, EventLoop loop, NodeTls tls) {
+    this.hello = hello;
+    this.address = address;
+    this.loop = loop;
+    this.tls = tls;
+  }
+
+  void send(byte[] packet) {
+    if (up != null) {
+      if (up.isWritable()) {
+        write(up, packet);
+      }
+      return;
+    }
+    if (waitingBytes < MAX_WAITING_BYTES) {
+      waiting.add(packet);
+      waitingBytes += packet.length;
+    }
+    if (!dialling) {
+      dialling = true;
+      backoff = loop.executor().schedule(this::dial, backoffMillis, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  boolean isUp() {
+    return up != null;
+  }
+
+  /** The peer has just dialled us, so there is no reason to wait before dialling it. */
+  void peerIsBack() {
+    backoffMillis = 0;
+    if (backoff != null && backoff.cancel(false)) {
+      dial();
+    }
+  }
+
+  private void dial() {
+    backoff = null;
+    // Looking a name up can block for seconds, which the loop must not.
+    Thread.startVirtualThread(() -> {
+      InetSocketAddress resolved = address.resolve();
+      if (!loop.executor().isShuttingDown()) {
+        loop.executor().execute(() -> connect(resolved));
+      }
+    });
+  }
+
+  private void connect(InetSocketAddress resolved) {
+    if (resolved.isUnresolved()) {
+      down("its name is not known");
+      return;
+    }
+    ChannelFuture connecting =
+        loop.dialler(channel ->
+                channel
+                    .pipeline()
+                    .addLast(tls.dialling().newHandler(channel.alloc()), new Connection()))
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .option(
+                ChannelOption.WRITE_BUFFER_WATER_MARK,
+                new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES))
+            .connect(resolved);
+    var _ =
+        connecting.addListener(_ -> {
+          if (!connecting.isSuccess()) {
+            down("no connection");
+          }
+        });
+  }
+
+  private void established(Channel channel) {
+    up = channel;
+    write(channel, hello.encode());
+    for (byte[] packet = waiting.poll(); packet != null; packet = waiting.poll()) {
+      write(channel, packet);
+    }
+    waitingBytes = 0;
+  }
+
+  private void down(String reason) {
+    if (!reportedDown && !loop.executor().isShuttingDown()) {
+      reportedDown = true;
+      LOG.info("cannot reach {} at {}: {}", hello.to(), address, reason);
+    }
+    up = null;
+    dialling = false;
+    waiting.clear();
+    waitingBytes = 0;
+    backoffMillis = Math.clamp(2 * backoffMillis, FIRST_BACKOFF_MILLIS, LONGEST_BACKOFF_MILLIS);
+  }
+
+  private static void write(Channel channel, byte[] packet) {
+    ByteBuf frame = channel.alloc().directBuffer(Integer.BYTES + packet.length);
+    var _ = channel.writeAndFlush(frame.writeInt(packet.length).writeBytes(packet));
+  }
+
+  private final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+    private String failure = "it closed the connection";
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof SslHandshakeCompletionEvent handshake) {
+        SslHandler ssl = context.pipeline().get(SslHandler.class);
+        if (handshake.isSuccess() && tls.speaksFor(ssl.engine().getSession(), hello.to())) {
+          context
+              .pipeline()
+              .addFirst(new ReadTimeoutHandler(SILENCE_MILLIS, TimeUnit.MILLISECONDS));
+          established(context.channel());
+        } else {
+          failure = "no TLS handshake with its operator's certificate";
+          var _ = context.close();
+        }
+      }
+    }
+
+    /** A heartbeat, which shows that the peer has accepted us. */
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf heartbeat) {
+      backoffMillis = 0;
+      if (reportedDown) {
+        reportedDown = false;
+        LOG.info("reached {}", hello.to());
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+      failure = error.toString();
+      var _ = context.close();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      down(failure);
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package org.tidewater.server.pki;
+
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Date;
+import java.util.List;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** One operator's certificate authority, which signs that operator's processes and nothing else. */
+public final class Authority {
+  private static final Duration AUTHORITY_LIFE = Duration.ofDays(3_650);
+  private static final Duration PROCESS_LIFE = Duration.ofDays(825);
+
+  /** So that a machine whose clock is behind accepts a new certificate. */
+  private static final Duration BACKDATING = Duration.ofDays(1);
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final String operator;
+  private final KeyPair keys = newKeys();
+  private final X509Certificate certificate;
+
+  /** Draws a new key. */
+  public Authority(String operator) {
+    this.operator = operator;
+    certificate =
+        sign(
+            "authority",
+            keys,
+            AUTHORITY_LIFE,
+            builder ->
+                builder
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
+  }
+
+  /** The authority's own certificate, which neighbours and clients are given, and its key. */
+  public Identity identity() {
+    return new Identity(certificate, keys.getPrivate());
+  }
+
+  /** A new identity for a process that clients reach by these host names or IP addresses. */
+  public Identity issue(Collection<String> hostNames) {
+    KeyPair subject = newKeys();
+    GeneralNames names =
+        new GeneralNames(hostNames.stream().map(Authority::name).toArray(GeneralName[]::new));
+    ExtendedKeyUsage purposes =
+        new ExtendedKeyUsage(
+            List.of(KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth)
+                .toArray(KeyPurposeId[]::new));
+    X509Certificate issued =
+        sign(
+            "node",
+            subject,
+            PROCESS_LIFE,
+            builder ->
+                builder
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                    .addExtension(Extension.extendedKeyUsage, false, purposes)
+                    .addExtension(Extension.subjectAlternativeName, false, names));
+    return new Identity(issued, subject.getPrivate());
+  }
+
+  private interface Extensions {
+    void addTo(X509v3CertificateBuilder builder) throws IOException;
+  }
+
+  private X509Certificate sign(String role, KeyPair subject, Duration life, Extensions extensions) {
+    Instant now = Instant.now();
+    X509v3CertificateBuilder builder =
+        new JcaX509v3CertificateBuilder(
+            distinguishedName("authority"),
+            new BigInteger(127, RANDOM).add(BigInteger.ONE),
+            Date.from(now.minus(BACKDATING)),
+            Date.from(now.plus(life)),
+            distinguishedName(role),
+            subject.getPublic());
+    try {
+      JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
+      builder.addExtension(
+          Extension.subjectKeyIdentifier,
+          false,
+          identifiers.createSubjectKeyIdentifier(subject.getPublic()));
+      builder.addExtension(
+          Extension.authorityKeyIdentifier,
+          false,
+          identifiers.createAuthorityKeyIdentifier(keys.getPublic()));
+      extensions.addTo(builder);
+      PrivateKey key = keys.getPrivate();
+      return new JcaX509CertificateConverter()
+          .getCertificate(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+    } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
+      throw new IllegalStateException("cannot issue a certificate for " + operator, e);
+    }
+  }
+
+  private X500Name distinguishedName(String role) {
+    return new X500NameBuilder().addRDN(BCStyle.O, operator).addRDN(BCStyle.CN, role).build();
+  }
+
+  private static GeneralName name(String host) {
+    byte[] address = NetUtil.createByteArrayFromIpAddressString(host);
+    return address == null
+        ? new GeneralName(GeneralName.dNSName, host)
+        : new GeneralName(GeneralName.iPAddress, NetUtil.bytesToIpAddress(address));
+  }
+
+  private static KeyPair newKeys() {
+    try {
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+      generator.initialize(new ECGenParameterSpec("secp256r1"), RANDOM);
+      return generator.generateKeyPair();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this JDK has no P-256", e);
+    }
+  }
+}

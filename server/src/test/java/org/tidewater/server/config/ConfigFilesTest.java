@@ -1,0 +1,78 @@
+package org.tidewater.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.protocol.ladder.Ladder;
+
+class ConfigFilesTest {
+  @TempDir Path folder;
+
+  @Test
+  void whatIsLeftOutHasItsDefault() throws IOException {
+    NodeConfig config = read(Examples.CUSTODIAN);
+
+    assertThat(config.ladder().hopMillis()).isEqualTo(300);
+    assertThat(config.ladder().skewMillis()).isEqualTo(Ladder.DEFAULT.skewMillis());
+    assertThat(config.limits()).isEqualTo(Limits.DEFAULT);
+  }
+
+  @Test
+  void readsWhatItWritesAndIgnoresAByteOrderMark() throws IOException {
+    NodeConfig config = read(Examples.CUSTODIAN);
+
+    assertThat(read("\uFEFF" + ConfigFiles.toJson(config))).isEqualTo(config);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          "version": 1               | "version": 2             | version: this release reads version 1
+          "version": 1,              | "version": 1             | not JSON, at line 3
+          "dataDirectory": "data",   | ``                       | dataDirectory: this setting is required
+          "dataDirectory": "data"    | "dataDirectory": null    | dataDirectory: this setting is required
+          "hopMillis": 300           | "hopMilis": 300          | ladder.hopMilis: no such setting
+          "hopMillis": 300           | "hopMillis": -1          | ladder: the ladder's margins must be positive
+          "hopMillis": 300           | "hopMillis": 0.5         | ladder.hopMillis:
+          "127.0.0.1:7401"           | "127.0.0.1"              | loops[0].apiListen: an address is HOST:PORT
+          "host": "harbor-0"         | "host": "../harbor-0"    | loops[0]: host is 1 to 100
+          "custodian"                | "broker"                 | loops[0].ledgers[0].role:
+          "operator": "harbor"       | "operator": "alder"      | must be on hosts of this operator
+          "children": ["alder"]      | "children": []           | needs hosts for exactly its neighbours
+          "harbor-1", "harbor-2"]    | "harbor-1", "alder-2"]   | must all belong to one operator
+          "a2.example:1"             | "a2.example:1", "far-0": "f.example:1" | far-0 holds neither a replica nor a neighbour
+          "a2.example:1"             | "a2.example:1", "meridian-0": "f.example:1" | listed under two operators
+          """)
+  void anErrorNamesTheSetting(String good, String bad, String message) {
+    assertThat(Examples.CUSTODIAN).contains(good);
+
+    assertThatThrownBy(() -> read(Examples.CUSTODIAN.replace(good, bad)))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContainingAll("node.json", message);
+  }
+
+  @Test
+  void twoReplicasOfOneLedgerCannotShareAProcess() {
+    String text = Examples.CUSTODIAN;
+    String loop = text.substring(text.indexOf("\"loops\": [") + 10, text.lastIndexOf("],"));
+    String second = loop.replace("\"host\": \"harbor-0\"", "\"host\": \"harbor-1\"");
+
+    assertThatThrownBy(() -> read(text.replace(loop, loop + "," + second)))
+        .hasMessageContaining("harbor: two of its replicas would share this process");
+  }
+
+  private NodeConfig read(String text) throws IOException {
+    return ConfigFiles.readNode(Files.writeString(folder.resolve("node.json"), text));
+  }
+}

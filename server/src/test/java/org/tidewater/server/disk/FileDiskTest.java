@@ -1,0 +1,41 @@
+package org.tidewater.server.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.replica.port.Disk;
+import org.tidewater.replica.port.HostId;
+
+class FileDiskTest {
+  @TempDir Path folder;
+
+  @Test
+  void aRenamedFileReplacesTheOldOneAndIsPrivate() throws IOException {
+    try (DataDirectory data = DataDirectory.lock(folder.resolve("a/data"))) {
+      Disk disk = data.disk(new HostId("h"));
+      disk.open("final").close();
+      try (Disk.File draft = disk.open("draft")) {
+        draft.write(2, ByteBuffer.wrap(new byte[] {7, 8}));
+        draft.sync();
+      }
+      disk.rename("draft", "final");
+      disk.delete("never-there");
+
+      assertThat(disk.list()).containsExactly("final");
+      try (Disk.File file = disk.open("final")) {
+        assertThat(file.read(0, (int) file.size())).containsExactly(0, 0, 7, 8);
+        assertThatThrownBy(() -> file.read(3, 2)).isInstanceOf(EOFException.class);
+      }
+    }
+    assertThat(Files.getPosixFilePermissions(folder.resolve("a/data/h/final")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+}
