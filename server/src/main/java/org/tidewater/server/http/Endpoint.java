@@ -1,0 +1,97 @@
+package org.tidewater.server.http;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** What can be asked of a ledger, under {@code /v1/ledgers/{ledger}/}. */
+enum Endpoint {
+  OPEN("POST", "accounts"),
+  OPEN_BATCH("POST", "accounts/batch"),
+  INSTRUCT("POST", "instructions"),
+  INSTRUCT_BATCH("POST", "instructions/batch"),
+  LOOK_UP("GET", "instructions/{reference}"),
+  CANCEL("POST", "instructions/{reference}/cancel"),
+  MOVE("POST", "moves"),
+  MOVE_BATCH("POST", "moves/batch"),
+  ISSUE("POST", "issues"),
+  ISSUE_BATCH("POST", "issues/batch"),
+  REDEEM("POST", "redemptions"),
+  REDEEM_BATCH("POST", "redemptions/batch"),
+  EVENTS("GET", "events"),
+  EVENT_STREAM("GET", "events/stream"),
+  BALANCES("GET", "balances"),
+  STATUS("GET", "status"),
+  HEALTH("GET", "health"),
+  METRICS("GET", "metrics"),
+  CLEAR_ALARMS("POST", "alarms/clear"),
+  VOUCH("POST", "vouch");
+
+  private static final Endpoint[] ALL = values();
+  private static final String BY_REFERENCE = "instructions/";
+
+  private final String method;
+  private final String path;
+
+  Endpoint(String method, String path) {
+    this.method = method;
+    this.path = path;
+  }
+
+  /** Every endpoint at a path. There can be two, because "batch" is also a fair reference. */
+  static List<Endpoint> at(String path) {
+    String reference = referenceIn(path);
+    String template =
+        reference.isEmpty()
+            ? path
+            : BY_REFERENCE
+                + "{reference}"
+                + path.substring(BY_REFERENCE.length() + reference.length());
+    List<Endpoint> found = new ArrayList<>(2);
+    for (Endpoint endpoint : ALL) {
+      if (endpoint.path.equals(path) || endpoint.path.equals(template)) {
+        found.add(endpoint);
+      }
+    }
+    return found;
+  }
+
+  /** Still percent-encoded; empty if the path has none. */
+  static String referenceIn(String path) {
+    if (!path.startsWith(BY_REFERENCE)) {
+      return "";
+    }
+    int end = path.indexOf('/', BY_REFERENCE.length());
+    return path.substring(BY_REFERENCE.length(), end < 0 ? path.length() : end);
+  }
+
+  String method() {
+    return method;
+  }
+
+  String path() {
+    return path;
+  }
+
+  boolean isForOperators() {
+    return switch (this) {
+      case ISSUE, ISSUE_BATCH, REDEEM, REDEEM_BATCH, METRICS, CLEAR_ALARMS, VOUCH -> true;
+      default -> false;
+    };
+  }
+
+  /** Whether a short request can bring a long reply. */
+  boolean isBulky() {
+    return this == BALANCES || this == EVENTS || this == METRICS;
+  }
+
+  List<String> parameters() {
+    return switch (this) {
+      case EVENTS -> List.of("after", "limit");
+      case EVENT_STREAM -> List.of("after");
+      case BALANCES ->
+          List.of("account", "asset", "tree", "levels", "cursor", "limit", "consistency");
+      case STATUS -> List.of("hash");
+      default -> List.of();
+    };
+  }
+}

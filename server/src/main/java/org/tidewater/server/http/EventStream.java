@@ -1,0 +1,90 @@
+package org.tidewater.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.Json;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.view.Events;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.server.translate.InstructionViews;
+
+/**
+ * One client's outcomes as server-sent events. It reads the ledger only as fast as the socket
+ * drains.
+ */
+final class EventStream {
+  private static final int EVENTS_PER_WRITE = 500;
+  private static final int MAX_MISSED_HEARTBEATS = 12;
+  private static final byte[] HEARTBEAT = ":\n\n".getBytes(UTF_8);
+
+  private final Caller caller;
+  private @Nullable HttpConnection connection;
+  private long last;
+  private int missedHeartbeats;
+
+  EventStream(Caller caller, long after) {
+    this.caller = caller;
+    this.last = after;
+  }
+
+  void start(HttpConnection opened) {
+    connection = opened;
+    caller.ledger().add(this);
+    var _ = opened.channel().closeFuture().addListener(_ -> caller.ledger().remove(this));
+    pumpLater();
+  }
+
+  /** Sends what is new as one write. */
+  void pump() {
+    HttpConnection open = requireNonNull(connection);
+    if (!open.channel().isWritable()) {
+      return;
+    }
+    Answer<Events> answer =
+        caller
+            .replica()
+            .readAsItStands(ledger -> ledger.events(caller.client(), last, EVENTS_PER_WRITE));
+    if (!(answer instanceof Answer.Ok<Events>(Events events)) || events.expired()) {
+      open.close(); // The client is told why when it resumes.
+    } else if (!events.outcomes().isEmpty()) {
+      var _ = open.send(new DefaultHttpContent(encode(events.outcomes(), open.channel().alloc())));
+      last = events.outcomes().getLast().event();
+      if (last < events.last()) {
+        pumpLater();
+      }
+    }
+  }
+
+  void pumpLater() {
+    requireNonNull(connection).channel().eventLoop().execute(this::pump);
+  }
+
+  /** A replica that is cut off goes quiet and then hangs up, so that its client follows another. */
+  void heartbeat() {
+    HttpConnection open = requireNonNull(connection);
+    if (caller.ledger().hasLeader()) {
+      missedHeartbeats = 0;
+      var _ = open.send(new DefaultHttpContent(Unpooled.wrappedBuffer(HEARTBEAT)));
+    } else if (++missedHeartbeats > MAX_MISSED_HEARTBEATS) {
+      open.close();
+    }
+  }
+
+  private static ByteBuf encode(List<Instruction> outcomes, ByteBufAllocator allocator) {
+    ByteBuf out = allocator.buffer(128 * outcomes.size());
+    for (Instruction finished : outcomes) {
+      ByteBufUtil.writeAscii(out, "id: " + finished.event() + "\ndata: ");
+      out.writeBytes(Json.MAPPER.writeValueAsBytes(InstructionViews.outcome(finished)));
+      ByteBufUtil.writeAscii(out, "\n\n");
+    }
+    return out;
+  }
+}

@@ -1,0 +1,175 @@
+package org.tidewater.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.function.Function;
+import org.tidewater.api.json.Done;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.MoveRequest;
+import org.tidewater.api.json.OpenAccount;
+import org.tidewater.api.json.SupplyRequest;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.replica.Replica;
+import org.tidewater.server.translate.Orders;
+
+/** The API of one event loop's replicas. */
+public final class HttpApi {
+  private static final int MAX_CONNECTIONS = 10_000;
+  private static final int MAX_LINE_BYTES = 4 << 10;
+  private static final int MAX_HEADER_BYTES = 8 << 10;
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
+  private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
+
+  private final Router router;
+  private final Function<LedgerName, String> metrics;
+  private final SecureRandom random = newGenerator();
+  private final byte[] openApi = readOpenApi();
+  private int connections;
+
+  private final Write<OpenAccount> opens =
+      new Write<>(
+          OpenAccount.class,
+          (_, open) -> new Command.Open(Orders.account("account", open.account())));
+  private final Write<InstructionRequest> instructions =
+      instructing(InstructionRequest.class, InstructionRequest::reference, Orders::settle);
+  private final Write<MoveRequest> moves =
+      instructing(MoveRequest.class, MoveRequest::reference, Orders::move);
+  private final Write<SupplyRequest> issues =
+      instructing(SupplyRequest.class, SupplyRequest::reference, Orders::issue);
+  private final Write<SupplyRequest> redemptions =
+      instructing(SupplyRequest.class, SupplyRequest::reference, Orders::redeem);
+
+  /**
+   * Call it on the replicas' loop, or before that loop's first turn.
+   *
+   * @param credentials those of other ledgers are ignored
+   * @param metrics gives one ledger's metrics as Prometheus text
+   */
+  public HttpApi(
+      List<Replica> replicas, List<Credential> credentials, Function<LedgerName, String> metrics) {
+    this.router = new Router(replicas, credentials);
+    this.metrics = metrics;
+  }
+
+  /** Serves a new connection, which lives on the replicas' loop and already has its TLS handler. */
+  public void configure(ChannelPipeline pipeline) {
+    Channel channel = pipeline.channel();
+    if (connections >= MAX_CONNECTIONS) {
+      var _ = channel.close();
+      return;
+    }
+    connections++;
+    var _ = channel.closeFuture().addListener(_ -> connections--);
+    HttpConnection connection = new HttpConnection(channel);
+    pipeline.addLast(
+        // One turn's replies leave as one TLS record and one system call.
+        new FlushConsolidationHandler(
+            FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
+        new HttpRequestDecoder(
+            new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_LINE_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setMaxChunkSize(MAX_CHUNK_BYTES)),
+        new HttpResponseEncoder(),
+        new RequestReader(this, connection),
+        connection);
+  }
+
+  Router router() {
+    return router;
+  }
+
+  byte[] openApi() {
+    return openApi;
+  }
+
+  /** The body is lent for this call only. */
+  void serve(Request request, ByteBuf body, Reply reply) {
+    Caller caller = request.caller();
+    switch (request.endpoint()) {
+      case OPEN -> opens.one(caller, body, reply);
+      case OPEN_BATCH -> opens.batch(caller, body, reply);
+      case INSTRUCT -> instructions.one(caller, body, reply);
+      case INSTRUCT_BATCH -> instructions.batch(caller, body, reply);
+      case MOVE -> moves.one(caller, body, reply);
+      case MOVE_BATCH -> moves.batch(caller, body, reply);
+      case ISSUE -> issues.one(caller, body, reply);
+      case ISSUE_BATCH -> issues.batch(caller, body, reply);
+      case REDEEM -> redemptions.one(caller, body, reply);
+      case REDEEM_BATCH -> redemptions.batch(caller, body, reply);
+      case CANCEL ->
+          Write.submit(caller, new Command.Cancel(caller.client(), request.reference()), reply);
+      case CLEAR_ALARMS -> Write.submit(caller, new Command.ClearAlarms(), reply);
+      case LOOK_UP -> Reads.lookUp(request, reply);
+      case EVENTS -> Reads.events(request, reply);
+      case EVENT_STREAM -> Reads.eventStream(request, reply);
+      case BALANCES -> Reads.balances(request, reply);
+      case STATUS -> Reads.status(request, reply);
+      case HEALTH -> Reads.health(request, reply);
+      case METRICS ->
+          reply.bytes(
+              HttpResponseStatus.OK,
+              PROMETHEUS_TEXT,
+              metrics.apply(caller.replica().name()).getBytes(UTF_8));
+      case VOUCH -> {
+        caller.replica().vouchForDisk();
+        reply.ok(new Done(true));
+      }
+    }
+  }
+
+  private <T> Write<T> instructing(
+      Class<T> type, Function<T, String> references, Function<T, Order> orders) {
+    return new Write<>(
+        type,
+        (client, document) -> {
+          Reference reference = Orders.reference(references.apply(document));
+          Order order = orders.apply(document);
+          boolean needsSecret = order instanceof Order.Settle settle && settle.holdsSecret();
+          return new Command.Instruct(client, reference, order, needsSecret ? drawSecret() : null);
+        });
+  }
+
+  private Secret drawSecret() {
+    byte[] bytes = new byte[4 * Long.BYTES];
+    random.nextBytes(bytes);
+    return Secret.read(new ByteReader(bytes));
+  }
+
+  /** The default generator has one lock for the whole process, which every loop would wait on. */
+  private static SecureRandom newGenerator() {
+    try {
+      return SecureRandom.getInstance("DRBG");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has DRBG", e);
+    }
+  }
+
+  private static byte[] readOpenApi() {
+    try (InputStream document = HttpApi.class.getResourceAsStream("openapi.json")) {
+      return requireNonNull(document).readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package org.tidewater.server.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.Wire;
+
+/** One connection's replies: in order, within a budget, and with heartbeats while they wait. */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+  private static final int BUDGET = 4_096;
+  private static final int BULKY_WEIGHT = 32;
+  private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(Wire.HEARTBEAT_MILLIS);
+  private static final long STRANGER_SECONDS = 30;
+  private static final long IDLE_SECONDS = 3_600;
+
+  /** Closing with input unread resets the connection, which could lose the last reply. */
+  private static final long LINGER_MILLIS = 1_000;
+
+  private final Channel channel;
+  private final Deque<Reply> waiting = new ArrayDeque<>();
+  private @Nullable EventStream stream;
+  private ScheduledFuture<?> idleCheck;
+  private int load;
+  private boolean known;
+  private boolean ending;
+  private boolean beating;
+  private long sentNanos = System.nanoTime();
+
+  HttpConnection(Channel channel) {
+    this.channel = channel;
+    this.idleCheck =
+        channel.eventLoop().schedule(this::checkIdle, STRANGER_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Whether further requests are to be ignored. */
+  boolean isEnding() {
+    return ending;
+  }
+
+  Reply enqueue(HttpRequest head) {
+    if (waiting.isEmpty()) {
+      sentNanos = System.nanoTime();
+    }
+    Reply reply = new Reply(this, head);
+    waiting.add(reply);
+    addLoad(reply.weight());
+    if (!beating) {
+      scheduleHeartbeat(HEARTBEAT_NANOS);
+    }
+    return reply;
+  }
+
+  /** Counts an authenticated request against the budget, or refuses it. */
+  void admit(Reply reply, Request request) {
+    known = true;
+    int weight = request.endpoint().isBulky() ? BULKY_WEIGHT : 1;
+    // Reading stops at the budget, so only what had already arrived can reach twice that.
+    if (load + weight > 2 * BUDGET) {
+      throw new ApiException(
+          ErrorCode.OVERLOADED, null, "too many requests are waiting on this connection");
+    }
+    addLoad(weight - reply.weight());
+    reply.admit(request.caller().ledger(), weight);
+  }
+
+  /** Refuses a request after which the connection's bytes can no longer be trusted. */
+  void failAndEnd(Reply reply, ApiError error) {
+    ending = true;
+    reply.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    reply.fail(error);
+  }
+
+  void sendInterim(HttpResponseStatus status) {
+    var _ = send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status));
+  }
+
+  ChannelFuture send(HttpObject message) {
+    sentNanos = System.nanoTime();
+    return channel.writeAndFlush(message);
+  }
+
+  Channel channel() {
+    return channel;
+  }
+
+  /** Sends every reply that is finished and has no unfinished one ahead of it. */
+  void sendFinished() {
+    while (!waiting.isEmpty() && waiting.getFirst().response() != null) {
+      Reply reply = waiting.removeFirst();
+      ChannelFuture written =
+          send(requireNonNull(reply.response())).addListener(_ -> addLoad(-reply.weight()));
+      if (reply.stream() != null) {
+        ending = true;
+        waiting.clear();
+        stream = reply.stream();
+        stream.start(this);
+      } else if (!reply.keepsAlive()) {
+        var _ = written.addListener(ChannelFutureListener.CLOSE);
+      } else if (ending && waiting.isEmpty()) {
+        var _ = channel.eventLoop().schedule(this::close, LINGER_MILLIS, TimeUnit.MILLISECONDS);
+      }
+    }
+  }
+
+  void close() {
+    var _ = channel.close();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    addLoad(0);
+    if (stream != null) {
+      stream.pumpLater();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    idleCheck.cancel(false);
+  }
+
+  /** A failed handshake or a reset is the client's affair, and not worth a log line. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    close();
+  }
+
+  private void addLoad(int change) {
+    load += change;
+    channel.config().setAutoRead(load < BUDGET && channel.isWritable());
+  }
+
+  private void scheduleHeartbeat(long delayNanos) {
+    beating = true;
+    var _ = channel.eventLoop().schedule(this::heartbeat, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void heartbeat() {
+    beating = false;
+    if (!channel.isActive() || (stream == null && waiting.isEmpty())) {
+      return;
+    }
+    long leftNanos = sentNanos + HEARTBEAT_NANOS - System.nanoTime();
+    if (leftNanos <= 0 && channel.isWritable()) {
+      if (stream != null) {
+        stream.heartbeat();
+      } else if (waiting.getFirst().deservesHeartbeat()) {
+        sendInterim(HttpResponseStatus.PROCESSING);
+      }
+    }
+    scheduleHeartbeat(leftNanos > 0 ? leftNanos : HEARTBEAT_NANOS);
+  }
+
+  private void checkIdle() {
+    if (!known || System.nanoTime() - sentNanos > TimeUnit.SECONDS.toNanos(IDLE_SECONDS)) {
+      close();
+    } else {
+      idleCheck = channel.eventLoop().schedule(this::checkIdle, STRANGER_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package org.tidewater.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Wire;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.server.translate.Refusals;
+
+/**
+ * The answer to one request. It waits for its turn, because replies leave in the order of requests.
+ */
+final class Reply {
+  private static final Logger LOG = LoggerFactory.getLogger(Reply.class);
+
+  private final HttpConnection connection;
+  private final HttpHeaders headers = DefaultHttpHeadersFactory.headersFactory().newHeaders();
+  private final HttpRequest head;
+  private @Nullable ServedLedger ledger;
+  private @Nullable HttpResponse response;
+  private @Nullable EventStream stream;
+  private int weight = 1;
+
+  Reply(HttpConnection connection, HttpRequest head) {
+    this.connection = connection;
+    this.head = head;
+  }
+
+  /**
+   * Runs a step towards this reply. No exception may escape, for one in a callback halts the
+   * replica.
+   */
+  void guard(Runnable step) {
+    try {
+      step.run();
+    } catch (ApiException e) {
+      fail(e.error());
+    } catch (RuntimeException e) {
+      // The message is left out, as it might quote an account or a reference.
+      LOG.error("a request failed with {} at {}", e.getClass(), Arrays.toString(e.getStackTrace()));
+      fail(
+          ApiError.of(ErrorCode.INTERNAL_ERROR, null, "the server failed, and its log says where"));
+    }
+  }
+
+  /** A replica's callback that goes on to {@code next}, or reports the failure. */
+  <T> Consumer<Answer<T>> onAnswer(Consumer<T> next) {
+    return answer ->
+        guard(() -> {
+          switch (answer) {
+            case Answer.Ok<T>(T value) -> next.accept(value);
+            case Answer.Failed<T>(Failure failure) -> fail(Refusals.of(failure));
+          }
+        });
+  }
+
+  void ok(Object document) {
+    json(HttpResponseStatus.OK, document);
+  }
+
+  void json(HttpResponseStatus status, Object document) {
+    bytes(status, HttpHeaderValues.APPLICATION_JSON, Json.MAPPER.writeValueAsBytes(document));
+  }
+
+  void fail(ApiError error) {
+    if (error.retry()) {
+      headers.setInt(HttpHeaderNames.RETRY_AFTER, 1);
+    } else if (error.code() == ErrorCode.UNAUTHENTICATED) {
+      headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    json(HttpResponseStatus.valueOf(error.code().httpStatus()), new ApiError.Reply(error));
+  }
+
+  void bytes(HttpResponseStatus status, CharSequence contentType, byte[] body) {
+    if (response == null) {
+      headers.setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+      ByteBuf content =
+          head.method().equals(HttpMethod.HEAD)
+              ? Unpooled.EMPTY_BUFFER
+              : Unpooled.wrappedBuffer(body);
+      finish(
+          new DefaultFullHttpResponse(
+              HttpVersion.HTTP_1_1, status, content, headers, EmptyHttpHeaders.INSTANCE),
+          contentType);
+    }
+  }
+
+  /** Gives the rest of the connection to a stream, whose end is the connection's. */
+  void stream(EventStream events) {
+    stream = events;
+    headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    finish(
+        new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers),
+        HttpHeaderValues.TEXT_EVENT_STREAM);
+  }
+
+  void admit(ServedLedger ledger, int weight) {
+    this.ledger = ledger;
+    this.weight = weight;
+  }
+
+  HttpHeaders headers() {
+    return headers;
+  }
+
+  /** Its share of what one connection may have in progress. */
+  int weight() {
+    return weight;
+  }
+
+  /** Null until the answer is known. */
+  @Nullable HttpResponse response() {
+    return response;
+  }
+
+  @Nullable EventStream stream() {
+    return stream;
+  }
+
+  boolean keepsAlive() {
+    return head.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(head);
+  }
+
+  /** Withheld without a leader, so that the client tries a replica that is not cut off. */
+  boolean deservesHeartbeat() {
+    return head.headers().contains(Wire.HEARTBEAT_HEADER) && ledger != null && ledger.hasLeader();
+  }
+
+  private void finish(HttpResponse finished, CharSequence contentType) {
+    headers
+        .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+        .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+    if (ledger != null) {
+      ledger.addLeaderHint(headers);
+    }
+    response = finished;
+    connection.sendFinished();
+  }
+}

@@ -1,0 +1,89 @@
+package org.tidewater.server.http;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Wire;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.server.translate.Documents;
+import org.tidewater.server.translate.Fields;
+
+/**
+ * The head of a request that is allowed to go on.
+ *
+ * @param path what follows the ledger's name, still percent-encoded
+ */
+record Request(
+    Caller caller,
+    Endpoint endpoint,
+    String path,
+    Map<String, List<String>> query,
+    HttpHeaders headers) {
+  Request {
+    query.forEach((name, values) -> {
+      if (!endpoint.parameters().contains(name)) {
+        throw new ApiException(
+            ErrorCode.UNKNOWN_FIELD,
+            Documents.shortened(name),
+            "no such parameter; the parameters here are " + endpoint.parameters());
+      }
+      if (values.size() > 1) {
+        throw Fields.invalid(name, "this parameter is given more than once");
+      }
+    });
+  }
+
+  Reference reference() {
+    // In a path, unlike a query, a plus sign stands for itself.
+    return Fields.required(
+        "reference",
+        Endpoint.referenceIn(path).replace("+", "%2B"),
+        encoded -> new Reference(QueryStringDecoder.decodeComponent(encoded)));
+  }
+
+  <T> @Nullable T parameter(String name, Function<String, T> parser) {
+    List<String> values = query.get(name);
+    return values == null ? null : Fields.required(name, values.getFirst(), parser);
+  }
+
+  long number(String name, long least, long most, long otherwise) {
+    return Objects.requireNonNullElse(
+        parameter(name, text -> parseNumber(text, least, most)), otherwise);
+  }
+
+  <E extends Enum<E>> @Nullable E choice(String name, E[] constants) {
+    return parameter(
+        name,
+        text ->
+            Arrays.stream(constants)
+                .filter(constant -> Json.name(constant).equals(text))
+                .findAny()
+                .orElseThrow(
+                    () -> new IllegalArgumentException("must be " + Fields.choices(constants))));
+  }
+
+  int pageSize() {
+    return (int) number("limit", 1, Wire.MAX_PAGE_SIZE, Wire.DEFAULT_PAGE_SIZE);
+  }
+
+  static long parseNumber(String text, long least, long most) {
+    String rule = "must be a whole number from " + least + " to " + most;
+    try {
+      long number = Long.parseLong(text);
+      if (number < least || number > most) {
+        throw new IllegalArgumentException(rule);
+      }
+      return number;
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException(rule, e);
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package org.tidewater.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.Wire;
+
+/** Gathers each request. It keeps a body only for a known caller, and only up to the limit. */
+final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
+  private static final ApiError TOO_LARGE =
+      ApiError.of(
+          ErrorCode.REQUEST_TOO_LARGE, null, "a body is at most " + Wire.MAX_BODY_BYTES + " bytes");
+  private static final ApiError NOT_HTTP =
+      ApiError.of(
+          ErrorCode.MALFORMED_REQUEST,
+          null,
+          "the request is not valid HTTP/1.1, or its first line or headers are too long");
+
+  private record Incoming(Request request, Reply reply, ByteBuf body) {}
+
+  private final HttpApi api;
+  private final HttpConnection connection;
+
+  /** Null between requests, and while the body of one that is already answered goes by. */
+  private @Nullable Incoming incoming;
+
+  RequestReader(HttpApi api, HttpConnection connection) {
+    this.api = api;
+    this.connection = connection;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    if (connection.isEnding()) {
+      return;
+    }
+    if (part instanceof HttpRequest head) {
+      begin(head, context.alloc());
+    } else if (part instanceof HttpContent content) {
+      take(content);
+    }
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    forget();
+  }
+
+  private void begin(HttpRequest head, ByteBufAllocator allocator) {
+    Reply reply = connection.enqueue(head);
+    if (head.decoderResult().isFailure()) {
+      connection.failAndEnd(reply, NOT_HTTP);
+    } else if (HttpUtil.getContentLength(head, 0L) > Wire.MAX_BODY_BYTES) {
+      connection.failAndEnd(reply, TOO_LARGE);
+    } else if (head.method().equals(HttpMethod.GET) && head.uri().equals(Router.OPENAPI_PATH)) {
+      reply.bytes(HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, api.openApi());
+    } else {
+      reply.guard(() -> {
+        Request request = api.router().route(head, reply.headers());
+        connection.admit(reply, request);
+        incoming = new Incoming(request, reply, allocator.heapBuffer());
+        if (HttpUtil.is100ContinueExpected(head)) {
+          connection.sendInterim(HttpResponseStatus.CONTINUE);
+        }
+      });
+    }
+  }
+
+  private void take(HttpContent part) {
+    Incoming current = incoming;
+    boolean broken = part.decoderResult().isFailure();
+    if (current == null) {
+      if (broken) {
+        connection.close();
+      }
+    } else if (broken
+        || current.body.readableBytes() + part.content().readableBytes() > Wire.MAX_BODY_BYTES) {
+      connection.failAndEnd(current.reply, broken ? NOT_HTTP : TOO_LARGE);
+      forget();
+    } else {
+      current.body.writeBytes(part.content());
+      if (part instanceof LastHttpContent) {
+        current.reply.guard(() -> api.serve(current.request, current.body, current.reply));
+        forget();
+      }
+    }
+  }
+
+  private void forget() {
+    if (incoming != null) {
+      incoming.body.release();
+      incoming = null;
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package org.tidewater.server.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.Wire;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.Replica;
+
+/** Decides, from its head alone, who sent a request and what it asks for. */
+final class Router {
+  static final String OPENAPI_PATH = "/v1/openapi.json";
+  private static final String BEARER = "Bearer ";
+
+  private final Map<String, ServedLedger> ledgers = new HashMap<>();
+
+  Router(List<Replica> replicas, List<Credential> credentials) {
+    Map<LedgerName, List<Credential>> byLedger =
+        credentials.stream().collect(Collectors.groupingBy(Credential::ledger));
+    for (Replica replica : replicas) {
+      ledgers.put(
+          replica.name().value(),
+          new ServedLedger(replica, byLedger.getOrDefault(replica.name(), List.of())));
+    }
+  }
+
+  /** Refuses with an {@link ApiException}, having set any header that goes with it. */
+  Request route(HttpRequest head, HttpHeaders replyHeaders) {
+    QueryStringDecoder uri = new QueryStringDecoder(head.uri());
+    String path = uri.rawPath();
+    int slash = path.indexOf('/', Wire.LEDGERS_PATH.length());
+    if (!path.startsWith(Wire.LEDGERS_PATH) || slash < 0) {
+      throw notFound();
+    }
+    Caller caller = authenticate(path.substring(Wire.LEDGERS_PATH.length(), slash), head.headers());
+    String rest = path.substring(slash + 1);
+    Endpoint endpoint = endpoint(head.method().name(), rest, replyHeaders);
+    if (endpoint.isForOperators()) {
+      caller.requireOperator(null);
+    }
+    return new Request(caller, endpoint, rest, query(uri), head.headers());
+  }
+
+  /**
+   * A ledger that is not here is refused just as a wrong token is, so its absence does not show.
+   */
+  private Caller authenticate(String name, HttpHeaders headers) {
+    String authorization = headers.get(HttpHeaderNames.AUTHORIZATION, "");
+    if (!authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      throw new ApiException(
+          ErrorCode.UNAUTHENTICATED,
+          "Authorization",
+          "send the header 'Authorization: Bearer TOKEN'");
+    }
+    byte[] digest = Credential.digest(authorization.substring(BEARER.length()).strip());
+    ServedLedger ledger = ledgers.get(name);
+    Caller caller = ledger == null ? null : ledger.authenticate(digest);
+    if (caller == null) {
+      throw new ApiException(
+          ErrorCode.UNAUTHENTICATED,
+          "Authorization",
+          "the token is not valid for that ledger at this address");
+    }
+    return caller;
+  }
+
+  private static Endpoint endpoint(String method, String path, HttpHeaders replyHeaders) {
+    List<Endpoint> candidates = Endpoint.at(path);
+    for (Endpoint candidate : candidates) {
+      if (candidate.method().equals(method)) {
+        return candidate;
+      }
+    }
+    if (candidates.isEmpty()) {
+      throw notFound();
+    }
+    String allowed = candidates.stream().map(Endpoint::method).collect(Collectors.joining(", "));
+    replyHeaders.set(HttpHeaderNames.ALLOW, allowed);
+    throw new ApiException(ErrorCode.METHOD_NOT_ALLOWED, null, "this path takes " + allowed);
+  }
+
+  private static Map<String, List<String>> query(QueryStringDecoder uri) {
+    try {
+      if (uri.uri().chars().allMatch(c -> c < 0x80)) {
+        return uri.parameters();
+      }
+    } catch (IllegalArgumentException _) {
+      throw new ApiException(
+          ErrorCode.MALFORMED_REQUEST, null, "the query has a broken percent escape");
+    }
+    throw new ApiException(
+        ErrorCode.MALFORMED_REQUEST, null, "percent-encode characters outside ASCII, as UTF-8");
+  }
+
+  private static ApiException notFound() {
+    return new ApiException(
+        ErrorCode.NOT_FOUND, null, "no such path; " + OPENAPI_PATH + " lists them");
+  }
+}

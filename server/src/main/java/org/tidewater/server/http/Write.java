@@ -1,0 +1,119 @@
+package org.tidewater.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.Batch;
+import org.tidewater.api.json.Done;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.ItemResult;
+import org.tidewater.api.json.OpenAccount;
+import org.tidewater.api.json.Receipt;
+import org.tidewater.api.json.Wire;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.server.translate.Documents;
+import org.tidewater.server.translate.Fields;
+import org.tidewater.server.translate.InstructionViews;
+import org.tidewater.server.translate.Refusals;
+import tools.jackson.databind.ObjectReader;
+
+/**
+ * One kind of write, sent alone or in a batch.
+ *
+ * @param <T> the request's document
+ */
+final class Write<T> {
+  private final Class<T> type;
+  private final BiFunction<ClientId, T, Command.Request> toCommand;
+  private final ObjectReader reader;
+  private final ObjectReader batchReader;
+
+  Write(Class<T> type, BiFunction<ClientId, T, Command.Request> toCommand) {
+    this.type = type;
+    this.toCommand = toCommand;
+    this.reader = Documents.readerFor(type);
+    this.batchReader = Documents.batchReaderFor(type);
+  }
+
+  static void submit(Caller caller, Command.Request command, Reply reply) {
+    caller
+        .replica()
+        .submit(
+            List.of(command),
+            reply.onAnswer(results -> {
+              Object document = describe(command, results.getFirst()).orThrow();
+              boolean created = document instanceof Receipt receipt && receipt.created();
+              reply.json(created ? HttpResponseStatus.CREATED : HttpResponseStatus.OK, document);
+            }));
+  }
+
+  void one(Caller caller, ByteBuf body, Reply reply) {
+    submit(
+        caller, toCommand.apply(caller.client(), type.cast(Documents.read(reader, body))), reply);
+  }
+
+  void batch(Caller caller, ByteBuf body, Reply reply) {
+    List<?> items =
+        Fields.required(
+            "items", ((Batch<?>) Documents.read(batchReader, body)).items(), Function.identity());
+    if (items.size() > Wire.MAX_BATCH_ITEMS) {
+      throw new ApiException(
+          ErrorCode.REQUEST_TOO_LARGE,
+          "items",
+          "a batch has at most " + Wire.MAX_BATCH_ITEMS + " items");
+    }
+    List<Command.Request> commands = new ArrayList<>(items.size());
+    Map<Integer, ApiError> invalid = new TreeMap<>();
+    for (int i = 0; i < items.size(); i++) {
+      try {
+        commands.add(
+            toCommand.apply(caller.client(), Fields.required("items", items.get(i), type::cast)));
+      } catch (ApiException e) {
+        invalid.put(i, e.error());
+      }
+    }
+    if (commands.isEmpty()) {
+      reply.ok(merge(commands, List.of(), invalid));
+    } else {
+      caller
+          .replica()
+          .submit(commands, reply.onAnswer(results -> reply.ok(merge(commands, results, invalid))));
+    }
+  }
+
+  private static Batch.Reply<Object> merge(
+      List<Command.Request> commands, List<Result> results, Map<Integer, ApiError> invalid) {
+    List<ItemResult<Object>> merged = new ArrayList<>(commands.size() + invalid.size());
+    for (int i = 0; i < commands.size(); i++) {
+      merged.add(describe(commands.get(i), results.get(i)));
+    }
+    invalid.forEach((place, error) -> merged.add(place, ItemResult.failed(error)));
+    return new Batch.Reply<>(merged);
+  }
+
+  private static ItemResult<Object> describe(Command.Request command, Result result) {
+    long nowMillis = System.currentTimeMillis();
+    return switch (result) {
+      case Result.Refused(var reason, var field) -> ItemResult.failed(Refusals.of(reason, field));
+      case Result.Accepted accepted ->
+          ItemResult.of(
+              command instanceof Command.Cancel
+                  ? InstructionViews.state(accepted.instruction(), nowMillis)
+                  : InstructionViews.receipt(accepted, nowMillis));
+      case Result.Done _ ->
+          ItemResult.of(
+              command instanceof Command.Open(var account)
+                  ? new OpenAccount(account.value())
+                  : new Done(true));
+    };
+  }
+}

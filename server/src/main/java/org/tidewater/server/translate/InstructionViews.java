@@ -1,0 +1,128 @@
+package org.tidewater.server.translate;
+
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionState;
+import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.MoveRequest;
+import org.tidewater.api.json.Outcome;
+import org.tidewater.api.json.Receipt;
+import org.tidewater.api.json.SupplyRequest;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Ticket;
+
+/** An instruction as the API shows it. {@code nowMillis} judges whether it is overdue. */
+public final class InstructionViews {
+  private InstructionViews() {}
+
+  public static Receipt receipt(Result.Accepted accepted, long nowMillis) {
+    Instruction instruction = accepted.instruction();
+    return new Receipt(
+        instruction.reference().value(),
+        status(instruction, nowMillis),
+        accepted.created(),
+        issuedTicket(instruction),
+        event(instruction));
+  }
+
+  public static Outcome outcome(Instruction finished) {
+    return new Outcome(
+        finished.event(),
+        finished.reference().value(),
+        status(finished, finished.finishedMillis()),
+        Instant.ofEpochMilli(finished.finishedMillis()));
+  }
+
+  public static InstructionState state(Instruction instruction, long nowMillis) {
+    String reference = instruction.reference().value();
+    Order order = instruction.order();
+    return new InstructionState(
+        reference,
+        status(instruction, nowMillis),
+        instruction.cancelRequested(),
+        issuedTicket(instruction),
+        moment(instruction.dueMillis()),
+        event(instruction),
+        moment(instruction.finishedMillis()),
+        order instanceof Order.Settle settle ? request(reference, settle) : null,
+        order instanceof Order.Move(var from, var to, var leg)
+            ? MoveRequest.of(reference, from.value(), to.value(), leg.asset(), leg.amount().units())
+            : null,
+        order instanceof Order.Issue(var account, var leg) ? supply(reference, account, leg) : null,
+        order instanceof Order.Redeem(var account, var leg)
+            ? supply(reference, account, leg)
+            : null);
+  }
+
+  /** The request that would make this order, with every value in its plainest spelling. */
+  public static InstructionRequest request(String reference, Order.Settle order) {
+    Instant deadline = Instant.ofEpochMilli(order.deadline().epochMillis());
+    InstructionRequest.Builder request =
+        order.side() == Side.DELIVER
+            ? InstructionRequest.deliver(reference, deadline)
+            : InstructionRequest.receive(reference, deadline);
+    addLeg(request, order.securities());
+    addLeg(request, order.cash());
+    return request
+        .priority(order.priority() == 0 ? null : order.priority())
+        .internal(order.scope().isInternal() ? order.scope().stepsUp() : null)
+        .ticket(order.ticket() == null ? null : order.ticket().text())
+        .build();
+  }
+
+  private static void addLeg(InstructionRequest.Builder request, @Nullable Split split) {
+    if (split == null) {
+      return;
+    }
+    if (split.allocations().size() == 1) {
+      Allocation only = split.allocations().getFirst();
+      request.leg(split.asset(), only.amount().units(), only.account().value());
+    } else {
+      Map<String, Long> shares = new LinkedHashMap<>();
+      split
+          .allocations()
+          .forEach(share -> shares.put(share.account().value(), share.amount().units()));
+      request.block(split.asset(), shares);
+    }
+  }
+
+  private static SupplyRequest supply(String reference, AccountPath account, Leg leg) {
+    return SupplyRequest.of(reference, account.value(), leg.asset(), leg.amount().units());
+  }
+
+  private static InstructionStatus status(Instruction instruction, long nowMillis) {
+    return switch (instruction.status()) {
+      case SHORT -> InstructionStatus.SHORT;
+      case PENDING -> InstructionStatus.PENDING;
+      case LOCKED ->
+          instruction.isOverdue(nowMillis) ? InstructionStatus.OVERDUE : InstructionStatus.LOCKED;
+      case SETTLED -> InstructionStatus.SETTLED;
+      case EXPIRED -> InstructionStatus.EXPIRED;
+      case CANCELLED -> InstructionStatus.CANCELLED;
+    };
+  }
+
+  private static @Nullable String issuedTicket(Instruction instruction) {
+    boolean issuer = instruction.order() instanceof Order.Settle settle && settle.holdsSecret();
+    Ticket ticket = issuer ? instruction.ticket() : null;
+    return ticket == null ? null : ticket.text();
+  }
+
+  private static @Nullable Long event(Instruction instruction) {
+    return instruction.event() == 0 ? null : instruction.event();
+  }
+
+  private static @Nullable Instant moment(long epochMillis) {
+    return epochMillis == 0 ? null : Instant.ofEpochMilli(epochMillis);
+  }
+}

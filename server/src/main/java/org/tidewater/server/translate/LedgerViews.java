@@ -1,0 +1,94 @@
+package org.tidewater.server.translate;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.BalancePage;
+import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.json.LedgerStatus;
+import org.tidewater.api.text.Decimals;
+import org.tidewater.ledger.view.Balances;
+import org.tidewater.ledger.view.Health;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.answer.ReplicaStatus;
+
+/** Balances and status as the API shows them. */
+public final class LedgerViews {
+  private LedgerViews() {}
+
+  public static BalancePage balances(Balances.Page page, Consistency consistency) {
+    return new BalancePage(
+        consistency,
+        holdings(page.totals()),
+        page.accounts().stream().map(LedgerViews::account).toList(),
+        new BalancePage.Positions(
+            page.parentPositions().get(Tree.SECURITIES), page.parentPositions().get(Tree.CASH)),
+        page.next() == null ? null : page.next().value());
+  }
+
+  public static LedgerStatus status(
+      ReplicaStatus replica, Health health, long lastEvent, @Nullable String stateHash) {
+    Map<String, Long> alarms = new TreeMap<>();
+    health.alarms().forEach((alarm, count) -> alarms.put(Json.name(alarm), count));
+    return new LedgerStatus(
+        replica.ledger().value(),
+        replica.replica(),
+        phase(replica.phase()),
+        replica.leader().isPresent() ? replica.leader().getAsInt() : null,
+        replica.term(),
+        replica.appliedIndex(),
+        replica.backlog(),
+        lastEvent,
+        health.isFrozen(),
+        alarms,
+        health.stalledLinks().stream().map(LedgerName::value).toList(),
+        new LedgerStatus.Work(
+            health.accounts(),
+            health.openInstructions(),
+            health.expects(),
+            health.locks(),
+            health.overdueLocks(),
+            health.matching(),
+            health.unacknowledged(),
+            health.settledLocks(),
+            health.refundedLocks()),
+        stateHash);
+  }
+
+  private static LedgerStatus.Phase phase(ReplicaStatus.Phase phase) {
+    return switch (phase) {
+      case PROBING -> LedgerStatus.Phase.PROBING;
+      case CATCHING_UP -> LedgerStatus.Phase.CATCHING_UP;
+      case FOLLOWER -> LedgerStatus.Phase.FOLLOWER;
+      case LEADER -> LedgerStatus.Phase.LEADER;
+    };
+  }
+
+  private static BalancePage.Account account(Balances.Row row) {
+    return new BalancePage.Account(
+        row.account().value(),
+        row.leaf(),
+        holdings(row.holdings()),
+        row.account().isOmnibus() ? row.linkPosition() : null);
+  }
+
+  private static List<BalancePage.Holding> holdings(List<Balances.Holding> holdings) {
+    return holdings.stream().map(LedgerViews::holding).toList();
+  }
+
+  private static BalancePage.Holding holding(Balances.Holding holding) {
+    Asset asset = holding.asset();
+    long balance = holding.balance().units();
+    long locked = holding.locked().units();
+    return new BalancePage.Holding(
+        asset.code(),
+        Decimals.format(asset, balance),
+        Decimals.format(asset, locked),
+        Decimals.format(asset, balance - locked),
+        holding.since() == 0 ? null : holding.since());
+  }
+}

@@ -1,0 +1,181 @@
+package org.tidewater.server.translate;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionRequest.Share;
+import org.tidewater.api.json.MoveRequest;
+import org.tidewater.api.json.SupplyRequest;
+import org.tidewater.api.text.AssetCodes;
+import org.tidewater.api.text.Decimals;
+import org.tidewater.api.text.Times;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Ticket;
+
+/** Turns a client's request into the ledger's order, or refuses it with an {@link ApiException}. */
+public final class Orders {
+  /** What one leg's fields are called. */
+  private record LegFields(
+      String asset,
+      String amount,
+      String account,
+      String allocations,
+      Function<String, Asset> assets) {}
+
+  private static final LegFields SECURITIES =
+      new LegFields(
+          "isin", "quantity", "securities_account", "securities_allocations", AssetCodes::isin);
+  private static final LegFields CASH =
+      new LegFields("currency", "amount", "cash_account", "cash_allocations", AssetCodes::currency);
+
+  private Orders() {}
+
+  public static Reference reference(@Nullable String text) {
+    return Fields.required("reference", text, Reference::new);
+  }
+
+  public static AccountPath account(String field, @Nullable String text) {
+    return Fields.required(field, text, AccountPath::new);
+  }
+
+  public static Order.Settle settle(InstructionRequest request) {
+    Side side = Fields.required("side", request.side(), Orders::side);
+    Split securities =
+        split(
+            SECURITIES,
+            request.isin(),
+            request.quantity(),
+            request.securitiesAccount(),
+            request.securitiesAllocations());
+    Split cash =
+        split(
+            CASH,
+            request.currency(),
+            request.amount(),
+            cashAccount(request),
+            request.cashAllocations());
+    if (securities == null && cash == null) {
+      throw new ApiException(
+          ErrorCode.MISSING_FIELD,
+          "isin",
+          "an instruction needs isin and quantity, or currency and amount, or all four");
+    }
+    Deadline deadline = Fields.required("deadline", request.deadline(), Times::parse);
+    Scope scope =
+        Objects.requireNonNullElse(
+            Fields.optional("internal", request.internal(), Scope::internal), Scope.NETWORK);
+    Ticket ticket = Fields.optional("ticket", request.ticket(), Ticket::parse);
+    return Fields.required(
+        "priority",
+        Objects.requireNonNullElse(request.priority(), 0),
+        priority -> new Order.Settle(side, securities, cash, deadline, scope, priority, ticket));
+  }
+
+  public static Order.Move move(MoveRequest request) {
+    return new Order.Move(
+        account("from", request.from()),
+        account("to", request.to()),
+        leg(request.asset(), request.amount()));
+  }
+
+  public static Order.Issue issue(SupplyRequest request) {
+    return new Order.Issue(
+        account("account", request.account()), leg(request.asset(), request.amount()));
+  }
+
+  public static Order.Redeem redeem(SupplyRequest request) {
+    return new Order.Redeem(
+        account("account", request.account()), leg(request.asset(), request.amount()));
+  }
+
+  private static Side side(InstructionRequest.Side side) {
+    return switch (side) {
+      case DELIVER -> Side.DELIVER;
+      case RECEIVE -> Side.RECEIVE;
+    };
+  }
+
+  private static @Nullable String cashAccount(InstructionRequest request) {
+    boolean leftOut =
+        request.currency() != null
+            && request.cashAccount() == null
+            && request.cashAllocations() == null;
+    return leftOut ? request.securitiesAccount() : request.cashAccount();
+  }
+
+  private static Leg leg(@Nullable String code, @Nullable String amount) {
+    Asset asset = Fields.required("asset", code, AssetCodes::parse);
+    return Fields.required("amount", amount, text -> new Leg(asset, Decimals.parse(asset, text)));
+  }
+
+  private static @Nullable Split split(
+      LegFields names,
+      @Nullable String code,
+      @Nullable String total,
+      @Nullable String account,
+      @Nullable List<Share> shares) {
+    if (code == null && total == null && account == null && shares == null) {
+      return null;
+    }
+    if (code == null) {
+      String present =
+          total != null ? names.amount : account != null ? names.account : names.allocations;
+      throw new ApiException(
+          ErrorCode.MISSING_FIELD, names.asset, "this field is required with " + present);
+    }
+    Asset asset = Fields.required(names.asset, code, names.assets);
+    if (shares == null) {
+      return new Split(
+          asset, List.of(allocation(asset, names.account, account, names.amount, total)));
+    }
+    if (account != null) {
+      throw Fields.invalid(names.allocations, "a leg has either this or " + names.account);
+    }
+    Split block =
+        Fields.required(names.allocations, shares, all -> block(asset, names.allocations, all));
+    Amount stated = Fields.optional(names.amount, total, text -> Decimals.parse(asset, text));
+    Amount sum = block.leg().amount();
+    if (stated != null && !stated.equals(sum)) {
+      throw Fields.invalid(
+          names.amount, "the allocations add up to " + Decimals.format(asset, sum.units()));
+    }
+    return block;
+  }
+
+  private static Split block(Asset asset, String field, List<Share> shares) {
+    List<Allocation> allocations = new ArrayList<>(shares.size());
+    for (Share given : shares) {
+      String item = field + "[" + allocations.size() + "]";
+      Share share = Fields.required(item, given, Function.identity());
+      allocations.add(
+          allocation(asset, item + ".account", share.account(), item + ".amount", share.amount()));
+    }
+    return new Split(asset, allocations);
+  }
+
+  private static Allocation allocation(
+      Asset asset,
+      String accountField,
+      @Nullable String account,
+      String amountField,
+      @Nullable String amount) {
+    AccountPath path = account(accountField, account);
+    return Fields.required(
+        amountField, amount, text -> new Allocation(path, Decimals.parse(asset, text)));
+  }
+}

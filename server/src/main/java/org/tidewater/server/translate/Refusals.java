@@ -1,0 +1,75 @@
+package org.tidewater.server.translate;
+
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.Json;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.replica.answer.Failure;
+
+/** The API's errors for what a ledger or a replica refuses. */
+public final class Refusals {
+  private Refusals() {}
+
+  public static ApiError of(Refusal reason, Field field) {
+    return ApiError.of(
+        code(reason), field == Field.NONE ? null : Json.name(field), reason.explanation());
+  }
+
+  public static ApiError of(Failure failure) {
+    return switch (failure) {
+      case UNAVAILABLE ->
+          ApiError.of(
+              ErrorCode.UNAVAILABLE,
+              null,
+              "this replica is catching up or has no leader; try another");
+      case OVERLOADED ->
+          ApiError.of(
+              ErrorCode.OVERLOADED, null, "too many requests are waiting; try again shortly");
+      case UNKNOWN_OUTCOME ->
+          ApiError.of(
+              ErrorCode.UNKNOWN_OUTCOME,
+              null,
+              "the request may or may not take effect; sending it again to any replica is safe");
+      case NOT_FRESH ->
+          ApiError.of(
+              ErrorCode.NOT_FRESH,
+              null,
+              "the read could not be proved fresh, because this ledger or one above it is cut off");
+      case TOO_LARGE ->
+          ApiError.of(
+              ErrorCode.REQUEST_TOO_LARGE,
+              "items",
+              "the batch does not fit in one log entry; split it");
+    };
+  }
+
+  private static ErrorCode code(Refusal reason) {
+    return switch (reason) {
+      case UNKNOWN_ACCOUNT -> ErrorCode.UNKNOWN_ACCOUNT;
+      case NOT_A_LEAF -> ErrorCode.NOT_A_LEAF;
+      case UNDER_A_LEAF -> ErrorCode.UNDER_A_LEAF;
+      case OMNIBUS_ACCOUNT -> ErrorCode.OMNIBUS_ACCOUNT;
+      case SAME_ACCOUNT -> ErrorCode.SAME_ACCOUNT;
+      case TOO_MANY_ACCOUNTS -> ErrorCode.TOO_MANY_ACCOUNTS;
+      case ASSET_NOT_HELD_HERE -> ErrorCode.ASSET_NOT_HELD_HERE;
+      case NOT_A_ROOT -> ErrorCode.NOT_A_ROOT;
+      case INSUFFICIENT_BALANCE -> ErrorCode.INSUFFICIENT_BALANCE;
+      case TOO_LARGE -> ErrorCode.AMOUNT_TOO_LARGE;
+      case REFERENCE_CONFLICT -> ErrorCode.REFERENCE_CONFLICT;
+      case UNKNOWN_REFERENCE -> ErrorCode.UNKNOWN_REFERENCE;
+      case DEADLINE_TOO_NEAR -> ErrorCode.DEADLINE_TOO_NEAR;
+      case DEADLINE_TOO_FAR -> ErrorCode.DEADLINE_TOO_FAR;
+      case TICKET_REQUIRED -> ErrorCode.TICKET_REQUIRED;
+      case TICKET_UNEXPECTED -> ErrorCode.TICKET_UNEXPECTED;
+      case TICKET_MISMATCH -> ErrorCode.TICKET_MISMATCH;
+      case TICKET_IN_USE -> ErrorCode.TICKET_IN_USE;
+      case OWN_TICKET -> ErrorCode.OWN_TICKET;
+      case NOT_INTERNAL -> ErrorCode.NOT_INTERNAL;
+      case OVERLOADED -> ErrorCode.OVERLOADED;
+      case FROZEN -> ErrorCode.FROZEN;
+      // The server draws the secret, so a bad one is no fault of the client's.
+      case BAD_SECRET -> ErrorCode.INTERNAL_ERROR;
+    };
+  }
+}
