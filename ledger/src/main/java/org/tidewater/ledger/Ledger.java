@@ -1,8 +1,14 @@
 package org.tidewater.ledger;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.book.Account;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.Statement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
@@ -10,11 +16,18 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.relay.Relay;
+import org.tidewater.ledger.trade.Desk;
+import org.tidewater.ledger.trade.Parties;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.ledger.view.Events;
 import org.tidewater.ledger.view.Health;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
@@ -23,47 +36,89 @@ import org.tidewater.protocol.wire.ByteWriter;
 /**
  * One ledger's whole state. The same commands at the same logged times give the same state, byte
  * for byte. Only {@link #apply} changes it.
+ *
+ * <p>To follow a trade, read {@code trade.Party}, then {@code relay.Relay}, then the two venues in
+ * {@code match}.
  */
 public final class Ledger {
-  private final LedgerConfig config;
+  private static final int SNAPSHOT_VERSION = 1;
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  private final Context context;
   private final Links links;
-  private long nowMillis;
+  private final Book book;
+  private final Trees trees;
+  private final Archive archive;
+  private final Parties parties;
+  private final Desk desk;
 
   public Ledger(LedgerConfig config) {
-    this.config = config;
-    this.links = new Links(config.neighbours());
+    context = new Context(config);
+    links = new Links(config.neighbours());
+    book = new Book(this::freed);
+    trees = new Trees(context, links, book);
+    archive = new Archive(context);
+    parties = new Parties(context, book, archive, trees::relay);
+    desk = new Desk(context, book, parties, archive);
   }
 
-  /** Rebuilds a ledger from {@link #snapshot}. */
-  public static Ledger restore(LedgerConfig config, List<byte[]> chunks) {
-    Ledger ledger = new Ledger(config);
-    ledger.links.restore(new ByteReader(chunks.getFirst()));
-    return ledger;
+  private void freed(Account account, Asset asset) {
+    parties.room().freed(account, asset);
   }
 
   /** Runs the timers that are due, then the command. An exception means a broken invariant. */
   public Result apply(long timeMillis, Command command) {
-    nowMillis = Math.max(nowMillis, timeMillis);
-    return Result.DONE;
+    context.advanceTo(timeMillis);
+    trees.runTimers();
+    context.runErrands();
+    parties.runTimers();
+    context.runErrands();
+    Result result = Result.DONE;
+    switch (command) {
+      case Command.Request request -> result = desk.serve(request);
+      case Command.Deliver delivery -> deliver(delivery);
+      case Command.LinkState state -> changeLink(state);
+      case Command.Tick _ -> {}
+    }
+    context.runErrands();
+    return result;
   }
 
-  /**
-   * The whole state as chunks of at most 1 MiB. Nobody may change them, so any thread may read
-   * them.
-   */
-  public List<byte[]> snapshot() {
-    ByteWriter out = new ByteWriter();
-    links.write(out);
-    return List.of(out.toArray());
+  private void deliver(Command.Deliver delivery) {
+    Link link = links.find(delivery.from());
+    if (link == null) {
+      return;
+    }
+    link.acknowledge(delivery.acknowledged());
+    // A child that sends and never acknowledges would grow its outbox without bound. It must wait.
+    if (link.backlog() > 2L * context.limits().unacknowledged()
+        && !trees.isParent(delivery.from())
+        && !delivery.from().equals(config().otherRoot())) {
+      return;
+    }
+    for (Message message : link.accept(delivery)) {
+      trees.receive(delivery.from(), message);
+      context.runErrands();
+    }
+  }
+
+  private void changeLink(Command.LinkState state) {
+    Link link = links.find(state.neighbour());
+    if (link != null) {
+      link.setStalled(state.stalled());
+      if (state.stalled()) {
+        trees.stalled(state.neighbour());
+      }
+    }
   }
 
   public LedgerConfig config() {
-    return config;
+    return context.config();
   }
 
   /** The log's clock, which never goes back. */
   public long nowMillis() {
-    return nowMillis;
+    return context.nowMillis();
   }
 
   /**
@@ -71,7 +126,7 @@ public final class Ledger {
    * Long.MAX_VALUE}.
    */
   public long nextTimerMillis() {
-    return Long.MAX_VALUE;
+    return Math.min(trees.nextTimerMillis(), parties.nextTimerMillis());
   }
 
   /** For reading outboxes and positions. */
@@ -81,31 +136,93 @@ public final class Ledger {
 
   /** Whom a fresh read, or a child's SYNC, must ask first; null if the books here are fresh. */
   public @Nullable LedgerName syncTarget(Tree tree) {
-    return null;
+    return trees.syncTarget(tree);
   }
 
   public Balances balances(BalanceQuery query) {
-    return new Balances.Refused(Refusal.UNKNOWN_ACCOUNT);
+    if (context.isFrozen()) {
+      return new Balances.Refused(Refusal.FROZEN);
+    }
+    return new Statement(book, query, omnibus -> links.get(omnibus.child()).sent())
+        .read(trees.parentPositions());
   }
 
   public @Nullable Instruction lookUp(ClientId client, Reference reference) {
-    return null;
+    return desk.lookUp(client, reference);
   }
 
   /** Up to {@code limit} of a client's outcomes that follow the event numbered {@code after}. */
   public Events events(ClientId client, long after, int limit) {
-    return new Events(List.of(), false, 0);
+    return archive.events(client, after, limit);
   }
 
   /** Grows with every outcome of any client: a cheap way to see that there are new events. */
   public long outcomeCount() {
-    return 0;
+    return archive.added();
   }
 
   /**
    * Looks at every open lock, so it is for status calls. {@code wallMillis} judges what is overdue.
    */
   public Health health(long wallMillis) {
-    return new Health(0, 0, 0, 0, 0, 0, 0, List.of(), Map.of(), 0, 0);
+    List<Relay.Tally> tallies = trees.tallies(wallMillis);
+    return new Health(
+        book.size(),
+        parties.size(),
+        tallies.stream().mapToInt(Relay.Tally::expects).sum(),
+        tallies.stream().mapToInt(Relay.Tally::locks).sum(),
+        tallies.stream().mapToInt(Relay.Tally::overdue).sum(),
+        trees.matching(),
+        links.all().stream().mapToLong(Link::backlog).sum(),
+        links.all().stream().filter(Link::isStalled).map(Link::neighbour).toList(),
+        context.alarms(),
+        tallies.stream().mapToLong(Relay.Tally::settled).sum(),
+        tallies.stream().mapToLong(Relay.Tally::refunded).sum());
+  }
+
+  /**
+   * The whole state as chunks of at most 1 MiB: a header, the live state, then the archive's pages.
+   * Nobody may change them, so any thread may read them.
+   */
+  public List<byte[]> snapshot() {
+    ByteWriter live = new ByteWriter();
+    List<byte[]> pages = new ArrayList<>();
+    context.write(live);
+    links.write(live);
+    book.write(live);
+    parties.write(live);
+    trees.write(live);
+    archive.write(live, pages);
+
+    List<byte[]> chunks = new ArrayList<>();
+    chunks.add(new ByteWriter().writeByte(SNAPSHOT_VERSION).writeInt(live.size()).toArray());
+    for (ByteBuffer rest = live.view(); rest.hasRemaining(); ) {
+      chunks.add(new byte[Math.min(CHUNK_BYTES, rest.remaining())]);
+      rest.get(chunks.getLast());
+    }
+    chunks.addAll(pages);
+    return chunks;
+  }
+
+  /** Rebuilds a ledger from {@link #snapshot}. */
+  public static Ledger restore(LedgerConfig config, List<byte[]> chunks) {
+    Iterator<byte[]> rest = chunks.iterator();
+    ByteReader header = new ByteReader(rest.next());
+    header.expectVersion(SNAPSHOT_VERSION, "the ledger's snapshot");
+    ByteBuffer live = ByteBuffer.allocate(header.readInt());
+    while (live.hasRemaining()) {
+      live.put(rest.next());
+    }
+
+    ByteReader in = new ByteReader(live.array());
+    Ledger ledger = new Ledger(config);
+    ledger.context.restore(in);
+    ledger.links.restore(in);
+    ledger.book.restore(in);
+    ledger.parties.restore(in);
+    ledger.trees.restore(in, ledger.parties::get);
+    ledger.archive.restore(in, rest);
+    in.expectEnd();
+    return ledger;
   }
 }

@@ -47,6 +47,11 @@ public record AccountPath(String value) implements Comparable<AccountPath> {
     return value.startsWith(OMNIBUS);
   }
 
+  /** The child ledger whose omnibus this is. */
+  public LedgerName child() {
+    return new LedgerName(value.substring(OMNIBUS.length()));
+  }
+
   /** How many segments this path has. */
   public int depth() {
     int depth = 1;
@@ -54,6 +59,12 @@ public record AccountPath(String value) implements Comparable<AccountPath> {
       depth++;
     }
     return depth;
+  }
+
+  /** Whether the other path is this one or lies under it. */
+  public boolean contains(AccountPath other) {
+    return other.value.startsWith(value)
+        && (other.value.length() == value.length() || other.value.charAt(value.length()) == '/');
   }
 
   /** The group one level up, or null at the top. */

@@ -1,6 +1,6 @@
 package org.tidewater.ledger.command;
 
-/** Where an instruction stands. The last three are outcomes, and never change. */
+/** Where an instruction stands. The last four are outcomes, and never change. */
 public enum Status {
   /** This party cannot pay its side yet. Nothing is locked. */
   SHORT,
@@ -11,9 +11,11 @@ public enum Status {
   SETTLED,
   /** No attempt can start any more, and this party has paid nothing. */
   EXPIRED,
-  CANCELLED;
+  CANCELLED,
+  /** One leg was booked and the other refunded. It takes a party that broke the protocol. */
+  IRREGULAR;
 
   public boolean isFinal() {
-    return this == SETTLED || this == EXPIRED || this == CANCELLED;
+    return this != SHORT && this != PENDING && this != LOCKED;
   }
 }

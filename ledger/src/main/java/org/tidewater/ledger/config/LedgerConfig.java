@@ -6,6 +6,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
 
 /**
@@ -45,6 +46,11 @@ public record LedgerConfig(
   /** Whether this is a fund: its parent in both trees is one ledger, of the same institution. */
   public boolean isFund() {
     return securities != null && cash != null && Objects.equals(securities.parent(), cash.parent());
+  }
+
+  /** An internal trade stays inside an institution: it goes up only from a fund. */
+  public boolean permits(Scope scope) {
+    return !scope.isInternal() || (role == Role.INSTITUTION && (scope.stepsUp() == 0 || isFund()));
   }
 
   /** Every ledger that this one has a link with, in order of name. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageCodec;
 import org.tidewater.protocol.value.LedgerName;
@@ -59,6 +60,11 @@ public final class Link {
     return stalled;
   }
 
+  /** Whether new work sent this way would only wait. */
+  public boolean isCongested(Limits limits) {
+    return stalled || backlog() >= limits.unacknowledged();
+  }
+
   /**
    * A copy of up to {@code limit} messages that follow a position of at least {@link
    * #acknowledged}.
@@ -73,9 +79,8 @@ public final class Link {
     announce();
   }
 
-  /** Records a delivery's positions, and returns the messages in it that are new. */
+  /** Returns the messages of a delivery that are new, and counts them as applied. */
   public List<Message> accept(Command.Deliver delivery) {
-    trim(delivery.acknowledged());
     announce();
     List<Message> messages = delivery.messages();
     long first = delivery.firstPosition();
@@ -91,7 +96,9 @@ public final class Link {
     this.stalled = stalled;
   }
 
-  private void trim(long position) {
+  /** Drops what the neighbour has applied. A position that cannot be true is ignored. */
+  public void acknowledge(long position) {
+    announce();
     if (position <= acknowledged || position > sent()) {
       return;
     }

@@ -1,0 +1,147 @@
+package org.tidewater.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.context.Agenda;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.match.Bridge;
+import org.tidewater.ledger.match.CashVenue;
+import org.tidewater.ledger.match.SecuritiesVenue;
+import org.tidewater.ledger.match.Venue;
+import org.tidewater.ledger.relay.Holder;
+import org.tidewater.ledger.relay.Relay;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/** A ledger's part in each tree that it is in, and the routing of neighbours' messages to them. */
+final class Trees {
+  private final Context context;
+  private final Map<Tree, Relay> relays = new EnumMap<>(Tree.class);
+  private final Map<Tree, Venue> venues = new EnumMap<>(Tree.class);
+
+  Trees(Context context, Links links, Book book) {
+    this.context = context;
+    LedgerConfig config = context.config();
+    for (Tree tree : Tree.values()) {
+      Branch branch = config.branch(tree);
+      if (branch == null) {
+        continue;
+      }
+      Relay relay =
+          new Relay(context, tree, branch, links, book, message -> venue(tree).fromRelay(message));
+      relays.put(tree, relay);
+      if (config.role().isRoot() || config.role() == Role.INSTITUTION) {
+        Bridge bridge =
+            config.otherRoot() != null
+                ? new Bridge.Remote(links.get(config.otherRoot()), config.limits())
+                : new Bridge.Local(context, message -> venue(tree.other()).fromOtherVenue(message));
+        venues.put(
+            tree,
+            tree == Tree.SECURITIES
+                ? new SecuritiesVenue(context, relay, bridge)
+                : new CashVenue(context, relay, bridge));
+      }
+    }
+  }
+
+  Relay relay(Tree tree) {
+    return requireNonNull(relays.get(tree), "not in that tree");
+  }
+
+  private Venue venue(Tree tree) {
+    return requireNonNull(venues.get(tree), "this ledger decides nothing");
+  }
+
+  void receive(LedgerName sender, Message message) {
+    LedgerConfig config = context.config();
+    switch (message) {
+      case Message.Up up when relays.containsKey(up.tree()) ->
+          relay(up.tree()).fromChild(sender, up);
+      case Message.Down down when relays.containsKey(down.tree()) ->
+          relay(down.tree()).fromParent(sender, down);
+      case Message.Across across when sender.equals(config.otherRoot()) ->
+          venue(config.role() == Role.DEPOSITORY ? Tree.SECURITIES : Tree.CASH)
+              .fromOtherVenue(across);
+      default -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+    }
+  }
+
+  void stalled(LedgerName neighbour) {
+    relays.values().forEach(relay -> relay.withdrawAll(neighbour));
+  }
+
+  boolean isParent(LedgerName neighbour) {
+    return relays.values().stream()
+        .map(Relay::parent)
+        .anyMatch(link -> link != null && link.neighbour().equals(neighbour));
+  }
+
+  @Nullable LedgerName syncTarget(Tree tree) {
+    Relay relay = relays.get(tree);
+    Link parent = relay == null ? null : relay.parent();
+    if (relay != null && parent != null) {
+      return relay.hasRecordsWithParent() ? parent.neighbour() : null;
+    }
+    return venues.get(tree) instanceof SecuritiesVenue root && root.awaitsDecision()
+        ? context.config().otherRoot()
+        : null;
+  }
+
+  Map<Tree, Long> parentPositions() {
+    Map<Tree, Long> positions = new EnumMap<>(Tree.class);
+    relays.forEach((tree, relay) -> {
+      Link parent = relay.parent();
+      if (parent != null) {
+        positions.put(tree, parent.received());
+      }
+    });
+    return positions;
+  }
+
+  List<Relay.Tally> tallies(long wallMillis) {
+    return relays.values().stream().map(relay -> relay.tally(wallMillis)).toList();
+  }
+
+  int matching() {
+    return venues.values().stream().mapToInt(Venue::openRecords).sum();
+  }
+
+  void runTimers() {
+    for (Venue venue : venues.values()) {
+      venue.runTimers();
+    }
+  }
+
+  long nextTimerMillis() {
+    long nextMillis = Agenda.NEVER;
+    for (Venue venue : venues.values()) {
+      nextMillis = Math.min(nextMillis, venue.nextTimerMillis());
+    }
+    return nextMillis;
+  }
+
+  void write(ByteWriter out) {
+    relays.values().forEach(relay -> relay.write(out));
+    venues.values().forEach(venue -> venue.write(out));
+  }
+
+  void restore(ByteReader in, LongFunction<Holder> owners) {
+    relays.values().forEach(relay -> relay.restore(in, owners));
+    venues.values().forEach(venue -> venue.restore(in));
+  }
+}

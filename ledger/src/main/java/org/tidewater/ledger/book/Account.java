@@ -1,0 +1,38 @@
+package org.tidewater.ledger.book;
+
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.protocol.value.Asset;
+
+/** A leaf account, or a child's omnibus. Groups are only prefixes of paths. */
+public final class Account {
+  private final AccountPath path;
+  private final Positions positions = new Positions();
+
+  Account(AccountPath path) {
+    this.path = path;
+  }
+
+  public AccountPath path() {
+    return path;
+  }
+
+  /** The settled balance, including what is locked. */
+  public long balance(Asset asset) {
+    Position position = positions.find(asset);
+    return position == null ? 0 : position.balance();
+  }
+
+  public long available(Asset asset) {
+    Position position = positions.find(asset);
+    return position == null ? 0 : position.balance() - position.locked();
+  }
+
+  /** Notes the link position of the SETTLED that has just changed this omnibus. */
+  public void markPosted(Asset asset, long linkPosition) {
+    positions.findOrAdd(asset).setSince(linkPosition);
+  }
+
+  Positions positions() {
+    return positions;
+  }
+}

@@ -1,0 +1,154 @@
+package org.tidewater.ledger.book;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/** A ledger's accounts, and its total in each asset, which is its omnibus at its parent. */
+public final class Book {
+  private final NavigableMap<AccountPath, Account> accounts = new TreeMap<>();
+  private final Positions totals = new Positions();
+  private final BiConsumer<Account, Asset> onFreed;
+
+  /** {@code onFreed} hears of every rise in what an account has available. */
+  public Book(BiConsumer<Account, Asset> onFreed) {
+    this.onFreed = onFreed;
+  }
+
+  public int size() {
+    return accounts.size();
+  }
+
+  /** Opens a client's leaf account, or says why not. */
+  public @Nullable Refusal open(AccountPath path, int maxAccounts) {
+    Refusal refusal = whyUnusable(path);
+    if (refusal != Refusal.UNKNOWN_ACCOUNT) {
+      return refusal;
+    }
+    AccountPath before = accounts.lowerKey(path);
+    if (before != null && before.contains(path)) {
+      return Refusal.UNDER_A_LEAF;
+    }
+    if (accounts.size() >= maxAccounts) {
+      return Refusal.TOO_MANY_ACCOUNTS;
+    }
+    accounts.put(path, new Account(path));
+    return null;
+  }
+
+  public Account omnibusOf(LedgerName child) {
+    return accounts.computeIfAbsent(AccountPath.omnibusOf(child), Account::new);
+  }
+
+  /** Why a client cannot post to this account, or null if it can. */
+  public @Nullable Refusal whyUnusable(AccountPath path) {
+    if (path.isOmnibus()) {
+      return Refusal.OMNIBUS_ACCOUNT;
+    }
+    AccountPath found = accounts.ceilingKey(path);
+    if (found == null || !path.contains(found)) {
+      return Refusal.UNKNOWN_ACCOUNT;
+    }
+    return found.equals(path) ? null : Refusal.NOT_A_LEAF;
+  }
+
+  public Account get(AccountPath path) {
+    return requireNonNull(accounts.get(path), "no such account");
+  }
+
+  public Stake resolve(Split split) {
+    List<Stake.Share> shares = new ArrayList<>(split.allocations().size());
+    for (Allocation allocation : split.allocations()) {
+      shares.add(new Stake.Share(get(allocation.account()), allocation.amount().units()));
+    }
+    return new Stake(split.asset(), shares);
+  }
+
+  public long total(Asset asset) {
+    Position total = totals.find(asset);
+    return total == null ? 0 : total.balance();
+  }
+
+  /** Whether the total can grow by this leg. No account exceeds the total, so none overflows. */
+  public boolean hasRoomFor(Leg leg) {
+    return total(leg.asset()) <= Long.MAX_VALUE - leg.amount().units();
+  }
+
+  public void lock(Stake stake) {
+    post(stake, 0, 1);
+  }
+
+  public void release(Stake stake) {
+    post(stake, 0, -1);
+  }
+
+  public void debitLocked(Stake stake) {
+    post(stake, -1, -1);
+  }
+
+  public void debit(Stake stake) {
+    post(stake, -1, 0);
+  }
+
+  public void credit(Stake stake) {
+    post(stake, 1, 0);
+  }
+
+  private void post(Stake stake, int balanceSign, int lockedSign) {
+    Position total = totals.findOrAdd(stake.asset());
+    for (Stake.Share share : stake.shares()) {
+      long units = share.units();
+      share
+          .account()
+          .positions()
+          .findOrAdd(stake.asset())
+          .change(balanceSign * units, lockedSign * units);
+      total.change(balanceSign * units, lockedSign * units);
+      if (balanceSign > lockedSign) {
+        onFreed.accept(share.account(), stake.asset());
+      }
+    }
+  }
+
+  NavigableMap<AccountPath, Account> accounts() {
+    return accounts;
+  }
+
+  Positions totals() {
+    return totals;
+  }
+
+  public void write(ByteWriter out) {
+    out.writeInt(accounts.size());
+    for (Account account : accounts.values()) {
+      account.path().write(out);
+      out.writeList(account.positions().all(), Position::write);
+    }
+  }
+
+  public void restore(ByteReader in) {
+    for (int left = in.readCount(); left > 0; left--) {
+      Account account = accounts.computeIfAbsent(AccountPath.read(in), Account::new);
+      for (int held = in.readCount(); held > 0; held--) {
+        Position position = account.positions().findOrAdd(Asset.read(in));
+        position.change(in.readLong(), in.readLong());
+        position.setSince(in.readLong());
+        totals.findOrAdd(position.asset()).change(position.balance(), position.locked());
+      }
+    }
+  }
+}

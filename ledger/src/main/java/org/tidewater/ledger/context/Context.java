@@ -1,0 +1,91 @@
+package org.tidewater.ledger.context;
+
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Queue;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/** The surroundings of one command. */
+public final class Context {
+  private static final Alarm[] ALARMS = Alarm.values();
+
+  private final LedgerConfig config;
+  private final Map<Alarm, Long> alarms = new EnumMap<>(Alarm.class);
+  private final Queue<Runnable> errands = new ArrayDeque<>();
+  private long nowMillis;
+
+  public Context(LedgerConfig config) {
+    this.config = config;
+  }
+
+  public LedgerConfig config() {
+    return config;
+  }
+
+  public Ladder ladder() {
+    return config.ladder();
+  }
+
+  public Limits limits() {
+    return config.limits();
+  }
+
+  public long nowMillis() {
+    return nowMillis;
+  }
+
+  /** Rule 1: the log's clock never goes back. */
+  public void advanceTo(long timeMillis) {
+    nowMillis = Math.max(nowMillis, timeMillis);
+  }
+
+  /**
+   * Runs an errand later in this same command. Parts of a ledger answer each other this way, in
+   * order, as neighbours do, so none is re-entered halfway through a change.
+   */
+  public void later(Runnable errand) {
+    errands.add(errand);
+  }
+
+  public void runErrands() {
+    for (Runnable errand = errands.poll(); errand != null; errand = errands.poll()) {
+      errand.run();
+    }
+  }
+
+  public void raise(Alarm alarm) {
+    alarms.merge(alarm, 1L, Long::sum);
+  }
+
+  public Map<Alarm, Long> alarms() {
+    return new EnumMap<>(alarms);
+  }
+
+  public void clearAlarms() {
+    alarms.clear();
+  }
+
+  /** Rule 12: a ledger whose books differ from its parent's takes no new work. */
+  public boolean isFrozen() {
+    return alarms.containsKey(Alarm.OMNIBUS_MISMATCH);
+  }
+
+  public void write(ByteWriter out) {
+    out.writeLong(nowMillis);
+    out.writeList(
+        alarms.entrySet(), (alarm, to) -> to.writeEnum(alarm.getKey()).writeLong(alarm.getValue()));
+  }
+
+  public void restore(ByteReader in) {
+    nowMillis = in.readLong();
+    for (int left = in.readCount(); left > 0; left--) {
+      alarms.put(in.readEnum(ALARMS), in.readLong());
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package org.tidewater.ledger.match;
+
+import java.util.function.Consumer;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.protocol.message.Message;
+
+/** The FIFO way from one venue to the other: the roots' link, or a call inside an institution. */
+public interface Bridge {
+  void send(Message.Across message);
+
+  boolean isCongested();
+
+  /** Whether the other venue is another ledger, with another clock. */
+  boolean isRemote();
+
+  /** Between the two roots. */
+  record Remote(Link link, Limits limits) implements Bridge {
+    @Override
+    public void send(Message.Across message) {
+      link.send(message);
+    }
+
+    @Override
+    public boolean isCongested() {
+      return link.isCongested(limits);
+    }
+
+    @Override
+    public boolean isRemote() {
+      return true;
+    }
+  }
+
+  /** Inside one ledger. A message arrives within the command that sent it. */
+  record Local(Context context, Consumer<Message.Across> otherVenue) implements Bridge {
+    @Override
+    public void send(Message.Across message) {
+      context.later(() -> otherVenue.accept(message));
+    }
+
+    @Override
+    public boolean isCongested() {
+      return false;
+    }
+
+    @Override
+    public boolean isRemote() {
+      return false;
+    }
+  }
+}

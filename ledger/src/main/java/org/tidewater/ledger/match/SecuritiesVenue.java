@@ -1,0 +1,129 @@
+package org.tidewater.ledger.match;
+
+import org.tidewater.ledger.context.Agenda;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.relay.Relay;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * M. It matches the securities leg, and then only follows the cash root: it settles on that root's
+ * word and refunds on its watermark, never on its own clock.
+ */
+public final class SecuritiesVenue implements Venue {
+  private final Context context;
+  private final Bridge toCash;
+  private final Matcher matcher;
+  private long watermarkMillis;
+  private long freshUntilMillis;
+
+  public SecuritiesVenue(Context context, Relay relay, Bridge toCash) {
+    this.context = context;
+    this.toCash = toCash;
+    this.matcher =
+        new Matcher(
+            context,
+            Tree.SECURITIES,
+            relay,
+            (hash, offer) -> {
+              if (offer.terms().kind() == Kind.TRADE) {
+                toCash.send(new Message.Unwanted(hash));
+              }
+            });
+  }
+
+  @Override
+  public void fromRelay(Message.Up message) {
+    switch (message) {
+      case Message.Expect expect -> expect(expect);
+      case Message.Withdraw withdraw -> matcher.withdraw(withdraw.hash());
+      case Message.Lock lock ->
+          matcher.answer(
+              lock,
+              isCurrent(lock.attempt())
+                  && matcher.offerFor(lock) != null
+                  && matcher.use(lock.attempt()));
+      case Message.Decline decline -> matcher.refund(decline.attempt());
+      case Message.Claim claim -> {
+        // A trade is claimed on its cash leg only. Settling it here would deliver one leg.
+        if (matcher.match(claim.attempt()) == Kind.TRANSFER) {
+          matcher.settle(claim.attempt(), claim.secret());
+        }
+      }
+    }
+  }
+
+  private void expect(Message.Expect expect) {
+    matcher.put(expect.hash(), new Matcher.Offer(expect.terms(), null));
+    if (expect.terms().kind() == Kind.TRADE) {
+      toCash.send(new Message.Wanted(expect.hash()));
+    }
+  }
+
+  /** A lock made while the watermark is stale could be held for as long as the outage lasts. */
+  private boolean isCurrent(Attempt attempt) {
+    return !attempt.cutoff().hasPassed(decidingMillis())
+        && (!toCash.isRemote() || context.nowMillis() <= freshUntilMillis);
+  }
+
+  private long decidingMillis() {
+    return toCash.isRemote() ? watermarkMillis : context.nowMillis();
+  }
+
+  @Override
+  public void fromOtherVenue(Message.Across message) {
+    switch (message) {
+      case Message.Decided decided when decided.secret().opens(decided.attempt().hash()) -> {
+        if (matcher.match(decided.attempt()) == Kind.TRADE) {
+          matcher.settle(decided.attempt(), decided.secret());
+        }
+      }
+      case Message.Watermark watermark -> {
+        watermarkMillis = Math.max(watermarkMillis, watermark.reached().epochMillis());
+        freshUntilMillis = context.nowMillis() + context.ladder().staleWatermarkMillis();
+        matcher.closeUpTo(watermarkMillis);
+      }
+      case Message.Decided _, Message.Wanted _, Message.Unwanted _ ->
+          context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+    }
+  }
+
+  /** Rule 11: whether the cash root may have settled something that is not booked here yet. */
+  public boolean awaitsDecision() {
+    return matcher.openAttempts() > 0;
+  }
+
+  @Override
+  public void runTimers() {
+    matcher.expireOffers();
+    matcher.closeUpTo(decidingMillis());
+  }
+
+  @Override
+  public long nextTimerMillis() {
+    return Math.min(
+        matcher.nextExpiryMillis(), toCash.isRemote() ? Agenda.NEVER : matcher.nextCutoffMillis());
+  }
+
+  @Override
+  public int openRecords() {
+    return matcher.openRecords();
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    matcher.write(out.writeLong(watermarkMillis).writeLong(freshUntilMillis));
+  }
+
+  @Override
+  public void restore(ByteReader in) {
+    watermarkMillis = in.readLong();
+    freshUntilMillis = in.readLong();
+    matcher.restore(in);
+  }
+}

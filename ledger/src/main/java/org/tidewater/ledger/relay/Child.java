@@ -1,0 +1,33 @@
+package org.tidewater.ledger.relay;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.tidewater.ledger.book.Account;
+import org.tidewater.ledger.book.Stake;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Leg;
+
+/** A child ledger in one tree: its link, its omnibus, and how much it has open. */
+final class Child implements Holder {
+  final Link link;
+  final Account omnibus;
+  final Set<HashLock> expects = new LinkedHashSet<>();
+  int locks;
+
+  Child(Link link, Account omnibus) {
+    this.link = link;
+    this.omnibus = omnibus;
+  }
+
+  @Override
+  public Stake stake(Leg leg) {
+    return Stake.of(omnibus, leg);
+  }
+
+  @Override
+  public void tell(Message.Down message) {
+    link.send(message);
+  }
+}

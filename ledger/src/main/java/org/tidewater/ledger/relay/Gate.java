@@ -1,0 +1,48 @@
+package org.tidewater.ledger.relay;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Terms;
+
+/** Decides whether new work may go up. Only EXPECT and LOCK are ever turned away (rule 7). */
+final class Gate {
+  private final Context context;
+  private final @Nullable Link parent;
+
+  Gate(Context context, @Nullable Link parent) {
+    this.context = context;
+    this.parent = parent;
+  }
+
+  /** False where this ledger decides: at a root, or at the top of an internal trade. */
+  boolean goesToParent(Terms terms) {
+    return parent != null && terms.scope().stepsUp() != 0;
+  }
+
+  boolean admitsExpect(Holder holder, Terms terms) {
+    return admitsWork(holder, terms)
+        && context.ladder().admits(context.nowMillis(), terms.deadline())
+        && !(holder instanceof Child child
+            && child.expects.size() >= context.limits().expectsPerChild());
+  }
+
+  boolean admitsLock(Holder holder, Attempt attempt, Terms terms) {
+    return admitsWork(holder, terms)
+        && context.ladder().admits(context.nowMillis(), attempt.cutoff(), terms.deadline());
+  }
+
+  /** Whether nothing more should be locked for this child, which is slow or holds its limit. */
+  private boolean isCongested(Child child) {
+    return child.link.isCongested(context.limits())
+        || child.locks >= context.limits().locksPerChild();
+  }
+
+  private boolean admitsWork(Holder holder, Terms terms) {
+    return !context.isFrozen()
+        && context.config().permits(terms.scope())
+        && !(holder instanceof Child child && isCongested(child))
+        && !(parent != null && goesToParent(terms) && parent.isCongested(context.limits()));
+  }
+}

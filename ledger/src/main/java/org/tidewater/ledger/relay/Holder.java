@@ -1,0 +1,19 @@
+package org.tidewater.ledger.relay;
+
+import org.tidewater.ledger.book.Stake;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Leg;
+
+/** Whoever is below a record: a child ledger, or one of this ledger's own instructions. */
+public sealed interface Holder permits Child, Holder.Owner {
+  /** The accounts that pay or receive this leg. */
+  Stake stake(Leg leg);
+
+  void tell(Message.Down message);
+
+  /** One of this ledger's own instructions, which speaks to the relay just as a child does. */
+  non-sealed interface Owner extends Holder {
+    /** Names it in snapshots, and never leaves the ledger. */
+    long number();
+  }
+}

@@ -1,0 +1,291 @@
+package org.tidewater.ledger.relay;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.Stake;
+import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Terms;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * One ledger's hop in one tree. Below it are children and own instructions. Above it is the parent,
+ * or this ledger's own venue where it decides.
+ *
+ * <p>A relay stays net zero: it passes a LOCK up only after locking the payer, and a LOCKED down
+ * only after receiving it. It never ends a record on its own clock.
+ */
+public final class Relay {
+  private final Context context;
+  private final Tree tree;
+  private final Book book;
+  private final int depth;
+  private final @Nullable Link parent;
+  private final Map<LedgerName, Child> children = new LinkedHashMap<>();
+  private final Consumer<Message.Up> venue;
+  private final Gate gate;
+  private final Records records;
+  private long settled;
+  private long refunded;
+
+  public Relay(
+      Context context,
+      Tree tree,
+      Branch branch,
+      Links links,
+      Book book,
+      Consumer<Message.Up> venue) {
+    this.context = context;
+    this.tree = tree;
+    this.book = book;
+    this.depth = branch.depth();
+    this.parent = branch.parent() == null ? null : links.get(branch.parent());
+    this.venue = venue;
+    this.gate = new Gate(context, parent);
+    this.records = new Records(gate::goesToParent);
+    for (LedgerName child : branch.children()) {
+      children.put(child, new Child(links.get(child), book.omnibusOf(child)));
+    }
+  }
+
+  public void fromChild(LedgerName sender, Message.Up message) {
+    Child child = children.get(sender);
+    if (child == null) {
+      context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+    } else {
+      fromBelow(child, message);
+    }
+  }
+
+  public void fromBelow(Holder holder, Message.Up message) {
+    switch (message) {
+      case Message.Expect expect -> expect(holder, expect);
+      case Message.Lock lock -> lock(holder, lock);
+      case Message.Withdraw withdraw -> answer(holder, records.expect(withdraw.hash()), withdraw);
+      case Message.Decline decline ->
+          answer(holder, records.lock(decline.attempt(), Direction.IN), decline);
+      case Message.Claim claim when claim.secret().opens(claim.attempt().hash()) ->
+          // The outbox is part of this log entry, so the secret and the duty to pass it on are
+          // saved together.
+          answer(holder, records.lock(claim.attempt(), Direction.IN), claim);
+      case Message.Claim _ -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+    }
+  }
+
+  private void expect(Holder holder, Message.Expect expect) {
+    Passed first = records.receiver(expect.hash());
+    if (first != null || !gate.admitsExpect(holder, expect.terms())) {
+      refuse(holder, first, new Message.Gone(tree, expect.hash()));
+      return;
+    }
+    Passed record = new Passed(holder, expect.terms(), null);
+    records.add(expect.hash(), Direction.IN, record);
+    passUp(record, new Message.Expect(expect.hash(), termsAbove(record)));
+  }
+
+  private void lock(Holder holder, Message.Lock lock) {
+    Passed first = records.lock(lock.attempt(), Direction.OUT);
+    Passed record = new Passed(holder, lock.terms(), lock.attempt().cutoff());
+    Stake stake = record.stake();
+    if (first != null
+        || !gate.admitsLock(holder, lock.attempt(), lock.terms())
+        || !stake.isFunded()) {
+      refuse(holder, first, new Message.Refunded(tree, lock.attempt(), Direction.OUT));
+      return;
+    }
+    book.lock(stake);
+    addLock(lock.attempt(), Direction.OUT, record);
+    passUp(record, new Message.Lock(lock.attempt(), termsAbove(record)));
+  }
+
+  /** A refusal to the holder of the first record would read as the end of that record. */
+  private void refuse(Holder holder, @Nullable Passed first, Message.Down refusal) {
+    if (first != null && first.holder.equals(holder)) {
+      context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+    } else {
+      tell(holder, refusal);
+    }
+  }
+
+  /** Rule 6: only the record's holder counts. One that crossed the record's end finds nothing. */
+  private void answer(Holder holder, @Nullable Passed record, Message.Up message) {
+    if (record != null && record.holder.equals(holder) && !record.answered) {
+      record.answered = true;
+      passUp(record, message);
+    }
+  }
+
+  public void fromParent(LedgerName sender, Message.Down message) {
+    Passed record = recordOf(message);
+    if (parent == null
+        || !parent.neighbour().equals(sender)
+        || record == null
+        || !gate.goesToParent(record.terms)
+        || !isSound(message, record)) {
+      context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+      return;
+    }
+    fromAbove(message, record);
+    if (message instanceof Message.Settled posting
+        && posting.balance().units() != book.total(record.terms.leg().asset())) {
+      context.raise(Alarm.OMNIBUS_MISMATCH);
+    }
+  }
+
+  /** Takes the word of this ledger's own venue, whose SETTLED has no balance to compare. */
+  public void fromVenue(Message.Down message) {
+    fromAbove(message, requireNonNull(recordOf(message), "the venue answered no record"));
+  }
+
+  private @Nullable Passed recordOf(Message.Down message) {
+    return switch (message) {
+      case Message.Ready ready -> records.expect(ready.attempt().hash());
+      case Message.Locked locked -> records.expect(locked.attempt().hash());
+      case Message.Gone gone -> records.expect(gone.hash());
+      case Message.Settled posting -> records.lock(posting.attempt(), posting.direction());
+      case Message.Refunded refund -> records.lock(refund.attempt(), refund.direction());
+    };
+  }
+
+  private boolean isSound(Message.Down message, Passed record) {
+    return switch (message) {
+      case Message.Ready _ -> record.terms.kind() == Kind.TRADE;
+
+      case Message.Settled posting ->
+          posting.secret().opens(posting.attempt().hash())
+              && (posting.direction() == Direction.OUT || book.hasRoomFor(record.terms.leg()));
+      case Message.Locked _, Message.Gone _, Message.Refunded _ -> true;
+    };
+  }
+
+  private void fromAbove(Message.Down message, Passed record) {
+    switch (message) {
+      case Message.Ready ready -> tell(record.holder, ready);
+      case Message.Gone gone -> {
+        records.remove(gone.hash(), Direction.IN, record);
+        tell(record.holder, gone);
+      }
+      case Message.Locked locked -> {
+        records.remove(locked.attempt().hash(), Direction.IN, record);
+        addLock(
+            locked.attempt(),
+            Direction.IN,
+            new Passed(record.holder, record.terms, locked.attempt().cutoff()));
+        tell(record.holder, locked);
+      }
+      case Message.Settled posting -> settle(posting, record);
+      case Message.Refunded refund -> {
+        records.remove(refund.attempt().hash(), refund.direction(), record);
+        refunded++;
+        tell(record.holder, refund);
+        if (refund.direction() == Direction.OUT) {
+          book.release(record.stake());
+        }
+      }
+    }
+  }
+
+  private void settle(Message.Settled posting, Passed record) {
+    records.remove(posting.attempt().hash(), posting.direction(), record);
+    settled++;
+    if (posting.direction() == Direction.OUT) {
+      book.debitLocked(record.stake());
+    } else {
+      book.credit(record.stake());
+    }
+    if (record.holder instanceof Child child) {
+      Asset asset = record.terms.leg().asset();
+      Amount balance = new Amount(child.omnibus.balance(asset));
+      child.tell(
+          new Message.Settled(
+              tree, posting.attempt(), posting.direction(), posting.secret(), balance));
+      child.omnibus.markPosted(asset, child.link.sent());
+    } else {
+      tell(record.holder, posting);
+    }
+  }
+
+  private void addLock(Attempt attempt, Direction direction, Passed record) {
+    records.add(attempt.hash(), direction, record);
+    if (record.holder instanceof Child child && child.locks == context.limits().locksPerChild()) {
+      withdrawAll(child.link.neighbour());
+    }
+  }
+
+  /** Stops attempts into a child's branch. It sends its EXPECTs again when it can take them. */
+  public void withdrawAll(LedgerName neighbour) {
+    Child child = children.get(neighbour);
+    if (child != null) {
+      child.expects.forEach(hash -> fromBelow(child, new Message.Withdraw(tree, hash)));
+    }
+  }
+
+  private Terms termsAbove(Passed record) {
+    return gate.goesToParent(record.terms) ? record.terms.atParent() : record.terms;
+  }
+
+  private void passUp(Passed record, Message.Up message) {
+    if (parent != null && gate.goesToParent(record.terms)) {
+      parent.send(message);
+    } else {
+      context.later(() -> venue.accept(message));
+    }
+  }
+
+  private void tell(Holder holder, Message.Down message) {
+    switch (holder) {
+      case Child child -> child.tell(message);
+      case Holder.Owner owner -> context.later(() -> owner.tell(message));
+    }
+  }
+
+  public @Nullable Link parent() {
+    return parent;
+  }
+
+  /** Rule 11: with nothing open at the parent, no settlement can be on its way here. */
+  public boolean hasRecordsWithParent() {
+    return records.anyWithParent();
+  }
+
+  public long rungMillis(Cutoff cutoff) {
+    return context.ladder().rungMillis(cutoff, depth);
+  }
+
+  /** Counts of this relay's records, for {@link Health}. */
+  public record Tally(int expects, int locks, int overdue, long settled, long refunded) {}
+
+  public Tally tally(long wallMillis) {
+    long overdue = records.cutoffs().filter(cutoff -> wallMillis > rungMillis(cutoff)).count();
+    return new Tally(records.expectCount(), records.lockCount(), (int) overdue, settled, refunded);
+  }
+
+  public void write(ByteWriter out) {
+    records.write(out.writeLong(settled).writeLong(refunded));
+  }
+
+  public void restore(ByteReader in, LongFunction<Holder> owners) {
+    settled = in.readLong();
+    refunded = in.readLong();
+    records.restore(in, name -> requireNonNull(children.get(name), "not a child"), owners);
+  }
+}

@@ -1,0 +1,111 @@
+package org.tidewater.ledger.trade;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.Stake;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Secret;
+
+/** Takes clients' requests. A reference is carried out once, however often it is sent. */
+public final class Desk {
+  private final Context context;
+  private final Book book;
+  private final Parties parties;
+  private final Archive archive;
+  private final Vetting vetting;
+
+  public Desk(Context context, Book book, Parties parties, Archive archive) {
+    this.context = context;
+    this.book = book;
+    this.parties = parties;
+    this.archive = archive;
+    this.vetting = new Vetting(context, book, parties, archive);
+  }
+
+  public Result serve(Command.Request request) {
+    return switch (request) {
+      case Command.Open open -> {
+        Refusal refusal = book.open(open.account(), context.limits().accounts());
+        yield refusal == null ? Result.DONE : new Result.Refused(refusal, Field.ACCOUNT);
+      }
+      case Command.Instruct instruct -> instruct(instruct);
+      case Command.Cancel cancel -> cancel(cancel);
+      case Command.ClearAlarms _ -> {
+        context.clearAlarms();
+        yield Result.DONE;
+      }
+    };
+  }
+
+  public @Nullable Instruction lookUp(ClientId client, Reference reference) {
+    Party party = parties.find(client, reference);
+    return party != null ? party.view() : archive.find(client, reference);
+  }
+
+  private Result instruct(Command.Instruct request) {
+    Instruction earlier = lookUp(request.client(), request.reference());
+    if (earlier != null) {
+      return earlier.order().equals(request.order())
+          ? new Result.Accepted(earlier, false)
+          : new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
+    }
+    if (context.isFrozen()) {
+      return new Result.Refused(Refusal.FROZEN, Field.NONE);
+    }
+    if (archive.trim() + parties.size() >= context.limits().keptInstructions()) {
+      return new Result.Refused(Refusal.OVERLOADED, Field.NONE);
+    }
+    Optional<Result.Refused> refused = vetting.check(request.order(), request.secret());
+    if (refused.isPresent()) {
+      return refused.get();
+    }
+    carryOut(request);
+    context.runErrands();
+    return new Result.Accepted(requireNonNull(lookUp(request.client(), request.reference())), true);
+  }
+
+  private void carryOut(Command.Instruct request) {
+    switch (request.order()) {
+      case Order.Settle settle -> {
+        Secret secret = settle.holdsSecret() ? request.secret() : null;
+        HashLock hash = secret != null ? secret.hash() : requireNonNull(settle.ticket()).hash();
+        parties.start(request.client(), request.reference(), settle, hash, secret);
+        return;
+      }
+      case Order.Move move -> {
+        book.debit(Stake.of(book.get(move.from()), move.leg()));
+        book.credit(Stake.of(book.get(move.to()), move.leg()));
+      }
+      case Order.Issue issue -> book.credit(Stake.of(book.get(issue.account()), issue.leg()));
+      case Order.Redeem redeem -> book.debit(Stake.of(book.get(redeem.account()), redeem.leg()));
+    }
+    archive.add(
+        request.client(), request.reference(), request.order(), null, Status.SETTLED, false);
+  }
+
+  private Result cancel(Command.Cancel request) {
+    Party party = parties.find(request.client(), request.reference());
+    if (party != null) {
+      party.cancel();
+      context.runErrands();
+    }
+    Instruction state = lookUp(request.client(), request.reference());
+    return state == null
+        ? new Result.Refused(Refusal.UNKNOWN_REFERENCE, Field.REFERENCE)
+        : new Result.Accepted(state, false);
+  }
+}

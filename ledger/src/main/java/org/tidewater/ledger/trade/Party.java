@@ -1,0 +1,332 @@
+package org.tidewater.ledger.trade;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.Stake;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.context.Agenda;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.relay.Holder;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Terms;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * One side of one trade or transfer. The party with the secret (a seller, or a transfer's receiver)
+ * claims, and the other pays in answer. Each has one live attempt at most.
+ */
+final class Party implements Holder.Owner {
+  private static final long FIRST_BACKOFF_MILLIS = 4;
+  private static final int MAX_DOUBLINGS = 8;
+  private static final int MAX_COUNTED_FAILURES = 200;
+
+  /** What never changes about a party. */
+  record Brief(
+      long number,
+      ClientId client,
+      Reference reference,
+      Order.Settle order,
+      HashLock hash,
+      @Nullable Secret secret) {}
+
+  private final Parties parties;
+  private final Context context;
+  private final Brief brief;
+  private final @Nullable Stake gives;
+  private final @Nullable Stake gets;
+
+  private boolean expecting;
+  private @Nullable Cutoff paying;
+  private @Nullable Cutoff receiving;
+  private boolean paid;
+  private boolean received;
+  private boolean cancelRequested;
+
+  /** Whether the client has its outcome. The party stays until its last record has ended. */
+  private boolean finished;
+
+  private int failures;
+  private long restUntilMillis;
+  private long timerMillis = Agenda.NEVER;
+
+  Party(Parties parties, Context context, Book book, Brief brief) {
+    this.parties = parties;
+    this.context = context;
+    this.brief = brief;
+    Split given = brief.order().gives();
+    Split got = brief.order().gets();
+    this.gives = given == null ? null : book.resolve(given);
+    this.gets = got == null ? null : book.resolve(got);
+  }
+
+  /** Does whatever comes next, if no attempt is live. It is safe to call at any time. */
+  void advance() {
+    long expiryMillis = context.ladder().expiryMillis(brief.order().deadline());
+    if (paying != null || receiving != null) {
+      setTimer(Agenda.NEVER);
+    } else if (finished
+        || paid
+        || received
+        || cancelRequested
+        || context.nowMillis() >= expiryMillis) {
+      setTimer(Agenda.NEVER);
+      end();
+    } else if (expecting || waitIfShort()) {
+      setTimer(expiryMillis);
+    } else if (context.nowMillis() < restUntilMillis) {
+      setTimer(Math.min(restUntilMillis, expiryMillis));
+    } else {
+      setTimer(expiryMillis);
+      begin();
+    }
+  }
+
+  private boolean waitIfShort() {
+    Stake.Share shortfall = gives == null ? null : gives.shortfall();
+    if (gives == null || shortfall == null) {
+      return false;
+    }
+    restUntilMillis = 0;
+    parties.room().join(number(), brief.order().priority(), gives.asset(), shortfall);
+    return true;
+  }
+
+  /** Step 1. A transfer's payer expects nothing, so it picks T and locks. */
+  private void begin() {
+    if (gets != null) {
+      expecting = true;
+      send(new Message.Expect(brief.hash(), terms(requireNonNull(brief.order().gets()))));
+    } else {
+      // Near the deadline every retry would get the same T, and a root takes each T once.
+      Cutoff latest = context.ladder().cutoff(context.nowMillis(), brief.order().deadline());
+      lock(new Cutoff(Math.max(0, latest.epochMillis() - failures)));
+    }
+  }
+
+  @Override
+  public void tell(Message.Down message) {
+    switch (message) {
+      case Message.Ready ready -> onReady(ready.attempt().cutoff());
+      case Message.Locked locked -> onLocked(locked.attempt());
+      case Message.Settled posting -> onSettled(posting.direction());
+      case Message.Refunded refund -> onRefunded(refund.direction());
+      case Message.Gone _ -> {
+        expecting = false;
+        backOff();
+      }
+    }
+    advance();
+  }
+
+  /** Step 4. Rule 4: READY proves that this seller owns (H, T) at the cash root. */
+  private void onReady(Cutoff cutoff) {
+    if (paying == null && canLock(cutoff)) {
+      lock(cutoff);
+    } else if (paying == null) {
+      withdraw();
+    }
+  }
+
+  /** Steps 6 and 8. */
+  private void onLocked(Attempt attempt) {
+    expecting = false;
+    receiving = attempt.cutoff();
+    Secret secret = brief.secret();
+    // A seller that claimed without its own lock would be paid for nothing.
+    if (secret != null && (gives == null ? isWilling() : attempt.cutoff().equals(paying))) {
+      send(new Message.Claim(receivingTree(), attempt, secret));
+    } else if (secret == null && canLock(attempt.cutoff())) {
+      lock(attempt.cutoff());
+    } else {
+      send(new Message.Decline(receivingTree(), attempt));
+    }
+  }
+
+  /** Step 9. Each leg is booked as the parent says, whatever became of the other. */
+  private void onSettled(Direction direction) {
+    if (direction == Direction.OUT) {
+      paying = null;
+      paid = true;
+    } else {
+      receiving = null;
+      received = true;
+      if (finished) {
+        context.raise(Alarm.LEGS_DIFFER);
+      }
+    }
+  }
+
+  private void onRefunded(Direction direction) {
+    if (direction == Direction.IN) {
+      receiving = null;
+    } else {
+      paying = null;
+      withdraw();
+      // Rule 8: only now that its own lock is back may the party let the other leg go.
+      if (receiving != null) {
+        send(new Message.Decline(receivingTree(), new Attempt(brief.hash(), receiving)));
+      }
+    }
+    backOff();
+  }
+
+  private boolean isWilling() {
+    return !finished && !cancelRequested && !paid && !received;
+  }
+
+  private boolean canLock(Cutoff cutoff) {
+    return isWilling()
+        && gives != null
+        && gives.isFunded()
+        && context.ladder().admits(context.nowMillis(), cutoff, brief.order().deadline());
+  }
+
+  private void lock(Cutoff cutoff) {
+    paying = cutoff;
+    parties.room().leave(number());
+    send(
+        new Message.Lock(
+            new Attempt(brief.hash(), cutoff), terms(requireNonNull(brief.order().gives()))));
+  }
+
+  private void withdraw() {
+    if (expecting) {
+      send(new Message.Withdraw(receivingTree(), brief.hash()));
+    }
+  }
+
+  /** Counts a failed attempt when its last record ends. */
+  private void backOff() {
+    if (!expecting && paying == null && receiving == null) {
+      restUntilMillis =
+          context.nowMillis() + (FIRST_BACKOFF_MILLIS << Math.min(failures, MAX_DOUBLINGS));
+      failures = Math.min(failures + 1, MAX_COUNTED_FAILURES);
+    }
+  }
+
+  private void end() {
+    withdraw();
+    // A party that has paid hears its EXPECT out, since the other leg may be on its way.
+    if (!finished && !(paid && expecting)) {
+      finished = true;
+      Status outcome = outcome();
+      if (outcome == Status.IRREGULAR) {
+        context.raise(Alarm.LEGS_DIFFER);
+      }
+      parties.finish(brief, outcome, cancelRequested);
+    }
+    if (!expecting) {
+      parties.forget(brief);
+    }
+  }
+
+  private Status outcome() {
+    if (!paid && !received) {
+      return cancelRequested ? Status.CANCELLED : Status.EXPIRED;
+    }
+    return paid == (gives != null) && received == (gets != null)
+        ? Status.SETTLED
+        : Status.IRREGULAR;
+  }
+
+  void cancel() {
+    cancelRequested = true;
+    advance();
+  }
+
+  /** The client's view of a party that has no outcome yet. */
+  Instruction view() {
+    long dueMillis = Math.max(rungMillis(gives, paying), rungMillis(gets, receiving));
+    Status idle = parties.room().isWaiting(number()) ? Status.SHORT : Status.PENDING;
+    return new Instruction(
+        brief.reference(),
+        brief.order(),
+        brief.hash(),
+        dueMillis > 0 ? Status.LOCKED : idle,
+        cancelRequested,
+        dueMillis,
+        0,
+        0);
+  }
+
+  private long rungMillis(@Nullable Stake stake, @Nullable Cutoff cutoff) {
+    return stake == null || cutoff == null
+        ? 0
+        : parties.relay(stake.asset().tree()).rungMillis(cutoff);
+  }
+
+  @Override
+  public long number() {
+    return brief.number();
+  }
+
+  Brief brief() {
+    return brief;
+  }
+
+  boolean isFinished() {
+    return finished;
+  }
+
+  @Override
+  public Stake stake(Leg leg) {
+    return gives != null && gives.asset().equals(leg.asset()) ? gives : requireNonNull(gets);
+  }
+
+  private Tree receivingTree() {
+    return requireNonNull(gets).asset().tree();
+  }
+
+  private Terms terms(Split split) {
+    Order.Settle order = brief.order();
+    return new Terms(order.kind(), order.scope(), split.leg(), order.deadline());
+  }
+
+  private void send(Message.Up message) {
+    parties.relay(message.tree()).fromBelow(this, message);
+  }
+
+  private void setTimer(long millis) {
+    timerMillis = parties.timers().move(number(), timerMillis, millis);
+  }
+
+  void write(ByteWriter out) {
+    out.writeBoolean(expecting)
+        .writeNullable(paying, Cutoff::write)
+        .writeNullable(receiving, Cutoff::write);
+    out.writeBoolean(paid)
+        .writeBoolean(received)
+        .writeBoolean(cancelRequested)
+        .writeBoolean(finished);
+    out.writeByte(failures).writeLong(restUntilMillis).writeLong(timerMillis);
+  }
+
+  void restore(ByteReader in) {
+    expecting = in.readBoolean();
+    paying = in.readNullable(Cutoff::read);
+    receiving = in.readNullable(Cutoff::read);
+    paid = in.readBoolean();
+    received = in.readBoolean();
+    cancelRequested = in.readBoolean();
+    finished = in.readBoolean();
+    failures = in.readByte();
+    restUntilMillis = in.readLong();
+    setTimer(in.readLong());
+  }
+}

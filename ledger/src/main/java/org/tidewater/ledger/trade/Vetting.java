@@ -1,0 +1,171 @@
+package org.tidewater.ledger.trade;
+
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.Stake;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result.Refused;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Ticket;
+
+/** Checks a new order in full before anything changes. Each check gives a refusal or nothing. */
+final class Vetting {
+  private static final Optional<Refused> PASSED = Optional.empty();
+
+  private final Context context;
+  private final Book book;
+  private final Parties parties;
+  private final Archive archive;
+
+  Vetting(Context context, Book book, Parties parties, Archive archive) {
+    this.context = context;
+    this.book = book;
+    this.parties = parties;
+    this.archive = archive;
+  }
+
+  Optional<Refused> check(Order order, @Nullable Secret secret) {
+    return switch (order) {
+      case Order.Settle settle ->
+          checkSplit(settle.securities(), Field.ISIN, Field.SECURITIES_ACCOUNT)
+              .or(() -> checkSplit(settle.cash(), Field.CURRENCY, Field.CASH_ACCOUNT))
+              .or(() ->
+                  unless(
+                      context.config().permits(settle.scope()),
+                      Refusal.NOT_INTERNAL,
+                      Field.INTERNAL))
+              .or(() -> settle.holdsSecret() ? checkSecret(settle, secret) : checkTicket(settle))
+              .or(() -> checkDeadline(settle.deadline()))
+              .or(() ->
+                  unless(
+                      parties.size() < context.limits().openInstructions(),
+                      Refusal.OVERLOADED,
+                      Field.NONE));
+      case Order.Move move ->
+          checkAccount(move.from(), Field.FROM)
+              .or(() -> checkAccount(move.to(), Field.TO))
+              .or(() -> unless(!move.from().equals(move.to()), Refusal.SAME_ACCOUNT, Field.TO))
+              .or(() -> checkFunds(move.from(), move.leg()));
+      case Order.Issue issue ->
+          checkRoot(issue.account(), issue.leg())
+              .or(() -> unless(book.hasRoomFor(issue.leg()), Refusal.TOO_LARGE, Field.AMOUNT));
+      case Order.Redeem redeem ->
+          checkRoot(redeem.account(), redeem.leg())
+              .or(() -> checkFunds(redeem.account(), redeem.leg()));
+    };
+  }
+
+  private Optional<Refused> checkSplit(
+      @Nullable Split split, Field assetField, Field accountField) {
+    if (split == null) {
+      return PASSED;
+    }
+    Optional<Refused> refused =
+        unless(
+            context.config().role().isIn(split.asset().tree()),
+            Refusal.ASSET_NOT_HELD_HERE,
+            assetField);
+    for (Allocation allocation : split.allocations()) {
+      refused = refused.or(() -> checkAccount(allocation.account(), accountField));
+    }
+    return refused;
+  }
+
+  private Optional<Refused> checkAccount(AccountPath account, Field field) {
+    return Optional.ofNullable(book.whyUnusable(account)).map(reason -> new Refused(reason, field));
+  }
+
+  private Optional<Refused> checkFunds(AccountPath account, Leg leg) {
+    return unless(
+        Stake.of(book.get(account), leg).isFunded(), Refusal.INSUFFICIENT_BALANCE, Field.AMOUNT);
+  }
+
+  private Optional<Refused> checkRoot(AccountPath account, Leg leg) {
+    Role role = context.config().role();
+    return unless(role.isRoot() && role.isIn(leg.tree()), Refusal.NOT_A_ROOT, Field.ASSET)
+        .or(() -> checkAccount(account, Field.ACCOUNT));
+  }
+
+  private Optional<Refused> checkDeadline(Deadline deadline) {
+    long nowMillis = context.nowMillis();
+    boolean near = nowMillis >= context.ladder().expiryMillis(deadline);
+    return unless(
+        context.ladder().admits(nowMillis, deadline),
+        near ? Refusal.DEADLINE_TOO_NEAR : Refusal.DEADLINE_TOO_FAR,
+        Field.DEADLINE);
+  }
+
+  private Optional<Refused> checkSecret(Order.Settle order, @Nullable Secret secret) {
+    return unless(order.ticket() == null, Refusal.TICKET_UNEXPECTED, Field.TICKET)
+        .or(() ->
+            unless(secret != null && !wasDrawnHere(secret.hash()), Refusal.BAD_SECRET, Field.NONE));
+  }
+
+  private Optional<Refused> checkTicket(Order.Settle order) {
+    Ticket theirs = order.ticket();
+    if (theirs == null) {
+      return refuse(Refusal.TICKET_REQUIRED, Field.TICKET);
+    }
+    Ticket ours = order.ticketFor(theirs.hash());
+    return compare(ours.securities(), theirs.securities(), Field.ISIN, Field.QUANTITY)
+        .or(() -> compare(ours.cash(), theirs.cash(), Field.CURRENCY, Field.AMOUNT))
+        .or(() ->
+            unless(
+                ours.deadline().equals(theirs.deadline()), Refusal.TICKET_MISMATCH, Field.DEADLINE))
+        .or(() ->
+            unless(ours.internal() == theirs.internal(), Refusal.TICKET_MISMATCH, Field.INTERNAL))
+        // Its custodian would otherwise watch this ledger trade with itself.
+        .or(() ->
+            unless(
+                theirs.internal() || !wasDrawnHere(theirs.hash()),
+                Refusal.OWN_TICKET,
+                Field.TICKET))
+        .or(() -> unless(!isTaken(theirs.hash()), Refusal.TICKET_IN_USE, Field.TICKET));
+  }
+
+  private static Optional<Refused> compare(
+      @Nullable Leg ours, @Nullable Leg theirs, Field assetField, Field amountField) {
+    boolean sameAsset = ours != null && theirs != null && ours.asset().equals(theirs.asset());
+    return unless(
+        Objects.equals(ours, theirs),
+        Refusal.TICKET_MISMATCH,
+        sameAsset ? amountField : assetField);
+  }
+
+  private boolean wasDrawnHere(HashLock hash) {
+    return parties.isPlaying(hash, true) || archive.anyMatch(hash, Vetting::heldSecret);
+  }
+
+  /** A ticket whose instruction was cancelled with nothing booked may be used again. */
+  private boolean isTaken(HashLock hash) {
+    return parties.isPlaying(hash, false)
+        || archive.anyMatch(hash, past -> !heldSecret(past) && past.status() != Status.CANCELLED);
+  }
+
+  private static boolean heldSecret(Instruction past) {
+    return past.order() instanceof Order.Settle settle && settle.holdsSecret();
+  }
+
+  private static Optional<Refused> unless(boolean holds, Refusal reason, Field field) {
+    return holds ? PASSED : refuse(reason, field);
+  }
+
+  private static Optional<Refused> refuse(Refusal reason, Field field) {
+    return Optional.of(new Refused(reason, field));
+  }
+}
