@@ -87,9 +87,7 @@ final class Draft {
         }
       }
     }
-    List<Holding> rows = new ArrayList<>(holdings.size());
-    holdings.forEach((at, amount) -> rows.add(new Holding(at.account(), at.asset(), amount)));
     trades.sort(comparingLong(Trade::sellerAtMillis));
-    return new Workload(topology, rows, trades);
+    return new Workload(topology, Holding.listOf(holdings), trades);
   }
 }

@@ -32,7 +32,7 @@ public final class IdealSettler {
   }
 
   private final Workload workload;
-  private final Map<Position, Long> balances = new HashMap<>();
+  private final Map<Position, Long> balances;
   private final Map<Position, PriorityQueue<Need>> waiting = new HashMap<>();
   private final Queue<Position> credited = new ArrayDeque<>();
   private final BitSet settled = new BitSet();
@@ -41,6 +41,7 @@ public final class IdealSettler {
 
   private IdealSettler(Workload workload) {
     this.workload = workload;
+    balances = Holding.tableOf(workload.holdings());
   }
 
   public static Ideal settle(Workload workload) {
@@ -48,9 +49,6 @@ public final class IdealSettler {
   }
 
   private Ideal run() {
-    for (Holding holding : workload.holdings()) {
-      balances.merge(holding.position(), holding.amount(), Math::addExact);
-    }
     List<Trade> trades = workload.trades();
     IntStream.range(0, trades.size())
         .filter(index -> isMatched(trades.get(index)))
@@ -87,8 +85,9 @@ public final class IdealSettler {
     } else if (balance(trade.buyerCash()) < trade.amount()) {
       await(trade.buyerCash(), new Need(trade.amount(), index));
     } else {
-      move(trade.sellerShares(), trade.buyerShares(), trade.quantity());
-      move(trade.buyerCash(), trade.sellerCash(), trade.amount());
+      trade.book(balances);
+      credited.add(trade.buyerShares());
+      credited.add(trade.sellerCash());
       settled.set(index);
       if (nowMillis == trade.buyerAtMillis()) {
         atOnce.set(index);
@@ -98,12 +97,6 @@ public final class IdealSettler {
 
   private void await(Position position, Need need) {
     waiting.computeIfAbsent(position, _ -> new PriorityQueue<>(Need.SMALLEST_FIRST)).add(need);
-  }
-
-  private void move(Position from, Position to, long amount) {
-    balances.merge(from, -amount, Math::addExact);
-    balances.merge(to, amount, Math::addExact);
-    credited.add(to);
   }
 
   private void retryCredited() {

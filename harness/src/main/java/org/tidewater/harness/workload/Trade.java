@@ -1,5 +1,6 @@
 package org.tidewater.harness.workload;
 
+import java.util.Map;
 import org.tidewater.protocol.value.Asset;
 
 /**
@@ -23,6 +24,14 @@ public record Trade(
 
   public boolean hasBuyer() {
     return buyerAtMillis != ABSENT;
+  }
+
+  /** Applies both legs to a table of balances. */
+  public void book(Map<Position, Long> balances) {
+    balances.merge(sellerShares(), -quantity, Long::sum);
+    balances.merge(buyerShares(), quantity, Long::sum);
+    balances.merge(buyerCash(), -amount, Long::sum);
+    balances.merge(sellerCash(), amount, Long::sum);
   }
 
   public Position sellerShares() {

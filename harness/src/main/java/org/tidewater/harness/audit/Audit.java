@@ -1,0 +1,154 @@
+package org.tidewater.harness.audit;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.harness.replay.Answer;
+import org.tidewater.harness.replay.Answers;
+import org.tidewater.harness.replay.Party;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.harness.workload.Holding;
+import org.tidewater.harness.workload.Position;
+import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Workload;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
+
+/** Holds what the parties were told, and what the ledgers say, against the workload. */
+public final class Audit {
+  private record Omnibus(@Nullable LedgerName parent, LedgerName child, Asset asset) {}
+
+  private final Workload workload;
+  private final Answers answers;
+  private final List<Books> books;
+  private final List<Holding> closing;
+
+  private Audit(Workload workload, Answers answers, List<Books> books) {
+    this.workload = workload;
+    this.answers = answers;
+    this.books = books;
+    closing = books.stream().flatMap(ledger -> ledger.holdings().stream()).toList();
+  }
+
+  /** The workload's holdings must be all that the network held before the replay. */
+  public static List<Check> of(Workload workload, Answers answers, List<Books> books) {
+    Audit audit = new Audit(workload, answers, books);
+    return List.of(
+        audit.neverOneLeg(),
+        audit.toldByTheDeadline(),
+        audit.balancesFollowFromTrades(),
+        audit.conservation(),
+        audit.omnibusAccounts(),
+        audit.nothingLocked());
+  }
+
+  private Check neverOneLeg() {
+    Check check = new Check("no trade is half done");
+    for (int index = 0; index < workload.trades().size(); index++) {
+      String id = workload.trades().get(index).id();
+      Answer seller = answers.answer(index, Party.SELLER);
+      Answer buyer = answers.answer(index, Party.BUYER);
+      if ((seller == Answer.SETTLED) != (buyer == Answer.SETTLED)) {
+        check.fail(id + ": the seller's answer is " + seller + " and the buyer's is " + buyer);
+      } else if (answers.isContradicted(index)) {
+        check.fail(id + ": one party was given two different answers");
+      }
+    }
+    return check;
+  }
+
+  private Check toldByTheDeadline() {
+    Check check = new Check("every party was told by the deadline");
+    Party[] parties = Party.values();
+    for (int index = 0; index < workload.trades().size(); index++) {
+      Trade trade = workload.trades().get(index);
+      for (Party party : parties) {
+        Answer answer = answers.answer(index, party);
+        long lateMillis = answers.millis(index, party) - trade.deadlineMillis();
+        boolean cameTooLate =
+            answer == Answer.REFUSED && party.atMillis(trade) >= trade.deadlineMillis();
+        if (party.instructs(trade) && answer == Answer.NONE) {
+          check.fail(describe(trade, party) + " was never told");
+        } else if (answer != Answer.NONE && lateMillis > 0 && !cameTooLate) {
+          check.fail(describe(trade, party) + " was told " + lateMillis + " ms late");
+        }
+      }
+    }
+    return check;
+  }
+
+  private Check balancesFollowFromTrades() {
+    Map<Position, Long> expected = Holding.tableOf(workload.holdings());
+    for (int index = 0; index < workload.trades().size(); index++) {
+      if (answers.isSettled(index)) {
+        workload.trades().get(index).book(expected);
+      }
+    }
+    Check check = new Check("every balance is its opening balance plus its settled trades");
+    check.compare(expected, Holding.tableOf(closing), Position::toString);
+    return check;
+  }
+
+  private Check conservation() {
+    Check check = new Check("every asset is conserved");
+    Map<Asset, Long> issued = totals(workload.holdings());
+    check.compare(issued, totals(closing), asset -> asset + " in all accounts");
+    Map<Asset, Long> atRoots = new HashMap<>();
+    for (Books ledger : books) {
+      check.compare(ledger.sums(), ledger.totals(), a -> ledger.ledger() + "'s total of " + a);
+      if (workload.topology().member(ledger.ledger()).kind().isRoot()) {
+        atRoots.putAll(ledger.totals());
+      }
+    }
+    check.compare(issued, atRoots, asset -> asset + " at its root");
+    return check;
+  }
+
+  private Check omnibusAccounts() {
+    Topology topology = workload.topology();
+    Map<Omnibus, Long> childSums = new HashMap<>();
+    Map<Omnibus, Long> parentFigures = new HashMap<>();
+    for (Books ledger : books) {
+      LedgerName name = ledger.ledger();
+      if (!topology.member(name).kind().isRoot()) {
+        ledger
+            .sums()
+            .forEach((asset, sum) ->
+                childSums.put(
+                    new Omnibus(topology.member(name).parent(asset.tree()), name, asset), sum));
+      }
+      for (Books.Line line : ledger.lines()) {
+        if (line.isOmnibus()) {
+          parentFigures.put(
+              new Omnibus(name, line.child(), line.position().asset()), line.balance());
+        }
+      }
+    }
+    Check check = new Check("every omnibus equals the sum of its child's accounts");
+    check.compare(
+        childSums, parentFigures, at -> at.child() + "'s " + at.asset() + " at " + at.parent());
+    return check;
+  }
+
+  private Check nothingLocked() {
+    Check check = new Check("nothing is left locked");
+    books.stream()
+        .flatMap(ledger -> ledger.lines().stream())
+        .filter(line -> line.locked() != 0)
+        .forEach(line -> check.fail(line.position() + " has " + line.locked() + " locked"));
+    return check;
+  }
+
+  private static Map<Asset, Long> totals(List<Holding> holdings) {
+    Map<Asset, Long> totals = new HashMap<>();
+    holdings.forEach(holding -> totals.merge(holding.asset(), holding.amount(), Long::sum));
+    return totals;
+  }
+
+  private static String describe(Trade trade, Party party) {
+    String side = party.name().toLowerCase(Locale.ROOT);
+    return trade.id() + ": the " + side + " at " + party.account(trade).ledger();
+  }
+}

@@ -1,0 +1,86 @@
+package org.tidewater.harness.audit;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.tidewater.harness.audit.Books.Line;
+import org.tidewater.harness.csv.CsvOutput;
+import org.tidewater.harness.csv.CsvTable;
+import org.tidewater.harness.replay.Answer;
+import org.tidewater.harness.replay.Answers;
+import org.tidewater.harness.replay.Party;
+import org.tidewater.harness.workload.Account;
+import org.tidewater.harness.workload.Holding;
+import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Workload;
+
+/** The three files that a run leaves in its folder. */
+public record ResultFiles(Path folder) {
+  private static final String OUTCOMES = "outcomes.csv";
+  private static final String BALANCES = "balances.csv";
+  private static final String OMNIBUS = "omnibus.csv";
+
+  /** Makes the folder, and removes an earlier run's results so that they cannot pass for new. */
+  public void clear() throws IOException {
+    Files.createDirectories(folder);
+    for (String name : List.of(OUTCOMES, BALANCES, OMNIBUS)) {
+      Files.deleteIfExists(folder.resolve(name));
+    }
+  }
+
+  public void writeOutcomes(List<Trade> trades, Answers answers) throws IOException {
+    CsvOutput.write(
+        folder.resolve(OUTCOMES),
+        CsvTable.of("id", "seller_outcome", "buyer_outcome", "seller_final_ms", "buyer_final_ms"),
+        IntStream.range(0, trades.size()).boxed().toList(),
+        index ->
+            List.of(
+                trades.get(index).id(),
+                answers.answer(index, Party.SELLER).label(),
+                answers.answer(index, Party.BUYER).label(),
+                time(answers, index, Party.SELLER),
+                time(answers, index, Party.BUYER)));
+  }
+
+  /** The accounts that the workload names, and every omnibus account. */
+  public void writeBooks(Workload workload, List<Books> books) throws IOException {
+    Set<Account> named = workload.holdings().stream().map(Holding::account).collect(toSet());
+    CsvOutput.write(
+        folder.resolve(BALANCES),
+        CsvTable.of("ledger", "account", "asset", "balance", "locked"),
+        lines(books, line -> named.contains(line.position().account())),
+        line -> {
+          Account account = line.position().account();
+          return List.of(
+              account.ledger(),
+              account.path(),
+              line.position().asset(),
+              line.balance(),
+              line.locked());
+        });
+    CsvOutput.write(
+        folder.resolve(OMNIBUS),
+        CsvTable.of("ledger", "child", "asset", "balance"),
+        lines(books, Line::isOmnibus),
+        line ->
+            List.of(
+                line.position().account().ledger(),
+                line.child(),
+                line.position().asset(),
+                line.balance()));
+  }
+
+  private static List<Line> lines(List<Books> books, Predicate<Line> wanted) {
+    return books.stream().flatMap(ledger -> ledger.lines().stream()).filter(wanted).toList();
+  }
+
+  private static Object time(Answers answers, int trade, Party party) {
+    return answers.answer(trade, party) == Answer.NONE ? "" : answers.millis(trade, party);
+  }
+}

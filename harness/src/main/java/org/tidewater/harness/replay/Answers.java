@@ -1,0 +1,79 @@
+package org.tidewater.harness.replay;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What each party was told and when, by its trade's index in the workload. Not thread-safe. */
+public final class Answers {
+  private final Answer[] answers;
+  private final long[] millis;
+  private final BitSet contradicted = new BitSet();
+  private final Map<String, Integer> refusals = new TreeMap<>();
+  private int count;
+  private int settled;
+
+  public Answers(int trades) {
+    answers = new Answer[2 * trades];
+    millis = new long[2 * trades];
+    Arrays.fill(answers, Answer.NONE);
+  }
+
+  /** The first answer stands. A later one that differs marks the trade as contradicted. */
+  public void tell(int trade, Party party, Answer answer, long atMillis) {
+    int slot = party.instruction(trade);
+    if (answers[slot] == Answer.NONE) {
+      answers[slot] = answer;
+      millis[slot] = atMillis;
+      count++;
+      settled += isSettled(trade) ? 1 : 0;
+    } else if (answers[slot] != answer) {
+      contradicted.set(trade);
+    }
+  }
+
+  void refuse(int trade, Party party, String reason, long atMillis) {
+    refusals.merge(reason, 1, Integer::sum);
+    tell(trade, party, Answer.REFUSED, atMillis);
+  }
+
+  public Answer answer(int trade, Party party) {
+    return answers[party.instruction(trade)];
+  }
+
+  /** From the start of the replay. Meaningless if the answer is {@link Answer#NONE}. */
+  public long millis(int trade, Party party) {
+    return millis[party.instruction(trade)];
+  }
+
+  /** When the later of the two was told. */
+  public long finalMillis(int trade) {
+    return Math.max(millis(trade, Party.SELLER), millis(trade, Party.BUYER));
+  }
+
+  /** Whether both parties were told that it settled. */
+  public boolean isSettled(int trade) {
+    return answer(trade, Party.SELLER) == Answer.SETTLED
+        && answer(trade, Party.BUYER) == Answer.SETTLED;
+  }
+
+  public boolean isContradicted(int trade) {
+    return contradicted.get(trade);
+  }
+
+  /** How many parties have an answer. */
+  public int count() {
+    return count;
+  }
+
+  public int settledTrades() {
+    return settled;
+  }
+
+  /** How many instructions were refused for each reason. */
+  public Map<String, Integer> refusals() {
+    return Collections.unmodifiableMap(refusals);
+  }
+}

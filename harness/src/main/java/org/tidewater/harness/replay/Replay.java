@@ -1,0 +1,267 @@
+package org.tidewater.harness.replay;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.ItemResult;
+import org.tidewater.api.json.Outcome;
+import org.tidewater.api.json.Receipt;
+import org.tidewater.api.json.Wire;
+import org.tidewater.harness.drive.Clients;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.harness.workload.Trade;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Scope;
+
+/**
+ * One open-loop replay: instructions fall due by the clock, whatever the network is doing. The
+ * thread that calls {@link #run} owns all state, and the clients' threads post to its mailbox.
+ */
+public final class Replay {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long REPORT_MILLIS = 5_000;
+  private static final long RESEND_MILLIS = 250;
+
+  /** How long after the last deadline a missing answer is waited for, to be reported as late. */
+  private static final long GRACE_MILLIS = 15_000;
+
+  /** What falls due behind these joins the next batch, so batches grow as a ledger slows. */
+  private static final int BATCHES_IN_FLIGHT = 2;
+
+  /** What is waiting to be sent to one ledger. */
+  private static final class Desk {
+    final LedgerName ledger;
+    final Queue<Integer> due = new ArrayDeque<>();
+    int inFlight;
+
+    Desk(LedgerName ledger) {
+      this.ledger = ledger;
+    }
+  }
+
+  private record Resend(int instruction, long atMillis) {}
+
+  private final Topology topology;
+  private final List<Trade> trades;
+  private final Clients clients;
+  private final Schedule schedule;
+  private final Answers answers;
+  private final Clients.Job job;
+  private final Map<LedgerName, Desk> desks = new HashMap<>();
+  private final Set<Desk> stirred = new LinkedHashSet<>();
+  private final Queue<Resend> resends = new ArrayDeque<>();
+  private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
+  private final @Nullable String[] tickets;
+  private final BitSet buyersWaiting = new BitSet();
+  private final long lastDeadlineMillis;
+  private volatile long startNanos;
+  private long startEpochMillis;
+
+  /** Does all the slow preparation, connections included, so that {@link #run} starts at once. */
+  public Replay(Topology topology, List<Trade> trades, Clients clients) {
+    this.topology = topology;
+    this.trades = trades;
+    this.clients = clients;
+    schedule = new Schedule(trades);
+    answers = new Answers(trades.size());
+    tickets = new String[trades.size()];
+    lastDeadlineMillis =
+        trades.stream()
+            .mapToLong(
+                t -> Math.max(t.deadlineMillis(), Math.max(t.sellerAtMillis(), t.buyerAtMillis())))
+            .max()
+            .orElse(0);
+    for (Trade trade : trades) {
+      desks.computeIfAbsent(trade.seller().ledger(), Desk::new);
+      desks.computeIfAbsent(trade.buyer().ledger(), Desk::new);
+    }
+    clients.follow(desks.keySet());
+    job = clients.startJob(this::onOutcome);
+  }
+
+  /** Time zero is now. Returns when every party has its answer, or is long overdue. Call once. */
+  public Answers run(Consumer<String> progress) throws InterruptedException {
+    startNanos = System.nanoTime();
+    startEpochMillis = System.currentTimeMillis();
+    long reportAtMillis = REPORT_MILLIS;
+    try (job) {
+      while (answers.count() < schedule.size() && now() < lastDeadlineMillis + GRACE_MILLIS) {
+        LockSupport.parkNanos(TICK_NANOS);
+        if (Thread.interrupted()) {
+          throw new InterruptedException("the replay was interrupted");
+        }
+        clients.checkStreams();
+        turn();
+        if (now() >= reportAtMillis) {
+          progress.accept(describe());
+          reportAtMillis += REPORT_MILLIS;
+        }
+      }
+    }
+    return answers;
+  }
+
+  private void turn() {
+    for (Runnable letter = mailbox.poll(); letter != null; letter = mailbox.poll()) {
+      letter.run();
+    }
+    long nowMillis = now();
+    while (!resends.isEmpty() && resends.element().atMillis() <= nowMillis) {
+      enqueue(resends.remove().instruction());
+    }
+    while (schedule.isDue(nowMillis)) {
+      int instruction = schedule.release();
+      if (Party.of(instruction) == Party.SELLER) {
+        enqueue(instruction);
+      } else {
+        buyersWaiting.set(Party.tradeOf(instruction));
+        releaseBuyer(Party.tradeOf(instruction));
+      }
+    }
+    for (Desk desk : stirred) {
+      while (!desk.due.isEmpty() && desk.inFlight < BATCHES_IN_FLIGHT) {
+        send(desk);
+      }
+    }
+    stirred.clear();
+  }
+
+  /** A buyer goes once its time has come and its seller has a ticket or a refusal. */
+  private void releaseBuyer(int trade) {
+    if (!buyersWaiting.get(trade)) {
+      return;
+    }
+    if (tickets[trade] != null) {
+      buyersWaiting.clear(trade);
+      enqueue(Party.BUYER.instruction(trade));
+    } else if (answers.answer(trade, Party.SELLER) == Answer.REFUSED) {
+      buyersWaiting.clear(trade);
+      answers.refuse(trade, Party.BUYER, "no_ticket", trades.get(trade).buyerAtMillis());
+    }
+  }
+
+  private void enqueue(int instruction) {
+    Trade trade = trades.get(Party.tradeOf(instruction));
+    Desk desk = requireNonNull(desks.get(Party.of(instruction).account(trade).ledger()));
+    desk.due.add(instruction);
+    stirred.add(desk);
+  }
+
+  private void send(Desk desk) {
+    int[] batch = new int[Math.min(desk.due.size(), Wire.MAX_BATCH_ITEMS)];
+    List<InstructionRequest> requests = new ArrayList<>(batch.length);
+    for (int index = 0; index < batch.length; index++) {
+      batch[index] = desk.due.remove();
+      requests.add(request(batch[index]));
+    }
+    desk.inFlight++;
+    var _ =
+        clients
+            .of(desk.ledger)
+            .instruct(requests)
+            .whenComplete((results, failure) -> {
+              long atMillis = now();
+              mailbox.add(() -> onReply(desk, batch, results, failure, atMillis));
+            });
+  }
+
+  private InstructionRequest request(int instruction) {
+    int index = Party.tradeOf(instruction);
+    Trade trade = trades.get(index);
+    Party party = Party.of(instruction);
+    String reference = job.reference(instruction);
+    Instant deadline = Instant.ofEpochMilli(startEpochMillis + trade.deadlineMillis());
+    String account = party.account(trade).path();
+    Scope scope =
+        topology.scope(party.account(trade).ledger(), party.other().account(trade).ledger());
+    InstructionRequest.Builder builder =
+        party == Party.SELLER
+            ? InstructionRequest.deliver(reference, deadline)
+            : InstructionRequest.receive(reference, deadline).ticket(tickets[index]);
+    return builder
+        .leg(trade.isin(), trade.quantity(), account)
+        .leg(trade.currency(), trade.amount(), account)
+        .internal(scope.isInternal() ? scope.stepsUp() : null)
+        .build();
+  }
+
+  private void onReply(
+      Desk desk,
+      int[] batch,
+      @Nullable List<ItemResult<Receipt>> results,
+      @Nullable Throwable failure,
+      long atMillis) {
+    desk.inFlight--;
+    stirred.add(desk);
+    if (results != null) {
+      for (int index = 0; index < batch.length; index++) {
+        onResult(batch[index], results.get(index), atMillis);
+      }
+      return;
+    }
+    ApiError error = ApiException.errorOf(requireNonNull(failure));
+    if (error == null || !error.retry()) {
+      throw new IllegalStateException(desk.ledger + " refused a batch: " + failure.getMessage());
+    }
+    for (int instruction : batch) {
+      resends.add(new Resend(instruction, atMillis + RESEND_MILLIS));
+    }
+  }
+
+  private void onResult(int instruction, ItemResult<Receipt> result, long atMillis) {
+    int trade = Party.tradeOf(instruction);
+    Party party = Party.of(instruction);
+    ApiError error = result.error();
+    if (error == null) {
+      // Once the buyer is accepted, the ticket need not be kept.
+      tickets[trade] = party == Party.SELLER ? result.orThrow().ticket() : null;
+    } else if (error.retry()) {
+      resends.add(new Resend(instruction, atMillis + RESEND_MILLIS));
+    } else {
+      answers.refuse(trade, party, error.code().name().toLowerCase(Locale.ROOT), atMillis);
+    }
+    releaseBuyer(trade);
+  }
+
+  private void onOutcome(Outcome outcome) {
+    long atMillis = now();
+    int instruction = job.number(outcome.reference());
+    Answer answer =
+        outcome.status() == InstructionStatus.SETTLED ? Answer.SETTLED : Answer.REFUNDED;
+    mailbox.add(
+        () -> answers.tell(Party.tradeOf(instruction), Party.of(instruction), answer, atMillis));
+  }
+
+  private String describe() {
+    return String.format(
+        Locale.ROOT,
+        "  %3d s: %,d of %,d trades settled; %,d instructions open",
+        now() / 1_000,
+        answers.settledTrades(),
+        trades.size(),
+        schedule.released() - answers.count());
+  }
+
+  private long now() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+}

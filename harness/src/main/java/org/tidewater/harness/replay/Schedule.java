@@ -1,0 +1,41 @@
+package org.tidewater.harness.replay;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.tidewater.harness.workload.Trade;
+
+/** Every instruction of a workload in order of time, each packed with its time into one long. */
+final class Schedule {
+  private static final int TIME_SHIFT = 31;
+
+  private final long[] entries;
+  private int next;
+
+  Schedule(List<Trade> trades) {
+    entries =
+        IntStream.range(0, 2 * trades.size())
+            .filter(number -> Party.of(number).instructs(trades.get(Party.tradeOf(number))))
+            .mapToLong(number ->
+                (Party.of(number).atMillis(trades.get(Party.tradeOf(number))) << TIME_SHIFT)
+                    | number)
+            .sorted()
+            .toArray();
+  }
+
+  int size() {
+    return entries.length;
+  }
+
+  int released() {
+    return next;
+  }
+
+  boolean isDue(long nowMillis) {
+    return next < entries.length && entries[next] >>> TIME_SHIFT <= nowMillis;
+  }
+
+  /** The number of the next instruction. */
+  int release() {
+    return (int) (entries[next++] & Integer.MAX_VALUE);
+  }
+}

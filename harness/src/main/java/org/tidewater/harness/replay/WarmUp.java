@@ -1,0 +1,172 @@
+package org.tidewater.harness.replay;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Currency;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tidewater.harness.drive.Clients;
+import org.tidewater.harness.funding.Funding;
+import org.tidewater.harness.generate.Instruments;
+import org.tidewater.harness.topology.LedgerKind;
+import org.tidewater.harness.workload.Account;
+import org.tidewater.harness.workload.Holding;
+import org.tidewater.harness.workload.Position;
+import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Workload;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
+
+/**
+ * Trades along the workload's own routes until the JVMs have compiled them. It uses accounts and
+ * assets that the workload does not, and redeems them afterwards, so every balance is as it was.
+ */
+public final class WarmUp {
+  private static final int ROUND_MILLIS = 2_000;
+  private static final int FIRST_RATE = 250;
+  private static final int MAX_RATE = 50_000;
+  private static final int KEEPING_UP_MILLIS = 1_000;
+  private static final long FLOAT = 1_000_000_000;
+  private static final int ONE_FAILS_IN = 25;
+
+  /** A deadline this near expires within the round, so that expiry is compiled too. */
+  private static final long DOOMED_MILLIS =
+      Ladder.DEFAULT.descentMillis() + Ladder.DEFAULT.shortestAttemptMillis() + ROUND_MILLIS / 2;
+
+  private final Workload workload;
+  private final Clients clients;
+  private final List<Trade> models;
+  private final String path;
+  private final Asset isin;
+  private final Asset currency;
+  private final RandomGenerator random = new SplittableRandom(0);
+  private final Map<Position, Long> balances = new LinkedHashMap<>();
+
+  public WarmUp(Workload workload, Clients clients) {
+    this.workload = workload;
+    this.clients = clients;
+    models =
+        workload.trades().stream()
+            .filter(trade -> isInstitution(trade.seller()) && isInstitution(trade.buyer()))
+            .toList();
+    path =
+        Account.unusedName("warm-up", workload.holdings().stream().map(Holding::account).toList());
+    Set<Asset> used = workload.holdings().stream().map(Holding::asset).collect(toSet());
+    isin =
+        firstUnused(IntStream.iterate(999_999_999, n -> n - 1).mapToObj(Instruments::isin), used);
+    currency =
+        firstUnused(
+            Currency.getAvailableCurrencies().stream()
+                .filter(candidate -> candidate.getDefaultFractionDigits() == 2)
+                .map(candidate -> Asset.of(candidate.getCurrencyCode()))
+                .sorted(),
+            used);
+  }
+
+  /** Long enough to matter for a workload of this size, and no longer than twenty seconds. */
+  public static Duration suitableFor(Workload workload) {
+    return Duration.ofSeconds(Math.clamp(workload.trades().size() / 500, 2, 20));
+  }
+
+  /** Doubles the rate after each round that keeps up, until it is the workload's. */
+  public void run(Duration duration, Consumer<String> progress) throws InterruptedException {
+    if (duration.isZero() || models.isEmpty()) {
+      return;
+    }
+    Funding funding = new Funding(workload.topology(), clients, progress);
+    models.stream()
+        .flatMap(trade -> Stream.of(trade.seller().ledger(), trade.buyer().ledger()))
+        .distinct()
+        .forEach(ledger -> {
+          balances.put(new Position(accountAt(ledger), isin), FLOAT);
+          balances.put(new Position(accountAt(ledger), currency), FLOAT);
+        });
+    funding.fund(holdings());
+
+    int target = targetRate();
+    int rate = Math.max(FIRST_RATE, target / 16);
+    Instant end = Instant.now().plus(duration);
+    while (Instant.now().isBefore(end)) {
+      long worstMillis = round(rate);
+      progress.accept(String.format(Locale.ROOT, "  %,d/s: worst wait %,d ms", rate, worstMillis));
+      if (worstMillis < KEEPING_UP_MILLIS) {
+        rate = Math.min(target, 2 * rate);
+      }
+    }
+    funding.withdraw(holdings());
+  }
+
+  private int targetRate() {
+    long spanMillis = models.stream().mapToLong(Trade::sellerAtMillis).max().orElseThrow();
+    return Math.clamp(models.size() * 1_000L / Math.max(5_000, spanMillis), FIRST_RATE, MAX_RATE);
+  }
+
+  /** Returns the worst wait. */
+  private long round(int rate) throws InterruptedException {
+    int count = rate * (ROUND_MILLIS / 1_000);
+    List<Trade> trades = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      trades.add(draw((long) index * ROUND_MILLIS / count));
+    }
+    Answers answers = new Replay(workload.topology(), trades, clients).run(_ -> {});
+    long worstMillis = 0;
+    for (int index = 0; index < count; index++) {
+      Trade trade = trades.get(index);
+      if (answers.isSettled(index)) {
+        trade.book(balances);
+        worstMillis = Math.max(worstMillis, answers.finalMillis(index) - trade.buyerAtMillis());
+      } else if (answers.answer(index, Party.SELLER) == Answer.NONE) {
+        throw new IllegalStateException(trade.seller().ledger() + " gave no outcome in warm-up");
+      }
+    }
+    return worstMillis;
+  }
+
+  private Trade draw(long atMillis) {
+    Trade model = models.get(random.nextInt(models.size()));
+    boolean doomed = atMillis < ROUND_MILLIS / 2 && random.nextInt(ONE_FAILS_IN) == 0;
+    int cause = doomed ? random.nextInt(3) : -1;
+    return new Trade(
+        "warm-up",
+        atMillis,
+        cause == 0 ? Trade.ABSENT : atMillis + random.nextInt(20),
+        accountAt(model.seller().ledger()),
+        accountAt(model.buyer().ledger()),
+        isin,
+        cause == 1 ? 2 * FLOAT : 1,
+        currency,
+        cause == 2 ? 2 * FLOAT : 1,
+        atMillis + (doomed ? DOOMED_MILLIS : 60_000));
+  }
+
+  private List<Holding> holdings() {
+    return Holding.listOf(balances);
+  }
+
+  private Account accountAt(LedgerName ledger) {
+    return new Account(ledger, path);
+  }
+
+  private boolean isInstitution(Account account) {
+    return workload.topology().member(account.ledger()).kind() == LedgerKind.INSTITUTION;
+  }
+
+  private static Asset firstUnused(Stream<Asset> candidates, Set<Asset> used) {
+    return candidates
+        .filter(asset -> !used.contains(asset))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("no currency is left for a warm-up"));
+  }
+}

@@ -1,0 +1,185 @@
+package org.tidewater.harness.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.harness.workload.Workloads.ISIN;
+import static org.tidewater.harness.workload.Workloads.USD;
+import static org.tidewater.harness.workload.Workloads.cash;
+import static org.tidewater.harness.workload.Workloads.sale;
+import static org.tidewater.harness.workload.Workloads.shares;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.harness.audit.Books.Line;
+import org.tidewater.harness.ideal.IdealSettler;
+import org.tidewater.harness.replay.Answer;
+import org.tidewater.harness.replay.Answers;
+import org.tidewater.harness.replay.Party;
+import org.tidewater.harness.workload.Account;
+import org.tidewater.harness.workload.Position;
+import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Workload;
+import org.tidewater.harness.workload.Workloads;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
+
+/** Starts from the true record of a run, and spoils one thing at a time. */
+class AuditTest {
+  private final Workload workload =
+      Workloads.of(
+          List.of(shares("a", 10), cash("b", 10)),
+          sale("a", "b", 4, 100),
+          sale("a", "b", 1, Trade.ABSENT));
+  private final Map<Position, Line> lines = new LinkedHashMap<>();
+  private final Answers answers = new Answers(2);
+
+  @BeforeEach
+  void bookTheFirstTrade() {
+    post("alder", "a", ISIN, 6, 0);
+    post("alder", "a", USD, 4, 0);
+    post("birch", "b", ISIN, 4, 0);
+    post("birch", "b", USD, 6, 0);
+    post("harbor-custody", "@alder", ISIN, 6, 0);
+    post("harbor-custody", "@birch", ISIN, 4, 0);
+    post("granite-bank", "@alder", USD, 4, 0);
+    post("granite-bank", "@birch", USD, 6, 0);
+    post("meridian-csd", "@harbor-custody", ISIN, 10, 0);
+    post("caldera-reserve", "@granite-bank", USD, 10, 0);
+    answers.tell(1, Party.SELLER, Answer.REFUNDED, 13_000);
+  }
+
+  @Test
+  void aTrueRunPassesAndIsWrittenAsSpecified(@TempDir Path folder) throws IOException {
+    tell(Answer.SETTLED, Answer.SETTLED, 150);
+    assertThat(failures()).isEmpty();
+
+    ResultFiles files = new ResultFiles(folder);
+    files.writeOutcomes(workload.trades(), answers);
+    files.writeBooks(workload, books());
+    assertThat(folder.resolve("outcomes.csv"))
+        .hasContent(
+            """
+            id,seller_outcome,buyer_outcome,seller_final_ms,buyer_final_ms
+            a-b-4,settled,settled,120,150
+            a-b-1,refunded,,13000,
+            """);
+    assertThat(folder.resolve("balances.csv"))
+        .content()
+        .startsWith("ledger,account,asset,balance,locked\nalder,a,XS0000000017,6,0\n")
+        .hasLineCount(5);
+    assertThat(folder.resolve("omnibus.csv"))
+        .content()
+        .startsWith("ledger,child,asset,balance\nmeridian-csd,harbor-custody,XS0000000017,10\n")
+        .hasLineCount(7);
+  }
+
+  @Test
+  void catchesAHalfDoneTrade() {
+    tell(Answer.SETTLED, Answer.REFUNDED, 150);
+    assertThat(failures()).contains("no trade is half done");
+  }
+
+  @Test
+  void catchesAChangedAnswer() {
+    tell(Answer.SETTLED, Answer.SETTLED, 150);
+    answers.tell(0, Party.BUYER, Answer.REFUNDED, 160);
+    assertThat(failures()).containsExactly("no trade is half done");
+  }
+
+  @Test
+  void catchesALateAnswer() {
+    tell(Answer.SETTLED, Answer.SETTLED, 20_001);
+    assertThat(failures()).containsExactly("every party was told by the deadline");
+  }
+
+  @Test
+  void catchesAMissingAnswer() {
+    answers.tell(0, Party.SELLER, Answer.REFUNDED, 120);
+    assertThat(failures()).contains("every party was told by the deadline");
+  }
+
+  @Test
+  void catchesARefundThatMovedValue() {
+    tell(Answer.REFUNDED, Answer.REFUNDED, 150);
+    assertThat(failures())
+        .containsExactly("every balance is its opening balance plus its settled trades");
+  }
+
+  @Test
+  void catchesValueMadeFromNothing() {
+    tell(Answer.SETTLED, Answer.SETTLED, 150);
+    post("caldera-reserve", "stray", USD, 1, 0);
+    assertThat(failures()).contains("every asset is conserved");
+  }
+
+  @Test
+  void catchesAParentThatBookedToTheWrongChild() {
+    tell(Answer.SETTLED, Answer.SETTLED, 150);
+    post("granite-bank", "@alder", USD, 0, 0);
+    post("granite-bank", "@birch", USD, 10, 0);
+    assertThat(failures()).containsExactly("every omnibus equals the sum of its child's accounts");
+  }
+
+  @Test
+  void catchesALockLeftAtAMiddleLedger() {
+    tell(Answer.SETTLED, Answer.SETTLED, 150);
+    post("harbor-custody", "@alder", ISIN, 6, 1);
+    assertThat(failures()).containsExactly("nothing is left locked");
+  }
+
+  @Test
+  void aWaitRunsFromTheBuyersTimeToTheLaterAnswer() {
+    tell(Answer.SETTLED, Answer.SETTLED, 150);
+    assertThat(figures().waits()).hasToString("p50 50 ms, p99 50 ms, worst 50 ms");
+    assertThat(figures().percentOfIdeal()).isEqualTo(100);
+  }
+
+  @Test
+  void aTradeThatCouldHaveSettledAndDidNotWaitsForEver() {
+    tell(Answer.REFUNDED, Answer.REFUNDED, 150);
+    assertThat(figures().waits().percentileMillis(99)).isEqualTo(Waits.FOR_EVER);
+    assertThat(figures().percentOfIdeal()).isZero();
+  }
+
+  private Figures figures() {
+    return Figures.of(workload.trades(), IdealSettler.settle(workload), answers);
+  }
+
+  private void tell(Answer seller, Answer buyer, long buyerMillis) {
+    answers.tell(0, Party.SELLER, seller, 120);
+    answers.tell(0, Party.BUYER, buyer, buyerMillis);
+  }
+
+  private void post(String ledger, String path, Asset asset, long balance, long locked) {
+    Position position = new Position(new Account(new LedgerName(ledger), path), asset);
+    lines.put(position, new Line(position, balance, locked));
+  }
+
+  private List<Books> books() {
+    List<Books> books = new ArrayList<>();
+    for (LedgerName ledger : workload.topology().names()) {
+      List<Line> own =
+          lines.values().stream()
+              .filter(line -> line.position().account().ledger().equals(ledger))
+              .toList();
+      Map<Asset, Long> totals = new HashMap<>();
+      own.forEach(line -> totals.merge(line.position().asset(), line.balance(), Long::sum));
+      books.add(new Books(ledger, totals, own));
+    }
+    return books;
+  }
+
+  private List<String> failures() {
+    return Audit.of(workload, answers, books()).stream()
+        .filter(check -> !check.holds())
+        .map(Check::name)
+        .toList();
+  }
+}
