@@ -1,0 +1,168 @@
+/* The roots M and C: steps 2, 3, 5, 7 and 9, and rules 1, 2, 3, 5 and 10. */
+
+bool wanted; /* at C: M holds a buyer's EXPECT */
+byte bound;  /* at C: the cut-off that READY bound the EXPECT to */
+
+#define expectsTrade(tree) (at(tree, ROOT).expect && root(tree).expectTerms != ONE_LEG)
+
+inline tellC(news) {
+  if
+  :: SKIP_WANTED
+  :: else -> send(toC, news, 0, 0)
+  fi
+}
+
+inline endExpect(tree) {
+  if
+  :: tree == SECURITIES && expectsTrade(tree) && rule(UNWANTED_FOLLOWS) -> tellC(UNWANTED)
+  :: tree == CASH -> bound = 0
+  :: else
+  fi;
+  at(tree, ROOT).expect = NOBODY;
+  root(tree).expectTerms = 0
+}
+
+inline dropExpect(tree) { tell(tree, at(tree, ROOT).expect, GONE, 0, 0); endExpect(tree) }
+
+inline endLock(tree, outcome, t) {
+  tell(tree, lockOut(tree, ROOT, t), outcome, t, OUT);
+  tell(tree, lockIn(tree, ROOT, t), outcome, t, IN);
+  lockOut(tree, ROOT, t) = NOBODY;
+  lockIn(tree, ROOT, t) = NOBODY;
+  root(tree).lockTerms[t - 1] = 0
+}
+
+inline settle(tree, t) { checkFresh(tree, ROOT, t); endLock(tree, SETTLED, t) }
+
+inline onExpect(tree, child) {
+  if
+  :: at(tree, ROOT).expect == child
+  :: !at(tree, ROOT).expect && !busy && !passed(tree, CUTOFFS) ->
+       at(tree, ROOT).expect = child;
+       root(tree).expectTerms = detail;
+       if
+       :: tree == SECURITIES && detail != ONE_LEG -> tellC(WANTED)
+       :: else
+       fi
+  :: else -> tell(tree, child, GONE, 0, 0)
+  fi
+}
+
+/* READY has already used up the cut-off of a trade at C. Any other lock uses it up here. */
+#define cutoffFits(tree) \
+  (tree == CASH && detail != ONE_LEG \
+   -> (bound == cutoff || without(READY_BINDS)) \
+   : (!root(tree).used[cutoff - 1] || without(REMEMBER_MATCHED)))
+#define matches(tree) \
+  (at(tree, ROOT).expect && !lockOut(tree, ROOT, cutoff) && cutoffFits(tree) \
+   && (root(tree).expectTerms == detail || without(MATCH_TERMS)) \
+   && (!passed(tree, cutoff) || without(REFUSE_PAST_CUTOFF)))
+
+inline onLock(tree, child) {
+  if
+  :: lockOut(tree, ROOT, cutoff) == child
+  :: matches(tree) && !busy ->
+       lockOut(tree, ROOT, cutoff) = child;
+       lockIn(tree, ROOT, cutoff) = at(tree, ROOT).expect;
+       root(tree).lockTerms[cutoff - 1] = root(tree).expectTerms;
+       root(tree).used[cutoff - 1] = true;
+       tell(tree, at(tree, ROOT).expect, LOCKED, cutoff, detail);
+       if
+       :: rule(MATCH_CONSUMES) -> endExpect(tree)
+       :: else
+       fi
+  :: else ->
+       if
+       :: rule(REFUND_UNMATCHED) -> tell(tree, child, REFUNDED, cutoff, OUT)
+       :: else
+       fi
+  fi
+}
+
+/* C decides every trade. M decides only its own one-leg transfers. */
+inline onClaim(tree) {
+  if
+  :: passed(tree, cutoff) && rule(CLAIM_BEFORE_CUTOFF)
+  :: else ->
+       if
+       :: root(tree).lockTerms[cutoff - 1] == ONE_LEG -> settle(tree, cutoff)
+       :: root(tree).lockTerms[cutoff - 1] != ONE_LEG && tree == CASH ->
+            send(toM, SETTLED, cutoff, 0); settle(tree, cutoff)
+       :: else
+       fi
+  fi
+}
+
+#define mayDecline(tree, child) \
+  (owns(child, lockIn(tree, ROOT, cutoff)) \
+   || without(ONLY_RECEIVER_DECLINES) && lockOut(tree, ROOT, cutoff) == child)
+
+inline rootHearsChild(tree, child) {
+  if
+  :: kind == EXPECT -> onExpect(tree, child)
+  :: kind == LOCK -> onLock(tree, child)
+  :: kind == WITHDRAW && owns(child, at(tree, ROOT).expect) -> dropExpect(tree)
+  :: kind == DECLINE && mayDecline(tree, child) -> endLock(tree, REFUNDED, cutoff)
+  :: kind == CLAIM && owns(child, lockIn(tree, ROOT, cutoff)) -> onClaim(tree)
+  :: else
+  fi
+}
+
+/* A used cut-off is forgotten once it has passed. */
+inline advanceClock(tree) { root(tree).used[root(tree).clock] = false; root(tree).clock++ }
+
+#define rootHears(tree, child) hears(tree, ROOT, child, rootHearsChild)
+
+/* Timers are entries of their own, so any message may slip in between a cut-off and its refund. */
+#define refundAt(tree, t) \
+  :: d_step { lockOut(tree, ROOT, t) \
+              && (passed(tree, t) || tree == SECURITIES && without(REFUND_ON_WATERMARK)) -> \
+       endLock(tree, REFUNDED, t) }
+#define refundAtM(t) refundAt(SECURITIES, t)
+#define refundAtC(t) refundAt(CASH, t)
+
+active proctype M() {
+  do
+  rootHears(SECURITIES, SELLER)
+  rootHears(SECURITIES, BUYER)
+  rootHears(SECURITIES, RELAY)
+  eachCutoff(refundAtM)
+  :: d_step { at(SECURITIES, ROOT).expect && pastDeadline -> dropExpect(SECURITIES) }
+  :: d_step { nempty(toM) ->
+       receive(toM);
+       if
+       :: kind == WATERMARK && !passed(SECURITIES, cutoff) -> advanceClock(SECURITIES)
+       :: kind == SETTLED && tradeLockAtM(cutoff) -> settle(SECURITIES, cutoff)
+       :: kind == SYNCED -> synced(ROOT)
+       :: else
+       fi }
+#if without(WATERMARK_IN_ORDER)
+  :: d_step { root(SECURITIES).clock < root(CASH).clock -> advanceClock(SECURITIES) }
+#endif
+  od
+}
+
+/* The quick retry: any unused cut-off, earlier or later, once the last attempt has ended here. */
+#define mayOpen(t) \
+  ((wanted || SKIP_WANTED) && expectsTrade(CASH) && !bound && !passed(CASH, t) \
+   && (!hasLock(CASH, ROOT) || without(ONE_ATTEMPT_AT_C)) \
+   && (!root(CASH).used[t - 1] || without(FRESH_CUTOFF)) \
+   && !(SLOW_RETRY && any(root(CASH).used)))
+#define openAttempt(t) \
+  :: d_step { mayOpen(t) -> \
+       bound = t; root(CASH).used[t - 1] = true; wanted = wanted && rule(ONLY_UNWANTED_CLEARS); \
+       tell(CASH, at(CASH, ROOT).expect, READY, t, 0) }
+
+active proctype C() {
+  do
+  rootHears(CASH, SELLER)
+  rootHears(CASH, BUYER)
+  rootHears(CASH, RELAY)
+  eachCutoff(openAttempt)
+  eachCutoff(refundAtC)
+  :: d_step { at(CASH, ROOT).expect && passed(CASH, (bound -> bound : CUTOFFS)) -> dropExpect(CASH) }
+  :: d_step { nempty(toC) -> receive(toC); wanted = (kind == WANTED) }
+  :: d_step { !PROMPT && !passed(CASH, CUTOFFS) ->
+       advanceClock(CASH); send(toM, WATERMARK, root(CASH).clock, 0) }
+  od
+}
