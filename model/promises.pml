@@ -27,6 +27,19 @@
   (nobodyLoses && (legsAgree || !honest) && seller.gave <= 1 && buyer.gave <= 1 \
    && staysExpired(seller) && staysExpired(buyer))
 
+#if LIVELOCK
+/* Matches a run that passes the deadline and then keeps some record for ever, moving or not. */
+never {
+  do
+  :: true
+  :: pastDeadline && !nothingLeft -> break
+  od;
+accept:
+  do
+  :: !nothingLeft
+  od
+}
+#else
 active proctype Judge() {
   if
   /* Legs are booked one ledger at a time, so they are compared when no message is in flight. */
@@ -42,3 +55,4 @@ active proctype Judge() {
        fi }
   fi
 }
+#endif

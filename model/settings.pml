@@ -70,6 +70,11 @@
 #define PROMPT 0
 #endif
 
+/* Look for endless runs, in place of bad states. */
+#ifndef LIVELOCK
+#define LIVELOCK 0
+#endif
+
 /* Whoever could send for ever waits while this many messages are queued ahead of it. */
 #ifndef BACKLOG
 #define BACKLOG 2
