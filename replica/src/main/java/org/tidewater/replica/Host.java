@@ -1,13 +1,24 @@
 package org.tidewater.replica;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.answer.HostStats;
 import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Ports;
+import org.tidewater.replica.store.Store;
+import org.tidewater.replica.wire.Envelope;
+import org.tidewater.replica.wire.Outgoing;
+import org.tidewater.replica.wire.PacketCodec;
 
 /**
  * One event loop's replicas. It has no thread, clock or I/O of its own, and the same inputs give
@@ -18,27 +29,79 @@ import org.tidewater.replica.port.Ports;
  * out messages and answers.
  */
 public final class Host implements AutoCloseable {
-  private Host() {}
+  private final Loop loop;
+  private final List<HostedReplica> replicas = new ArrayList<>();
+  private final Map<LedgerName, HostedReplica> byName = new HashMap<>();
+  private final ArrayDeque<Runnable> callbacks = new ArrayDeque<>();
+  private final ArrayDeque<byte[]> packetsToSelf = new ArrayDeque<>();
+  private boolean stopped;
+  private long turns;
+  private long refusedFrames;
+
+  private Host(HostConfig config, Ports ports, Store store) {
+    Agenda agenda = new Agenda(config.replicas().size());
+    loop = new Loop(config, ports, store, new Outgoing(), agenda, new EntryBody(), callbacks::add);
+    for (int number = 0; number < config.replicas().size(); number++) {
+      HostedReplica replica = new HostedReplica(loop, number);
+      replicas.add(replica);
+      byName.put(replica.name(), replica);
+    }
+  }
 
   /** Recovers from the disk, which may be empty. Nothing is sent before the first turn. */
   public static Host open(HostConfig config, Ports ports) throws IOException {
-    return new Host();
+    return new Host(config, ports, new Store(config, ports));
   }
 
   /** In the order of the configuration. */
   public List<Replica> replicas() {
-    return List.of();
+    return Collections.unmodifiableList(replicas);
   }
 
   public @Nullable Replica replica(LedgerName ledger) {
-    return null;
+    return byName.get(ledger);
   }
 
   /**
    * Takes a packet, which may hold any bytes. The caller has authenticated {@code from}; the host
    * checks that each frame's sender is a member or a neighbour that lives there.
    */
-  public void receive(HostId from, byte[] packet) {}
+  public void receive(HostId from, byte[] packet) {
+    if (stopped) {
+      return;
+    }
+    try {
+      dispatch(from, packet);
+    } catch (RuntimeException e) {
+      halt(e);
+    }
+  }
+
+  private void dispatch(HostId from, byte[] packet) {
+    List<Envelope> envelopes;
+    try {
+      envelopes = PacketCodec.decode(packet);
+    } catch (MalformedException e) {
+      refuse(from, e.getMessage());
+      return;
+    }
+    for (Envelope envelope : envelopes) {
+      HostedReplica replica = byName.get(envelope.to());
+      if (replica != null && replica.admits(from, envelope)) {
+        replica.receive(envelope);
+      } else {
+        refuse(from, "its sender may not say that to a ledger here");
+      }
+    }
+  }
+
+  /** Warns ever less often, so that a neighbour cannot flood the log. */
+  private void refuse(HostId from, @Nullable String reason) {
+    if (Long.bitCount(++refusedFrames) == 1) {
+      String total = " (" + refusedFrames + " so far)";
+      loop.ports().observer().warn("refused a frame from " + from + ": " + reason + total);
+    }
+  }
 
   /**
    * Does all that is due.
@@ -46,14 +109,69 @@ public final class Host implements AutoCloseable {
    * @return the monotonic time at which to turn again if no input comes first
    */
   public long turn() {
-    return Long.MAX_VALUE;
+    if (stopped) {
+      return Long.MAX_VALUE;
+    }
+    try {
+      turns++;
+      loop.store().collect();
+      while (!packetsToSelf.isEmpty()) {
+        dispatch(loop.config().id(), packetsToSelf.remove());
+      }
+      long now = loop.nowMillis();
+      loop.agenda().visit(now, number -> replicas.get(number).step(now));
+      loop.store().sync();
+      loop.outgoing().release(this::send);
+      runCallbacks();
+      boolean busy = loop.store().maintain() || !packetsToSelf.isEmpty();
+      return busy ? now : loop.agenda().nextDueMillis(now);
+    } catch (IOException | RuntimeException e) {
+      halt(e);
+      return Long.MAX_VALUE;
+    }
+  }
+
+  private void send(HostId to, byte[] packet) {
+    if (to.equals(loop.config().id())) {
+      packetsToSelf.add(packet);
+    } else {
+      loop.ports().network().send(to, packet);
+    }
+  }
+
+  private void runCallbacks() {
+    for (int left = callbacks.size(); left > 0; left--) {
+      try {
+        callbacks.remove().run();
+      } catch (RuntimeException e) {
+        // The caller's fault, and the books are untouched. Its message might name an account.
+        StackTraceElement[] trace = e.getStackTrace();
+        String where = trace.length == 0 ? "" : " at " + trace[0];
+        loop.ports().observer().warn("a callback threw " + e.getClass().getName() + where);
+      }
+    }
+  }
+
+  private void halt(Exception cause) {
+    stopped = true;
+    loop.ports().observer().halted(cause);
   }
 
   public HostStats stats() {
-    return new HostStats(0, 0, 0, 0, 0, 0);
+    Store store = loop.store();
+    return new HostStats(
+        turns,
+        store.syncs(),
+        store.loggedBytes(),
+        store.snapshots(),
+        loop.outgoing().frames(),
+        refusedFrames);
   }
 
   /** Closes its files and stops. Skipping this is just a crash, and loses nothing. */
   @Override
-  public void close() throws IOException {}
+  public void close() throws IOException {
+    stopped = true;
+    loop.store().close();
+  }
 }

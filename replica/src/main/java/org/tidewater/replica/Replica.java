@@ -25,7 +25,10 @@ public interface Replica {
 
   LedgerName name();
 
-  /** Commits the requests in one log entry, at most once, and gives their results in order. */
+  /**
+   * Commits the requests in one log entry, at most once, and gives their results in order. There
+   * must be at least one.
+   */
   void submit(List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done);
 
   /**

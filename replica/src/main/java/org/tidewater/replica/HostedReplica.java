@@ -1,0 +1,271 @@
+package org.tidewater.replica;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.answer.ReplicaStatus;
+import org.tidewater.replica.config.ReplicaConfig;
+import org.tidewater.replica.consensus.RaftGroup;
+import org.tidewater.replica.log.Requests;
+import org.tidewater.replica.log.Vote;
+import org.tidewater.replica.member.Member;
+import org.tidewater.replica.port.HostId;
+import org.tidewater.replica.read.Reads;
+import org.tidewater.replica.wire.Envelope;
+import org.tidewater.replica.wire.Frame;
+import org.tidewater.replica.wire.LinkFrame;
+import org.tidewater.replica.wire.PeerMessage;
+import org.tidewater.replica.wire.Peers;
+import org.tidewater.replica.wire.Route;
+import org.tidewater.replica.write.Submissions;
+
+/** Joins one replica's parts: routes its frames and calls to them, and steps them in order. */
+final class HostedReplica implements Replica {
+  private final Loop loop;
+  private final int number;
+  private final ReplicaConfig config;
+  private final Member member;
+  private final Submissions submissions;
+  private final Reads reads;
+  private final Peers peers = this::send;
+  private final Map<LedgerName, Route> neighbours = new LinkedHashMap<>();
+  private final Map<LedgerName, RandomGenerator> nonces = new HashMap<>();
+  private final List<Runnable> eventListeners = new ArrayList<>();
+  private @Nullable Leadership leadership;
+  private long notifiedOutcomes;
+
+  /** {@code number} is its place among the host's replicas. */
+  HostedReplica(Loop loop, int number) {
+    this.loop = loop;
+    this.number = number;
+    this.config = loop.config().replicas().get(number);
+    LedgerName name = config.name();
+    RandomGenerator ids = loop.ports().randomness().stream("calls/" + name);
+    submissions = new Submissions(ids.nextLong(), loop.config().tuning().backlogRequests());
+    reads = new Reads(ids.nextLong());
+    int self = config.members().indexOf(loop.config().id());
+    Route own = loop.outgoing().route(name, self, name, config.members());
+    member =
+        new Member(loop.config(), config, loop.ports(), loop.store().of(name), own, submissions);
+    config
+        .neighbours()
+        .forEach((to, hosts) -> neighbours.put(to, loop.outgoing().route(name, self, to, hosts)));
+  }
+
+  /**
+   * Whether the envelope's sender is a peer or a neighbour, lives on that host and may say this.
+   */
+  boolean admits(HostId host, Envelope envelope) {
+    boolean own = envelope.from().equals(name());
+    List<HostId> hosts = own ? config.members() : config.neighbours().get(envelope.from());
+    return hosts != null
+        && envelope.replica() < hosts.size()
+        && hosts.get(envelope.replica()).equals(host)
+        && own != (envelope.frame() instanceof LinkFrame)
+        && !(own && envelope.replica() == member.self());
+  }
+
+  void receive(Envelope envelope) {
+    wake();
+    int sender = envelope.replica();
+    switch (envelope.frame()) {
+      case Frame.Hello hello -> member.receive(sender, hello);
+      case Frame.Peer frame -> {
+        if (member.admits(sender, frame)) {
+          receive(sender, frame.message());
+        }
+      }
+      case LinkFrame frame -> {
+        Leadership leading = leadership();
+        if (leading != null) {
+          leading.receive(envelope.from(), sender, frame, loop.nowMillis());
+        }
+      }
+    }
+  }
+
+  private void receive(int peer, PeerMessage message) {
+    switch (message) {
+      case PeerMessage.Raft raft -> member.receive(peer, raft);
+      case PeerMessage.CopyRequest request -> member.receive(peer, request);
+      case PeerMessage.CopyPart part -> member.receive(part);
+      case PeerMessage.Overloaded refusal -> submissions.receive(refusal);
+      case PeerMessage.Barrier barrier -> reads.receive(barrier);
+      case PeerMessage.Forward batch -> {
+        Leadership leading = leadership();
+        if (leading != null) {
+          leading.receive(peer, batch, loop.nowMillis());
+        }
+      }
+      case PeerMessage.BarrierRequest request -> {
+        Leadership leading = leadership();
+        if (leading != null) {
+          leading.receive(peer, request);
+        }
+      }
+    }
+  }
+
+  /** A leader's own clients take the same path as a follower's, without the network. */
+  private void send(int peer, PeerMessage message) {
+    if (peer == member.self()) {
+      receive(peer, message);
+    } else {
+      member.send(peer, message);
+    }
+  }
+
+  private @Nullable Leadership leadership() {
+    if (leadership != null && leadership.isOver()) {
+      leadership = null;
+      loop.ports().observer().notice(name() + ": no longer leads");
+    }
+    if (leadership == null && member.readyLeader() == member.self()) {
+      leadership = new Leadership(member, loop, peers, neighbours, this::noncesFor);
+      loop.ports().observer().notice(name() + ": leads in term " + member.raft().term());
+    }
+    return leadership;
+  }
+
+  private RandomGenerator noncesFor(LedgerName neighbour) {
+    return nonces.computeIfAbsent(
+        neighbour, _ -> loop.ports().randomness().stream("link/" + name() + "/" + neighbour));
+  }
+
+  /** This replica's part of a turn. Returns when the next is due. */
+  long step(long nowMillis) {
+    member.beginTurn(nowMillis);
+    long due = submissions.step(member, peers, nowMillis);
+    due = Math.min(due, reads.step(member, peers, nowMillis));
+    Leadership leading = leadership();
+    if (leading != null) {
+      due = Math.min(due, leading.step(nowMillis));
+    }
+    reads.finishThrough(member.appliedIndex());
+    if (member.isCaughtUp() && member.ledger().outcomeCount() != notifiedOutcomes) {
+      notifiedOutcomes = member.ledger().outcomeCount();
+      eventListeners.forEach(loop.afterSync());
+    }
+    return Math.min(due, member.endTurn(nowMillis));
+  }
+
+  private void wake() {
+    loop.agenda().wake(number);
+  }
+
+  @Override
+  public LedgerName name() {
+    return config.name();
+  }
+
+  @Override
+  public void submit(
+      List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done) {
+    if (requests.isEmpty()) {
+      throw new IllegalArgumentException("a batch has at least one request");
+    }
+    wake();
+    Consumer<Answer<List<Result>>> held =
+        answer -> loop.afterSync().accept(() -> done.accept(answer));
+    if (!member.isCaughtUp()) {
+      held.accept(new Answer.Failed<>(Failure.UNAVAILABLE));
+    } else if (loop.store().isOverrun()) {
+      held.accept(new Answer.Failed<>(Failure.OVERLOADED));
+    } else {
+      submissions.add(Requests.of(requests), loop.nowMillis() + TIMEOUT_MILLIS, held);
+    }
+  }
+
+  @Override
+  public <T> void readFresh(Set<Tree> trees, Function<Ledger, T> query, Consumer<Answer<T>> done) {
+    wake();
+    Consumer<Answer<Long>> held =
+        barrier -> loop.afterSync().accept(() -> done.accept(runAfter(barrier, query)));
+    if (member.isCaughtUp()) {
+      reads.add(trees, loop.nowMillis() + TIMEOUT_MILLIS, held);
+    } else {
+      held.accept(new Answer.Failed<>(Failure.UNAVAILABLE));
+    }
+  }
+
+  private <T> Answer<T> runAfter(Answer<Long> barrier, Function<Ledger, T> query) {
+    return barrier instanceof Answer.Failed<Long>(Failure failure)
+        ? new Answer.Failed<>(failure)
+        : readAsItStands(query);
+  }
+
+  @Override
+  public <T> Answer<T> readAsItStands(Function<Ledger, T> query) {
+    return member.isCaughtUp()
+        ? new Answer.Ok<>(query.apply(member.ledger()))
+        : new Answer.Failed<>(Failure.UNAVAILABLE);
+  }
+
+  @Override
+  public void onEvents(Runnable listener) {
+    eventListeners.add(listener);
+  }
+
+  @Override
+  public ReplicaStatus status() {
+    RaftGroup raft = member.raft();
+    return new ReplicaStatus(
+        name(),
+        member.self(),
+        phase(),
+        raft.leader() == Vote.NOBODY ? OptionalInt.empty() : OptionalInt.of(raft.leader()),
+        raft.term(),
+        raft.last().index(),
+        member.appliedIndex(),
+        submissions.backlog());
+  }
+
+  private ReplicaStatus.Phase phase() {
+    if (!member.isCaughtUp()) {
+      return member.isProbing() ? ReplicaStatus.Phase.PROBING : ReplicaStatus.Phase.CATCHING_UP;
+    }
+    return member.readyLeader() == member.self()
+        ? ReplicaStatus.Phase.LEADER
+        : ReplicaStatus.Phase.FOLLOWER;
+  }
+
+  @Override
+  public Ledger inspect() {
+    return member.ledger();
+  }
+
+  @Override
+  public String stateHash() {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      member.ledger().snapshot().forEach(digest::update);
+      return HexFormat.of().formatHex(digest.digest());
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  @Override
+  public void vouchForDisk() {
+    wake();
+    member.vouch();
+  }
+}

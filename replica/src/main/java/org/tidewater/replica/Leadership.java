@@ -1,0 +1,128 @@
+package org.tidewater.replica;
+
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.consensus.RaftGroup;
+import org.tidewater.replica.link.LinkEnd;
+import org.tidewater.replica.link.LinkEnds;
+import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.member.Member;
+import org.tidewater.replica.read.Barriers;
+import org.tidewater.replica.wire.LinkFrame;
+import org.tidewater.replica.wire.PeerMessage;
+import org.tidewater.replica.wire.Peers;
+import org.tidewater.replica.wire.Route;
+import org.tidewater.replica.write.Intake;
+
+/** All that a replica does as leader of one term. None of it is needed by the next leader. */
+final class Leadership {
+  private final Member member;
+  private final RaftGroup raft;
+  private final Ledger ledger;
+  private final int term;
+  private final Peers peers;
+  private final EntryBody body;
+  private final LinkEnds links;
+  private final Intake intake;
+  private final Barriers barriers;
+
+  /** Whether the entry in flight holds a batch that a follower may be waiting to answer. */
+  private boolean clientsWait = true;
+
+  private long announcedOutcomes;
+
+  Leadership(
+      Member member,
+      Loop loop,
+      Peers peers,
+      Map<LedgerName, Route> neighbours,
+      Function<LedgerName, RandomGenerator> nonces) {
+    this.member = member;
+    this.raft = member.raft();
+    this.ledger = member.ledger();
+    this.term = raft.term();
+    this.peers = peers;
+    this.body = loop.entryBody();
+    this.links = new LinkEnds(ledger, neighbours);
+    this.intake = new Intake(term, loop.config().tuning().backlogRequests());
+    this.barriers = new Barriers(ledger, raft, links, nonces);
+  }
+
+  boolean isOver() {
+    return member.readyLeader() != member.self() || member.raft().term() != term;
+  }
+
+  void receive(LedgerName neighbour, int replica, LinkFrame frame, long nowMillis) {
+    LinkEnd end = links.to(neighbour);
+    switch (frame) {
+      case LinkFrame.Messages messages -> end.receive(replica, messages, nowMillis);
+      case LinkFrame.Resume resume -> end.receive(replica, resume, nowMillis);
+      case LinkFrame.Sync sync -> barriers.receive(end, replica, sync);
+      case LinkFrame.Synced synced -> barriers.receive(end, synced);
+    }
+  }
+
+  void receive(int peer, PeerMessage.Forward batch, long nowMillis) {
+    if (!intake.offer(batch, member.appliedIndex(), nowMillis)) {
+      peers.send(peer, new PeerMessage.Overloaded(term, batch.id()));
+    }
+  }
+
+  void receive(int peer, PeerMessage.BarrierRequest request) {
+    barriers.read(
+        request.trees(),
+        () -> {
+          raft.announceCommit();
+          peers.send(peer, new PeerMessage.Barrier(request.id(), member.appliedIndex()));
+        });
+  }
+
+  /** Does all that is due, and returns when more will be. */
+  long step(long nowMillis) {
+    long due = links.step(nowMillis);
+    // The library sends a follower one append at a time, so a second entry would get there no
+    // sooner. Waiting makes entries larger just when the load is high.
+    if (raft.last().index() == member.appliedIndex()) {
+      announce();
+      due = Math.min(due, propose(nowMillis));
+    }
+    return Math.min(due, barriers.step(nowMillis));
+  }
+
+  private void announce() {
+    if (clientsWait || ledger.outcomeCount() != announcedOutcomes) {
+      clientsWait = false;
+      announcedOutcomes = ledger.outcomeCount();
+      raft.announceCommit();
+    }
+  }
+
+  private long propose(long nowMillis) {
+    boolean commands = links.needsEntry() || !intake.isEmpty();
+    long timerMillis = ledger.nextTimerMillis();
+    OptionalLong agreed =
+        commands || timerMillis != Long.MAX_VALUE ? raft.agreedMillis() : OptionalLong.empty();
+    if (agreed.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    long timeMillis = Math.max(agreed.getAsLong(), ledger.nowMillis());
+    if (!commands && timeMillis < timerMillis) {
+      return nowMillis + (timerMillis - agreed.getAsLong());
+    }
+    body.begin(timeMillis);
+    if (commands) {
+      links.contribute(body, nowMillis);
+      clientsWait = !intake.isEmpty();
+      intake.contribute(body);
+    } else {
+      body.add(new Command.Tick());
+    }
+    raft.propose(body.finish());
+    return Long.MAX_VALUE;
+  }
+}

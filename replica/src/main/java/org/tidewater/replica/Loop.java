@@ -1,0 +1,27 @@
+package org.tidewater.replica;
+
+import java.util.function.Consumer;
+import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.port.Ports;
+import org.tidewater.replica.store.Store;
+import org.tidewater.replica.wire.Outgoing;
+
+/**
+ * What a host's replicas share.
+ *
+ * @param entryBody scratch space, for one entry at a time
+ * @param afterSync holds a client's callback until this turn's sync is done
+ */
+record Loop(
+    HostConfig config,
+    Ports ports,
+    Store store,
+    Outgoing outgoing,
+    Agenda agenda,
+    EntryBody entryBody,
+    Consumer<Runnable> afterSync) {
+  long nowMillis() {
+    return ports.clock().monotonicMillis();
+  }
+}

@@ -1,0 +1,45 @@
+package org.tidewater.replica.call;
+
+import java.util.function.Consumer;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.wire.PeerMessage;
+
+/** A client's call that needs the leader, and has no answer yet. */
+public abstract class Call<T> {
+  private static final int UNSENT = 0;
+
+  final long id;
+  final long deadlineMillis;
+  final Consumer<Answer<T>> done;
+  int term = UNSENT;
+  long sentMillis;
+
+  protected Call(long id, long deadlineMillis, Consumer<Answer<T>> done) {
+    this.id = id;
+    this.deadlineMillis = deadlineMillis;
+    this.done = done;
+  }
+
+  public final long id() {
+    return id;
+  }
+
+  public final boolean wasSent() {
+    return term != UNSENT;
+  }
+
+  /** The term of the leader that it was last sent to. */
+  public final int term() {
+    return term;
+  }
+
+  /** What to send to the leader of a term, which is new to this call if it differs from its own. */
+  protected abstract PeerMessage message(int leaderTerm, long appliedIndex);
+
+  /** The answer if it was sent and time ran out. */
+  protected abstract Failure silence();
+
+  /** Called once, just before it is answered. */
+  protected void release() {}
+}

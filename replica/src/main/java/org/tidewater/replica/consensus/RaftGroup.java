@@ -1,0 +1,324 @@
+package org.tidewater.replica.consensus;
+
+import io.microraft.QueryPolicy;
+import io.microraft.RaftConfig;
+import io.microraft.RaftNode;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.RaftState;
+import io.microraft.impl.statemachine.NoOp;
+import io.microraft.model.RaftModelFactory;
+import io.microraft.model.impl.DefaultRaftModelFactory;
+import io.microraft.model.log.LogEntry;
+import io.microraft.statemachine.StateMachine;
+import java.time.ZoneOffset;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.replica.log.Entry;
+import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.log.Run;
+import org.tidewater.replica.wire.PeerMessage;
+
+/**
+ * One replica's MicroRaft node, and the only class that touches the library's internals.
+ *
+ * <p>The library orders entries and nothing more. It swallows exceptions, so committed entries are
+ * queued for the caller to apply. It would snapshot every replica at once and keep the result on
+ * the heap, so it is given empty markers, and snapshots and copies are made elsewhere.
+ */
+public final class RaftGroup {
+
+  private static final int LEADER_TIMEOUT_MILLIS = 1_000;
+  private static final int ELECTION_TIMEOUT_MILLIS = 150;
+  private static final int APPEND_ENTRIES = 128;
+
+  /** Entries in memory are trimmed this many times for each {@code retainedEntries}. */
+  private static final int TRIMS = 32;
+
+  private static final long RETAINED_BYTES = 64 << 20;
+
+  /** No entries are kept for a follower that has been silent for longer. */
+  private static final int ABSENT_MILLIS = 20_000;
+
+  private final Seat seat;
+  private final Models models;
+  private final LibraryTime time;
+  private final LibraryTransport transport;
+  private final LogClock logClock;
+  private final RaftNodeImpl node;
+  private final RaftState state;
+  private final RaftLog log;
+  private final ArrayDeque<Entry> committed = new ArrayDeque<>();
+  private long trimmedIndex;
+  private long untrimmedBytes;
+  private long awaitedIndex;
+  private long leaderCommitted;
+
+  /** Holds a log whose entries up to {@code applied} are applied. It is idle until started. */
+  public RaftGroup(Seat seat, Run entries, long applied) {
+    this.seat = seat;
+    RaftModelFactory factory = new DefaultRaftModelFactory();
+    models = new Models(factory, seat.ledger(), seat.size());
+    time = new LibraryTime(seat.clock(), seat.self(), seat.size());
+    transport = new LibraryTransport(seat.clock(), seat.peers(), seat.size());
+    logClock = new LogClock(seat.clock(), seat.size());
+    trimmedIndex = entries.previous().index();
+    node =
+        (RaftNodeImpl)
+            RaftNode.newBuilder()
+                .setGroupId(seat.ledger())
+                .setRestoredState(models.restored(seat.self(), seat.store().vote(), entries))
+                .setConfig(libraryConfig(seat.retainedEntries(), entries.entries().size()))
+                .setModelFactory(factory)
+                .setExecutor(time)
+                .setClock(time.withZone(ZoneOffset.UTC))
+                .setRandom(new Random(seat.random().nextLong()))
+                .setTransport(transport)
+                .setStore(new LibraryStore(seat.store()::save, this::save))
+                .setStateMachine(new Collector())
+                .build();
+    state = node.state();
+    log = state.log();
+    state.commitIndex(applied);
+    node.applyLogEntries();
+    committed.clear();
+  }
+
+  private static RaftConfig libraryConfig(int retainedEntries, int restoredEntries) {
+    return RaftConfig.newBuilder()
+        .setLeaderHeartbeatPeriodSecs(1)
+        .setLeaderHeartbeatTimeoutSecs(LEADER_TIMEOUT_MILLIS * LibraryTime.SPEED / 1000)
+        .setLeaderElectionTimeoutMillis(ELECTION_TIMEOUT_MILLIS * LibraryTime.SPEED)
+        .setAppendEntriesRequestBatchSize(APPEND_ENTRIES)
+        // These two also size the library's ring of entries.
+        .setCommitCountToTakeSnapshot(retainedEntries)
+        .setMaxPendingLogEntryCount(4 * APPEND_ENTRIES + restoredEntries)
+        .setTransferSnapshotsFromFollowersEnabled(false)
+        .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
+        .build();
+  }
+
+  /** Starts at this term or a later one, with its vote spent: a lost disk may have cast it. */
+  public void start(int term) {
+    state.toFollower(Math.max(term, term()));
+    if (state.votedEndpoint() == null) {
+      state.grantVote(state.term(), state.localEndpoint());
+    }
+    node.start().join();
+  }
+
+  public void handle(int from, PeerMessage.Raft message) {
+    switch (message) {
+      case PeerMessage.Append m -> {
+        boolean beyond = m.run().previous().index() > log.lastLogOrSnapshotIndex();
+        transport.expectReply(
+            m.wantsReply(), beyond ? log.lastLogOrSnapshotIndex() : state.commitIndex());
+        leaderCommitted = Math.max(leaderCommitted, m.committed());
+        node.handle(models.append(from, m));
+      }
+      case PeerMessage.Appended m -> {
+        heardFrom(from, m.wallMillis());
+        node.handle(models.appended(from, m));
+        sendRest(from);
+      }
+      case PeerMessage.Mismatch m -> {
+        heardFrom(from, m.wallMillis());
+        node.handle(models.mismatch(from, m, skipBack(from, m)));
+      }
+      case PeerMessage.VoteRequest m -> node.handle(models.voteRequest(from, m));
+      case PeerMessage.VoteReply m -> {
+        // The library ignores this term, so the replica with the better log could be refused for
+        // ever by the one with the higher term.
+        if (m.trial() && m.term() > state.term() + 1 && state.leader() == null) {
+          node.toFollower(m.term());
+        }
+        node.handle(models.voteReply(from, m));
+      }
+    }
+    time.runSubmitted();
+  }
+
+  private void heardFrom(int follower, long wallMillis) {
+    transport.heardFrom(follower);
+    logClock.report(follower, wallMillis);
+  }
+
+  /** After a reply that only confirmed a read, the library leaves new entries for a heartbeat. */
+  private void sendRest(int peer) {
+    FollowerState follower = follower(peer);
+    if (follower != null && log.containsLogEntry(follower.nextIndex())) {
+      node.sendAppendEntriesRequest(models.endpoint(peer));
+    }
+  }
+
+  /** The library steps back one entry for each mismatch. This moves it to one past the hint. */
+  private long skipBack(int peer, PeerMessage.Mismatch m) {
+    FollowerState follower = follower(peer);
+    if (follower == null || m.term() != state.term() || m.refused() != follower.nextIndex()) {
+      return m.refused();
+    }
+    follower.nextIndex(Math.min(m.refused(), Math.max(m.hint(), follower.matchIndex()) + 2));
+    return follower.nextIndex();
+  }
+
+  /** Forgets what a follower has acknowledged, because its disk may no longer hold it. */
+  public void forget(int peer, long itsLastIndex) {
+    FollowerState follower = follower(peer);
+    if (follower != null) {
+      follower.matchIndex(0);
+      follower.nextIndex(Math.min(itsLastIndex, log.lastLogOrSnapshotIndex()) + 1);
+      follower.resetRequestBackoff();
+    }
+  }
+
+  private @Nullable FollowerState follower(int peer) {
+    return isLeader() ? state.leaderState().getFollowerStateOrNull(models.endpoint(peer)) : null;
+  }
+
+  public void propose(byte[] body) {
+    if (node.replicate(body).isCompletedExceptionally()) {
+      throw new IllegalStateException(seat.ledger() + ": the library refused an entry");
+    }
+    time.runSubmitted();
+  }
+
+  /** Calls back, inside a later {@link #handle}, if a majority follows this leader from now on. */
+  public void confirmLeadership(Runnable confirmed) {
+    var _ =
+        node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
+            .thenRun(confirmed);
+    time.runSubmitted();
+  }
+
+  /** Tells followers of the present commit index now, because a client there may be waiting. */
+  public void announceCommit() {
+    awaitedIndex = state.commitIndex();
+  }
+
+  public void runTimers(long nowMillis) {
+    time.runTimers(nowMillis);
+  }
+
+  /** Ends a turn, and returns when {@link #runTimers} is next due. */
+  public long flush() {
+    for (int peer = 0; peer < seat.size(); peer++) {
+      if (peer != seat.self()) {
+        boolean awaited = isLeader() && !transport.hasTold(peer, awaitedIndex);
+        FollowerState follower = awaited ? follower(peer) : null;
+        if (follower != null && follower.matchIndex() > trimmedIndex) {
+          node.sendAppendEntriesRequest(models.endpoint(peer));
+        }
+        transport.flush(peer, awaited);
+      }
+    }
+    time.runSubmitted();
+    return time.nextDueMillis();
+  }
+
+  /** The next entry to apply. */
+  public @Nullable Entry pollCommitted() {
+    return committed.poll();
+  }
+
+  /** The log after a position that it holds, or null if that part has been trimmed. */
+  public @Nullable Run after(Position position) {
+    long last = log.lastLogOrSnapshotIndex();
+    if (position.index() < trimmedIndex) {
+      return null;
+    }
+    return position.index() >= last
+        ? Run.emptyAfter(position)
+        : Models.run(position, log.getLogEntriesBetween(position.index() + 1, last));
+  }
+
+  public Position last() {
+    return Models.position(log.lastLogOrSnapshotEntry());
+  }
+
+  public int term() {
+    return Math.max(state.term(), log.lastLogOrSnapshotTerm());
+  }
+
+  /** The leader's number, or {@link Vote#NOBODY}. */
+  public int leader() {
+    return Models.number(state.leader());
+  }
+
+  public boolean isLeader() {
+    return state.leaderState() != null;
+  }
+
+  /** The highest commit index that any leader has told of. */
+  public long leaderCommitted() {
+    return leaderCommitted;
+  }
+
+  public OptionalLong agreedMillis() {
+    return logClock.agreedMillis();
+  }
+
+  private void save(List<LogEntry> entries) {
+    seat.store().save(Models.run(last(), entries), state.commitIndex());
+  }
+
+  /**
+   * Drops old entries from memory. The library would snapshot at each multiple of {@code
+   * retainedEntries}, but finds that this has just been done.
+   */
+  private void trim(Entry newest) {
+    int stride = seat.retainedEntries() / TRIMS;
+    untrimmedBytes += newest.body().length;
+    if (newest.index() % stride != 0 && untrimmedBytes < RETAINED_BYTES / 8) {
+      return;
+    }
+    long wanted = newest.index() - stride;
+    for (int peer = 0; peer < seat.size(); peer++) {
+      FollowerState follower = follower(peer);
+      if (follower != null
+          && time.millis() - follower.responseTimestamp() < absentLibraryMillis()) {
+        wanted = Math.min(wanted, follower.matchIndex() - 1);
+      }
+    }
+    wanted = Math.max(wanted, Math.max(trimmedIndex, newest.index() - seat.retainedEntries()));
+    long index = newest.index();
+    for (long bytes = 0; index > wanted && bytes < RETAINED_BYTES; index--) {
+      bytes += ((byte[]) log.getLogEntry(index).getOperation()).length;
+    }
+    log.setSnapshot(models.marker(newest.position()), index);
+    trimmedIndex = index;
+    untrimmedBytes = 0;
+  }
+
+  private static long absentLibraryMillis() {
+    return (long) ABSENT_MILLIS * LibraryTime.SPEED;
+  }
+
+  private final class Collector implements StateMachine {
+    @Override
+    public Object runOperation(long index, Object body) {
+      Entry entry = Models.entry(log.getLogEntry(index));
+      committed.add(entry);
+      trim(entry);
+      return body;
+    }
+
+    /** Until an entry of its own term commits, a leader cannot confirm a read. */
+    @Override
+    public Object getNewTermOperation() {
+      return EntryBody.blank();
+    }
+
+    @Override
+    public void takeSnapshot(long index, Consumer<Object> chunks) {}
+
+    @Override
+    public void installSnapshot(long index, List<Object> chunks) {}
+  }
+}

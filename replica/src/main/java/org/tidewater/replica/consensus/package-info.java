@@ -1,0 +1,5 @@
+/** Raft, by way of MicroRaft, and the time that a majority agrees on. */
+@NullMarked
+package org.tidewater.replica.consensus;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,195 @@
+package org.tidewater.replica.link;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.log.Vote;
+import org.tidewater.replica.wire.LinkFrame;
+import org.tidewater.replica.wire.Route;
+
+/**
+ * A leader's end of one link. Positions and the outbox are in the ledger; all that is here can be
+ * lost, and a new leader rebuilds it with one exchange of {@link LinkFrame.Resume}.
+ */
+public final class LinkEnd {
+  /** How many messages may be sent and not acknowledged, or held and not committed. */
+  private static final int WINDOW = 16_384;
+
+  /**
+   * The most messages in one frame or one delivery, and the most left unacknowledged at leisure.
+   */
+  private static final int BATCH = 1_024;
+
+  private static final int ACK_DELAY_MILLIS = 100;
+  private static final int RETRY_MILLIS = 300;
+  private static final int ACK_LOG_DELAY_MILLIS = 1_000;
+  private static final int STALL_MILLIS = 2_000;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final Link link;
+  private final Route route;
+  private int leader = Vote.NOBODY;
+
+  // Outward.
+  private long acknowledged;
+  private long sent;
+  private long retryAt = NEVER;
+  private long stallAt = NEVER;
+  private long logAckAt = NEVER;
+  private boolean stalled;
+
+  // Inward.
+  private final List<Message> unproposed = new ArrayList<>();
+  private long held;
+  private long toldReceived;
+  private long ackAt = NEVER;
+  private long gapReportedAfter = -1;
+
+  LinkEnd(Link link, Route route) {
+    this.link = link;
+    this.route = route;
+    acknowledged = link.acknowledged();
+    sent = acknowledged;
+    stalled = link.isStalled();
+    held = link.received();
+    toldReceived = held;
+    seekLeader();
+  }
+
+  public Link link() {
+    return link;
+  }
+
+  /** Tells every replica there who leads here. Only a leader replies. */
+  public void seekLeader() {
+    for (int replica = 0; replica < route.replicas(); replica++) {
+      route.send(replica, new LinkFrame.Resume(link.received(), held, true));
+    }
+  }
+
+  /** Sends to the replica that last spoke for the neighbour, if any has. */
+  public void sendToLeader(LinkFrame frame) {
+    if (leader != Vote.NOBODY) {
+      route.send(leader, frame);
+    }
+  }
+
+  public void reply(int replica, LinkFrame frame) {
+    route.send(replica, frame);
+  }
+
+  public void receive(int replica, LinkFrame.Resume resume, long nowMillis) {
+    heard(replica, resume.acknowledged(), nowMillis);
+    sent = Math.clamp(resume.held(), acknowledged, link.sent());
+    if (resume.wantsReply()) {
+      sendResume();
+    }
+  }
+
+  public void receive(int replica, LinkFrame.Messages frame, long nowMillis) {
+    heard(replica, frame.acknowledged(), nowMillis);
+    List<Message> messages = frame.messages();
+    long known = held + 1 - frame.firstPosition();
+    if (known >= 0 && known < messages.size()) {
+      int count = (int) Math.min(messages.size() - known, link.received() + WINDOW - held);
+      unproposed.addAll(messages.subList((int) known, (int) known + count));
+      held += count;
+    } else if (known < 0 && gapReportedAfter != held) {
+      gapReportedAfter = held;
+      sendResume();
+    }
+  }
+
+  private void heard(int replica, long position, long nowMillis) {
+    // Beyond the outbox it is a lie, or this whole ledger has gone back in time.
+    if (position > acknowledged && position <= link.sent()) {
+      acknowledged = position;
+      sent = Math.max(sent, position);
+      stalled = false;
+      retryAt = NEVER;
+      stallAt = NEVER;
+      logAckAt = Math.min(logAckAt, nowMillis + ACK_LOG_DELAY_MILLIS);
+    }
+    if (replica != leader) {
+      leader = replica;
+      sent = acknowledged;
+    }
+  }
+
+  private void sendResume() {
+    sendToLeader(new LinkFrame.Resume(link.received(), held, false));
+  }
+
+  /** Sends all that is due, and returns when more will be. */
+  long step(long nowMillis) {
+    if (leader != Vote.NOBODY) {
+      while (sent < link.sent() && sent - acknowledged < WINDOW) {
+        sendMessages(link.after(sent, (int) Math.min(BATCH, acknowledged + WINDOW - sent)));
+      }
+    }
+    if (link.received() > toldReceived) {
+      ackAt = Math.min(ackAt, nowMillis + ACK_DELAY_MILLIS);
+      if (nowMillis >= ackAt || link.received() - toldReceived >= BATCH) {
+        sendMessages(List.of());
+      }
+    }
+    watch(nowMillis);
+    long due = Math.min(ackAt, Math.min(retryAt, stalled ? NEVER : stallAt));
+    return logAckAt > nowMillis ? Math.min(due, logAckAt) : due;
+  }
+
+  private void sendMessages(List<Message> messages) {
+    toldReceived = link.received();
+    ackAt = NEVER;
+    sendToLeader(new LinkFrame.Messages(toldReceived, sent + 1, messages));
+    sent += messages.size();
+  }
+
+  /** Silence is met with a question, not a resend, which would only add to a neighbour's load. */
+  private void watch(long nowMillis) {
+    if (acknowledged == link.sent()) {
+      stalled = false;
+      return;
+    }
+    if (stallAt == NEVER) {
+      stallAt = nowMillis + STALL_MILLIS;
+      retryAt = nowMillis + RETRY_MILLIS;
+    }
+    stalled |= nowMillis >= stallAt;
+    if (nowMillis >= retryAt) {
+      retryAt = nowMillis + RETRY_MILLIS;
+      seekLeader();
+    }
+  }
+
+  /** Whether this end has something that is worth an entry of its own. */
+  boolean needsEntry(long nowMillis) {
+    return !unproposed.isEmpty() || stalled != link.isStalled() || mustLogAck(nowMillis);
+  }
+
+  private boolean mustLogAck(long atMillis) {
+    return atMillis >= logAckAt
+        || (logAckAt != NEVER && acknowledged - link.acknowledged() >= BATCH);
+  }
+
+  /** Adds a batch of what is waiting, and returns whether more is. */
+  boolean contribute(EntryBody body, long nowMillis) {
+    if (!unproposed.isEmpty() || mustLogAck(nowMillis + ACK_LOG_DELAY_MILLIS / 2)) {
+      long first = held - unproposed.size() + 1;
+      List<Message> batch = unproposed.subList(0, Math.min(BATCH, unproposed.size()));
+      body.add(new Command.Deliver(link.neighbour(), first, batch, acknowledged));
+      batch.clear();
+      logAckAt = NEVER;
+    }
+    return !unproposed.isEmpty();
+  }
+
+  void contributeState(EntryBody body) {
+    if (stalled != link.isStalled()) {
+      body.add(new Command.LinkState(link.neighbour(), stalled));
+    }
+  }
+}

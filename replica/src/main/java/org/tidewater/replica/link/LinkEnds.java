@@ -1,0 +1,58 @@
+package org.tidewater.replica.link;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.wire.Route;
+
+/** A leader's ends of all its ledger's links. */
+public final class LinkEnds {
+  private final Map<LedgerName, LinkEnd> byNeighbour = new HashMap<>();
+  private final List<LinkEnd> ends = new ArrayList<>();
+  private int nextToServe;
+  private boolean needsEntry;
+
+  /** Announces the new leader to every neighbour. */
+  public LinkEnds(Ledger ledger, Map<LedgerName, Route> routes) {
+    routes.forEach((neighbour, route) -> {
+      LinkEnd end = new LinkEnd(ledger.links().get(neighbour), route);
+      byNeighbour.put(neighbour, end);
+      ends.add(end);
+    });
+  }
+
+  public LinkEnd to(LedgerName neighbour) {
+    return Objects.requireNonNull(byNeighbour.get(neighbour));
+  }
+
+  /** Sends all that is due, and returns when more will be. */
+  public long step(long nowMillis) {
+    long due = Long.MAX_VALUE;
+    needsEntry = false;
+    for (LinkEnd end : ends) {
+      due = Math.min(due, end.step(nowMillis));
+      needsEntry |= end.needsEntry(nowMillis);
+    }
+    return due;
+  }
+
+  /** As of the last {@link #step}. */
+  public boolean needsEntry() {
+    return needsEntry;
+  }
+
+  /** Fills an entry from the links in turn, so that no neighbour can crowd out another. */
+  public void contribute(EntryBody body, long nowMillis) {
+    ends.forEach(end -> end.contributeState(body));
+    int drained = 0;
+    while (drained < ends.size() && !body.isFull()) {
+      drained = ends.get(nextToServe).contribute(body, nowMillis) ? 0 : drained + 1;
+      nextToServe = (nextToServe + 1) % ends.size();
+    }
+  }
+}

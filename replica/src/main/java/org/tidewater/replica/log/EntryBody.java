@@ -1,0 +1,80 @@
+package org.tidewater.replica.log;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CommandCodec;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
+
+/** Builds and applies an entry's body: one time, and every command that was waiting. */
+public final class EntryBody {
+  /** A leader stops adding to a body of this size. */
+  public static final int FULL_BYTES = 512 << 10;
+
+  private static final int VERSION = 1;
+  private static final int COMMAND = 1;
+  private static final int SUBMISSION = 2;
+
+  /** Hears the results of each client's batch in an entry. */
+  public interface Results {
+    void applied(long submission, List<Result> results);
+  }
+
+  private final ByteWriter out = new ByteWriter();
+
+  /** The first entry of a term. It has no time, because no majority has agreed on one yet. */
+  public static byte[] blank() {
+    return new byte[0];
+  }
+
+  public void begin(long timeMillis) {
+    out.clear();
+    out.writeByte(VERSION).writeLong(timeMillis);
+  }
+
+  public void add(Command command) {
+    CommandCodec.write(command, out.writeByte(COMMAND));
+  }
+
+  public void add(long submission, Requests requests) {
+    requests.write(out.writeByte(SUBMISSION).writeLong(submission));
+  }
+
+  public boolean isFull() {
+    return out.size() >= FULL_BYTES;
+  }
+
+  public byte[] finish() {
+    return out.toArray();
+  }
+
+  public static void apply(byte[] body, Ledger ledger, Results listener) {
+    if (body.length == 0) {
+      return;
+    }
+    ByteReader in = new ByteReader(body);
+    in.expectVersion(VERSION, "a log entry");
+    long timeMillis = in.readLong();
+    while (in.remaining() > 0) {
+      switch (in.readByte()) {
+        case COMMAND -> ledger.apply(timeMillis, CommandCodec.read(in));
+        case SUBMISSION -> listener.applied(in.readLong(), applyRequests(in, timeMillis, ledger));
+        default -> throw new MalformedException("unknown item in a log entry");
+      }
+    }
+  }
+
+  private static List<Result> applyRequests(ByteReader in, long timeMillis, Ledger ledger) {
+    int count = in.readCount();
+    in.readInt(); // Their length in bytes, which decoding each in turn makes needless.
+    List<Result> results = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      results.add(ledger.apply(timeMillis, CommandCodec.read(in)));
+    }
+    return results;
+  }
+}

@@ -1,0 +1,304 @@
+package org.tidewater.replica.member;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.config.ReplicaConfig;
+import org.tidewater.replica.consensus.RaftGroup;
+import org.tidewater.replica.consensus.Seat;
+import org.tidewater.replica.log.Entry;
+import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.log.Image;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.log.Replay;
+import org.tidewater.replica.log.Run;
+import org.tidewater.replica.log.Vote;
+import org.tidewater.replica.port.Clock;
+import org.tidewater.replica.port.Observer;
+import org.tidewater.replica.port.Ports;
+import org.tidewater.replica.rejoin.Copy;
+import org.tidewater.replica.rejoin.CopyFetch;
+import org.tidewater.replica.rejoin.CopySource;
+import org.tidewater.replica.rejoin.Rejoin;
+import org.tidewater.replica.rejoin.Sessions;
+import org.tidewater.replica.store.ReplicaStore;
+import org.tidewater.replica.wire.Frame;
+import org.tidewater.replica.wire.PeerMessage;
+import org.tidewater.replica.wire.Route;
+import org.tidewater.replica.wire.Standing;
+
+/**
+ * One replica's ledger and log: rejoins the group, follows or leads it, and applies what commits.
+ */
+public final class Member {
+  private static final int PROBE_MILLIS = 200;
+
+  /** After a start, the others give the preferred leader this long to stand alone. */
+  private static final int HEAD_START_MILLIS = 750;
+
+  public interface Listener extends EntryBody.Results {
+    /** A copy has taken the ledger past entries whose results nobody here saw. */
+    void skipped();
+  }
+
+  private enum Stage {
+    PROBING,
+    RUNNING,
+    /** Writing a peer's snapshot. The old Raft node is left untouched, and then replaced. */
+    INSTALLING
+  }
+
+  private final ReplicaConfig config;
+  private final Observer observer;
+  private final Seat seat;
+  private final Sessions sessions;
+  private final Rejoin rejoin;
+  private final CopySource copySource;
+  private final Listener listener;
+  private Stage stage = Stage.PROBING;
+  private RaftGroup raft;
+  private Ledger ledger;
+  private Position applied;
+  private @Nullable CopyFetch fetch;
+  private boolean caughtUp;
+  private long standsFromMillis;
+  private long nextProbeMillis;
+
+  public Member(
+      HostConfig host,
+      ReplicaConfig config,
+      Ports ports,
+      ReplicaStore store,
+      Route route,
+      Listener listener) {
+    this.config = config;
+    this.observer = ports.observer();
+    this.listener = listener;
+    Clock clock = ports.clock();
+    RandomGenerator random = ports.randomness().stream("member/" + config.name());
+    int self = config.members().indexOf(host.id());
+    int size = config.members().size();
+    int retained = host.tuning().retainedEntries();
+    seat = new Seat(config.name(), self, size, retained, clock, random, store, this::send);
+    sessions = new Sessions(route, clock, random, new Greetings());
+    rejoin = new Rejoin(self, size, clock.monotonicMillis());
+    copySource = new CopySource(sessions, random, this::copyAfter);
+    adopt(store.open(this::freeze));
+  }
+
+  private void adopt(Replay replay) {
+    ledger = replay.ledger();
+    applied = replay.applied();
+    raft = new RaftGroup(seat, replay.log(), applied.index());
+  }
+
+  public void receive(int peer, Frame.Hello hello) {
+    sessions.receive(peer, hello);
+    reviewRejoin();
+  }
+
+  public boolean admits(int peer, Frame.Peer frame) {
+    return sessions.admits(peer, frame);
+  }
+
+  public void receive(int peer, PeerMessage.Raft message) {
+    if (stage != Stage.RUNNING
+        || (message instanceof PeerMessage.VoteRequest && !rejoin.isVoting())) {
+      return;
+    }
+    raft.handle(peer, message);
+    applyCommitted();
+    if (message instanceof PeerMessage.Append append
+        && append.trimmed()
+        && append.term() == raft.term()
+        && append.committed() > applied.index()) {
+      startFetch(peer);
+    }
+  }
+
+  public void receive(int peer, PeerMessage.CopyRequest request) {
+    copySource.receive(peer, request, now());
+  }
+
+  public void receive(PeerMessage.CopyPart part) {
+    Copy copy = fetch == null ? null : fetch.receive(part, now());
+    if (copy != null) {
+      fetch = null;
+      install(copy);
+    }
+  }
+
+  public void send(int peer, PeerMessage message) {
+    if (!(message instanceof PeerMessage.VoteRequest)
+        || (rejoin.isVoting() && now() >= standsFromMillis)) {
+      sessions.send(peer, message);
+    }
+  }
+
+  /** Opens this replica's part of a turn. */
+  public void beginTurn(long nowMillis) {
+    copySource.expire(nowMillis);
+    if (fetch != null && fetch.hasFailed(nowMillis)) {
+      fetch = null;
+    }
+    reviewRejoin();
+    if (stage != Stage.RUNNING) {
+      return;
+    }
+    raft.runTimers(nowMillis);
+    applyCommitted();
+    if (!rejoin.isVoting() && raft.leader() == Vote.NOBODY) {
+      startFetch(rejoin.peerToCopy(raft.last(), nowMillis));
+    }
+    if (!caughtUp
+        && rejoin.isVoting()
+        && fetch == null
+        && readyLeader() != Vote.NOBODY
+        && applied.index() >= raft.leaderCommitted()) {
+      caughtUp = true;
+      observer.notice(config.name() + ": caught up at index " + applied.index());
+    }
+  }
+
+  /** Ends it, and returns when the next is due. */
+  public long endTurn(long nowMillis) {
+    long due = stage == Stage.RUNNING ? raft.flush() : Long.MAX_VALUE;
+    if (!rejoin.isVoting()) {
+      if (nowMillis >= nextProbeMillis) {
+        nextProbeMillis = nowMillis + PROBE_MILLIS;
+        greetPeers();
+      }
+      due = Math.min(due, nextProbeMillis);
+    }
+    return fetch == null ? due : Math.min(due, fetch.step(nowMillis));
+  }
+
+  private void greetPeers() {
+    for (int peer = 0; peer < seat.size(); peer++) {
+      if (peer != seat.self()) {
+        sessions.greet(peer);
+      }
+    }
+  }
+
+  private void reviewRejoin() {
+    rejoin.review(raft.last());
+    if (stage == Stage.PROBING && rejoin.heardEnough()) {
+      stage = Stage.RUNNING;
+      standsFromMillis = seat.self() == config.preferredLeader() ? 0 : now() + HEAD_START_MILLIS;
+      raft.start(rejoin.highestTerm());
+    }
+  }
+
+  private void applyCommitted() {
+    for (Entry entry = raft.pollCommitted(); entry != null; entry = raft.pollCommitted()) {
+      EntryBody.apply(entry.body(), ledger, listener);
+      applied = entry.position();
+    }
+  }
+
+  private Image freeze() {
+    return new Image(ledger.snapshot(), Objects.requireNonNull(raft.after(applied)));
+  }
+
+  private Copy copyAfter(Position itsApplied) {
+    Run rest = raft.after(itsApplied);
+    return new Copy(
+        raft.term(), applied.index(), rest == null ? freeze() : new Image(List.of(), rest));
+  }
+
+  private void startFetch(int peer) {
+    if (fetch == null && peer != Vote.NOBODY) {
+      caughtUp = false;
+      fetch = new CopyFetch(sessions, peer, seat.random().nextLong(), applied, now());
+      observer.notice(config.name() + ": copying from replica " + peer);
+    }
+  }
+
+  /** A log that is more up to date holds every committed entry of this one, whoever sent it. */
+  private void install(Copy copy) {
+    Image image = copy.image();
+    if (!image.tail().last().isAfter(raft.last())) {
+      return;
+    }
+    stage = Stage.INSTALLING;
+    if (image.position().index() <= applied.index()) {
+      resume(new Replay(ledger, applied), copy);
+    } else {
+      seat.store().install(image, replay -> resume(replay, copy));
+    }
+  }
+
+  private void resume(Replay replay, Copy copy) {
+    Run tail = copy.image().tail();
+    seat.store().save(tail, copy.committed());
+    replay.add(tail, copy.committed());
+    adopt(replay);
+    listener.skipped();
+    stage = Stage.RUNNING;
+    sessions.renew();
+    raft.start(Math.max(copy.term(), rejoin.highestTerm()));
+    greetPeers();
+  }
+
+  public void vouch() {
+    if (!rejoin.isVoting()) {
+      observer.warn(config.name() + ": an operator has vouched for this disk");
+      rejoin.vouch();
+    }
+  }
+
+  /** The leader, once an entry of its term is applied here; until then {@link Vote#NOBODY}. */
+  public int readyLeader() {
+    return stage == Stage.RUNNING && applied.term() == raft.term() ? raft.leader() : Vote.NOBODY;
+  }
+
+  public int self() {
+    return seat.self();
+  }
+
+  public boolean isCaughtUp() {
+    return caughtUp;
+  }
+
+  public boolean isProbing() {
+    return stage == Stage.PROBING;
+  }
+
+  /** A copy replaces it, as it does the {@link #ledger}, but never under a leader. */
+  public RaftGroup raft() {
+    return raft;
+  }
+
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  public long appliedIndex() {
+    return applied.index();
+  }
+
+  private long now() {
+    return seat.clock().monotonicMillis();
+  }
+
+  private final class Greetings implements Sessions.Listener {
+    @Override
+    public Standing standing() {
+      return new Standing(raft.term(), raft.last(), raft.leader(), rejoin.isVoting());
+    }
+
+    @Override
+    public void restarted(int peer, Standing standing) {
+      raft.forget(peer, standing.last().index());
+    }
+
+    @Override
+    public void answered(int peer, Standing standing) {
+      rejoin.report(peer, standing, now());
+    }
+  }
+}

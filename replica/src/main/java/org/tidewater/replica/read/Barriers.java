@@ -1,0 +1,107 @@
+package org.tidewater.replica.read;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.config.Branch;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.consensus.RaftGroup;
+import org.tidewater.replica.link.LinkEnd;
+import org.tidewater.replica.link.LinkEnds;
+import org.tidewater.replica.wire.LinkFrame;
+
+/**
+ * A leader's part in fresh reads. Each read, and each SYNC from a child, waits until a majority has
+ * confirmed this leader, and then for a SYNC up each tree in which the ledger has something open.
+ */
+public final class Barriers {
+  private static final int MAX_READS = 30_000;
+  private static final int MAX_SYNCS_OF_A_CHILD = 2_000;
+
+  private final Ledger ledger;
+  private final RaftGroup raft;
+  private final LinkEnds links;
+  private final Function<LedgerName, RandomGenerator> nonces;
+  private final Map<Tree, SyncRounds> rounds = new EnumMap<>(Tree.class);
+  private final Waiter.Quota readQuota = new Waiter.Quota(MAX_READS);
+  private final Map<LedgerName, Waiter.Quota> syncQuotas = new HashMap<>();
+  private final List<Waiter> arrived = new ArrayList<>();
+  private final List<Waiter> confirming = new ArrayList<>();
+  private boolean confirmed;
+
+  public Barriers(
+      Ledger ledger, RaftGroup raft, LinkEnds links, Function<LedgerName, RandomGenerator> nonces) {
+    this.ledger = ledger;
+    this.raft = raft;
+    this.links = links;
+    this.nonces = nonces;
+  }
+
+  /** Runs {@code fresh} when the books here are, or never. */
+  public void read(Set<Tree> trees, Runnable fresh) {
+    await(trees, readQuota, fresh);
+  }
+
+  public void receive(LinkEnd from, int replica, LinkFrame.Sync sync) {
+    LedgerName asker = from.link().neighbour();
+    Branch branch = ledger.config().branch(sync.tree());
+    // Asking a parent what it has just asked could go round for ever.
+    if (branch == null || !asker.equals(branch.parent())) {
+      await(
+          EnumSet.of(sync.tree()),
+          syncQuotas.computeIfAbsent(asker, _ -> new Waiter.Quota(MAX_SYNCS_OF_A_CHILD)),
+          () -> from.reply(replica, new LinkFrame.Synced(sync.nonce(), from.link().sent())));
+    }
+  }
+
+  public void receive(LinkEnd from, LinkFrame.Synced answer) {
+    rounds.values().forEach(tree -> tree.receive(from, answer));
+  }
+
+  private void await(Set<Tree> trees, Waiter.Quota quota, Runnable reply) {
+    if (!quota.isSpent()) {
+      arrived.add(new Waiter(trees, quota, reply));
+    }
+  }
+
+  /** Moves each waiter on as far as it can go, and returns when more is due. */
+  public long step(long nowMillis) {
+    if (confirmed) {
+      confirmed = false;
+      confirming.forEach(this::askAbove);
+      confirming.clear();
+    }
+    if (confirming.isEmpty() && !arrived.isEmpty()) {
+      confirming.addAll(arrived);
+      arrived.clear();
+      raft.confirmLeadership(() -> confirmed = true);
+    }
+    long due = Long.MAX_VALUE;
+    for (SyncRounds tree : rounds.values()) {
+      due = Math.min(due, tree.step(nowMillis));
+    }
+    return due;
+  }
+
+  private void askAbove(Waiter waiter) {
+    for (Tree tree : Tree.values()) {
+      boolean relevant = waiter.covers(tree) && ledger.config().branch(tree) != null;
+      LedgerName target = relevant ? ledger.syncTarget(tree) : null;
+      if (target != null) {
+        rounds
+            .computeIfAbsent(
+                tree, _ -> new SyncRounds(tree, links.to(target), nonces.apply(target)))
+            .add(waiter);
+      }
+    }
+    waiter.completeStep();
+  }
+}

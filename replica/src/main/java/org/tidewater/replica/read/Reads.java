@@ -1,0 +1,86 @@
+package org.tidewater.replica.read;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.call.Call;
+import org.tidewater.replica.call.Calls;
+import org.tidewater.replica.member.Member;
+import org.tidewater.replica.wire.PeerMessage;
+import org.tidewater.replica.wire.Peers;
+
+/**
+ * The fresh reads begun at this replica. Each may run once the leader's barrier is applied here.
+ */
+public final class Reads {
+  private static final int MAX_OPEN = 10_000;
+
+  private final Calls<Long, Read> calls;
+  private final List<Read> behindBarriers = new ArrayList<>();
+
+  public Reads(long firstId) {
+    this.calls = new Calls<>(firstId);
+  }
+
+  /** {@code done} is given the barrier's index, once that is applied. */
+  public void add(Set<Tree> trees, long deadlineMillis, Consumer<Answer<Long>> done) {
+    if (calls.size() < MAX_OPEN) {
+      calls.add(new Read(calls.nextId(), trees, deadlineMillis, done));
+    } else {
+      done.accept(new Answer.Failed<>(Failure.OVERLOADED));
+    }
+  }
+
+  /** Asks and expires what is due, and returns when more will be. */
+  public long step(Member member, Peers peers, long nowMillis) {
+    return calls.step(member, peers, nowMillis);
+  }
+
+  /** Every request for it was sent after the read began, so any leader's answer will do. */
+  public void receive(PeerMessage.Barrier barrier) {
+    Read read = calls.find(barrier.id());
+    if (read != null && read.barrier < 0) {
+      read.barrier = barrier.index();
+      behindBarriers.add(read);
+    }
+  }
+
+  public void finishThrough(long appliedIndex) {
+    for (Read read : behindBarriers) {
+      if (!read.over && read.barrier <= appliedIndex) {
+        calls.finish(read, new Answer.Ok<>(read.barrier));
+      }
+    }
+    behindBarriers.removeIf(read -> read.over);
+  }
+
+  private static final class Read extends Call<Long> {
+    private final Set<Tree> trees;
+    private long barrier = -1;
+    private boolean over;
+
+    Read(long id, Set<Tree> trees, long deadlineMillis, Consumer<Answer<Long>> done) {
+      super(id, deadlineMillis, done);
+      this.trees = Set.copyOf(trees);
+    }
+
+    @Override
+    protected PeerMessage message(int leaderTerm, long appliedIndex) {
+      return new PeerMessage.BarrierRequest(id(), trees);
+    }
+
+    @Override
+    protected Failure silence() {
+      return Failure.NOT_FRESH;
+    }
+
+    @Override
+    protected void release() {
+      over = true;
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package org.tidewater.replica.read;
+
+import java.util.Set;
+import org.tidewater.protocol.value.Tree;
+
+/** A read or a child's SYNC, waiting for this ledger to be fresh in some trees. */
+final class Waiter {
+  /** Bounds the waiters of one asker, so that it cannot crowd out the others. */
+  static final class Quota {
+    private int left;
+
+    Quota(int size) {
+      this.left = size;
+    }
+
+    boolean isSpent() {
+      return left == 0;
+    }
+  }
+
+  private final Set<Tree> trees;
+  private final Quota quota;
+  private final Runnable reply;
+
+  /** The confirmation of leadership, and then each SYNC that it needs. */
+  private int steps = 1;
+
+  private boolean abandoned;
+
+  Waiter(Set<Tree> trees, Quota quota, Runnable reply) {
+    this.trees = trees;
+    this.quota = quota;
+    this.reply = reply;
+    quota.left--;
+  }
+
+  boolean covers(Tree tree) {
+    return trees.contains(tree);
+  }
+
+  void addStep() {
+    steps++;
+  }
+
+  void completeStep() {
+    if (--steps == 0) {
+      quota.left++;
+      if (!abandoned) {
+        reply.run();
+      }
+    }
+  }
+
+  /** The asker hears nothing, and asks again if it still cares. */
+  void abandonStep() {
+    abandoned = true;
+    completeStep();
+  }
+}

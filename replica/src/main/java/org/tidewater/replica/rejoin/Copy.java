@@ -1,0 +1,48 @@
+package org.tidewater.replica.rejoin;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.replica.log.Entry;
+import org.tidewater.replica.log.Image;
+import org.tidewater.replica.log.Run;
+
+/**
+ * A peer's whole log from some point on.
+ *
+ * @param image has no state if the log reaches back to what the asker had applied
+ */
+public record Copy(int term, long committed, Image image) {
+  private static final int PART_BYTES = 1 << 20;
+
+  /** A heading, then each chunk of state, then the entries in runs. */
+  List<byte[]> toParts() {
+    List<byte[]> parts = new ArrayList<>();
+    parts.add(
+        new ByteWriter()
+            .writeInt(term)
+            .writeLong(committed)
+            .writeInt(image.state().size())
+            .toArray());
+    parts.addAll(image.state());
+    for (Run run : image.tail().split(PART_BYTES)) {
+      ByteWriter out = new ByteWriter();
+      run.write(out);
+      parts.add(out.toArray());
+    }
+    return parts;
+  }
+
+  static Copy fromParts(List<byte[]> parts) {
+    ByteReader heading = new ByteReader(parts.getFirst());
+    int term = heading.readInt();
+    long committed = heading.readLong();
+    int firstRun = 1 + heading.readInt();
+    List<Run> runs =
+        parts.stream().skip(firstRun).map(part -> Run.read(new ByteReader(part))).toList();
+    List<Entry> entries = runs.stream().flatMap(run -> run.entries().stream()).toList();
+    Run tail = new Run(runs.getFirst().previous(), entries);
+    return new Copy(term, committed, new Image(List.copyOf(parts.subList(1, firstRun)), tail));
+  }
+}

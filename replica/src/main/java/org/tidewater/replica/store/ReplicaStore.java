@@ -1,0 +1,140 @@
+package org.tidewater.replica.store;
+
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
+import org.tidewater.replica.log.Image;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.log.Replay;
+import org.tidewater.replica.log.Run;
+import org.tidewater.replica.log.Vote;
+
+/** One replica's share of the {@link Store}. What it is given is durable when the turn ends. */
+public final class ReplicaStore {
+  private static final int VOTE = 1;
+  private static final int ENTRIES = 2;
+  private static final long NO_SEGMENT = Long.MAX_VALUE;
+
+  private final LedgerConfig config;
+  private final WriteAheadLog wal;
+  private final Snapshots snapshots;
+  private @Nullable Replay replay;
+  private @Nullable Supplier<Image> source;
+  private Vote vote = Vote.NONE;
+  private long snapshotBytes;
+  private long oldestNeeded = NO_SEGMENT;
+
+  /** What {@code oldestNeeded} becomes when the snapshot that is being written is durable. */
+  private long oldestNeededNext = NO_SEGMENT;
+
+  ReplicaStore(LedgerConfig config, WriteAheadLog wal, Snapshots snapshots, @Nullable Image saved) {
+    this.config = config;
+    this.wal = wal;
+    this.snapshots = snapshots;
+    if (saved == null) {
+      replay = new Replay(new Ledger(config), Position.START);
+    } else {
+      replay = new Replay(Ledger.restore(config, saved.state()), saved.position());
+      snapshotBytes = saved.state().stream().mapToLong(chunk -> chunk.length).sum();
+    }
+  }
+
+  /**
+   * Hands over what the disk held, once.
+   *
+   * @param source freezes the replica whenever compaction needs a snapshot of it
+   */
+  public Replay open(Supplier<Image> source) {
+    this.source = source;
+    Replay recovered = Objects.requireNonNull(replay);
+    replay = null;
+    return recovered;
+  }
+
+  public Vote vote() {
+    return vote;
+  }
+
+  public void save(Vote latest) {
+    vote = latest;
+    begin(VOTE).writeInt(latest.term()).writeInt(latest.candidate());
+  }
+
+  /** Adds entries in place of any with the same or a later index. */
+  public void save(Run run, long committed) {
+    if (!run.entries().isEmpty()) {
+      run.write(begin(ENTRIES).writeLong(committed));
+      needCurrentSegment();
+    }
+  }
+
+  /** Replaces the snapshot and the log with a peer's, and then hands over the result. */
+  public void install(Image image, Consumer<Replay> done) {
+    snapshots.write(
+        config.name(),
+        image,
+        () -> new Replay(Ledger.restore(config, image.state()), image.position()),
+        (installed, bytes) -> {
+          snapshotBytes = bytes;
+          oldestNeeded = NO_SEGMENT;
+          done.accept(installed);
+        });
+  }
+
+  /** Frees every earlier segment of this replica's records, even of uncommitted entries. */
+  void compact() {
+    Image image = Objects.requireNonNull(source).get();
+    oldestNeededNext = NO_SEGMENT;
+    save(image.tail(), image.position().index());
+    snapshots.write(
+        config.name(),
+        image,
+        () -> image,
+        (_, bytes) -> {
+          snapshotBytes = bytes;
+          oldestNeeded = oldestNeededNext;
+        });
+  }
+
+  /** Reads one record, whose ledger's name has been read already. */
+  void recover(ByteReader in) {
+    switch (in.readByte()) {
+      case VOTE -> vote = new Vote(in.readInt(), in.readInt());
+      case ENTRIES -> {
+        long committed = in.readLong();
+        if (Objects.requireNonNull(replay).add(Run.read(in), committed)) {
+          needCurrentSegment();
+        }
+      }
+      default -> throw new MalformedException("unknown record in the write-ahead log");
+    }
+  }
+
+  boolean lostEntries() {
+    return Objects.requireNonNull(replay).isBroken();
+  }
+
+  long oldestNeededSegment() {
+    return oldestNeeded;
+  }
+
+  long snapshotBytes() {
+    return snapshotBytes;
+  }
+
+  private ByteWriter begin(int type) {
+    config.name().write(wal.batch());
+    return wal.batch().writeByte(type);
+  }
+
+  private void needCurrentSegment() {
+    oldestNeeded = Math.min(oldestNeeded, wal.segment());
+    oldestNeededNext = Math.min(oldestNeededNext, wal.segment());
+  }
+}

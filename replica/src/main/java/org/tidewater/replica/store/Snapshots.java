@@ -1,0 +1,59 @@
+package org.tidewater.replica.store;
+
+import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.log.Image;
+import org.tidewater.replica.port.Disk;
+
+/** Writes snapshots in the background, one at a time and in order. Each replica has at most two. */
+final class Snapshots {
+  private record Written<T>(T prepared, long bytes) {}
+
+  private final Disk disk;
+  private final Chores chores;
+
+  /** The first has been started. */
+  private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
+
+  private long written;
+
+  Snapshots(Disk disk, Chores chores) {
+    this.disk = disk;
+    this.chores = chores;
+  }
+
+  /**
+   * Runs {@code prepare} in the background before writing, and gives its result and the file's size
+   * to {@code done} once the file is durable.
+   */
+  <T> void write(LedgerName ledger, Image image, Supplier<T> prepare, BiConsumer<T, Long> done) {
+    queue.add(() ->
+        chores.run(
+            () -> new Written<>(prepare.get(), SnapshotFile.write(disk, ledger, image)),
+            result -> {
+              startNext();
+              done.accept(result.prepared(), result.bytes());
+            }));
+    if (queue.size() == 1) {
+      queue.element().run();
+    }
+  }
+
+  private void startNext() {
+    written++;
+    queue.remove();
+    if (!queue.isEmpty()) {
+      queue.element().run();
+    }
+  }
+
+  boolean isIdle() {
+    return queue.isEmpty();
+  }
+
+  long written() {
+    return written;
+  }
+}

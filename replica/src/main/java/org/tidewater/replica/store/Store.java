@@ -1,0 +1,173 @@
+package org.tidewater.replica.store;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.MalformedException;
+import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.config.ReplicaConfig;
+import org.tidewater.replica.config.Tuning;
+import org.tidewater.replica.log.Image;
+import org.tidewater.replica.port.Ports;
+
+/** All that a host keeps on disk. */
+public final class Store implements Closeable {
+  /** A log this many times its budget means that snapshots are not keeping up. */
+  private static final int OVERRUN = 4;
+
+  private final Tuning tuning;
+  private final Chores chores;
+  private final Snapshots snapshots;
+  private final WriteAheadLog wal;
+  private final Map<LedgerName, ReplicaStore> replicas = new LinkedHashMap<>();
+
+  /** Differs between hosts, so that a ledger's replicas do not all pause to snapshot together. */
+  private final double budgetShare;
+
+  private long budgetBytes;
+  private boolean reviewDue = true;
+  private long reviewedSnapshots;
+
+  /** Recovers. Damage is reported and survived, but a disk meant for another reader is refused. */
+  public Store(HostConfig config, Ports ports) throws IOException {
+    tuning = config.tuning();
+    chores = new Chores(ports.background());
+    snapshots = new Snapshots(ports.disk(), chores);
+    wal = new WriteAheadLog(ports, chores, tuning.segmentBytes());
+    budgetShare = ports.randomness().stream("compaction").nextDouble(0.75, 1);
+    budgetBytes = tuning.logBytes();
+    try {
+      Set<String> files = new HashSet<>(ports.disk().list());
+      for (ReplicaConfig replica : config.replicas()) {
+        Image saved = readSnapshot(replica.name(), files, ports);
+        replicas.put(replica.name(), new ReplicaStore(replica.ledger(), wal, snapshots, saved));
+      }
+      wal.recover(this::recoverBatch);
+    } catch (MalformedException e) {
+      throw new IOException("cannot use this disk: " + e.getMessage(), e);
+    }
+    replicas.forEach((name, replica) -> {
+      if (replica.lostEntries()) {
+        ports.observer().warn(name + ": part of the log is lost, and must come from peers");
+      }
+    });
+    roll();
+  }
+
+  private static @Nullable Image readSnapshot(LedgerName ledger, Set<String> files, Ports ports)
+      throws IOException {
+    String file = SnapshotFile.name(ledger);
+    if (!files.contains(file)) {
+      return null;
+    }
+    Image saved = SnapshotFile.read(ports.disk(), ledger);
+    if (saved == null) {
+      ports.observer().warn(file + " is damaged; what it held must come from peers");
+    }
+    return saved;
+  }
+
+  private void recoverBatch(ByteReader batch) {
+    while (batch.remaining() > 0) {
+      LedgerName name = LedgerName.read(batch);
+      ReplicaStore replica = replicas.get(name);
+      if (replica == null) {
+        throw new MalformedException("it holds " + name + ", which is not configured on this host");
+      }
+      replica.recover(batch);
+    }
+  }
+
+  public ReplicaStore of(LedgerName ledger) {
+    return Objects.requireNonNull(replicas.get(ledger));
+  }
+
+  /** Follows up finished background work. It opens a turn. */
+  public void collect() throws IOException {
+    chores.collect();
+  }
+
+  /** Makes everything that was saved durable. */
+  public void sync() throws IOException {
+    wal.sync();
+  }
+
+  /**
+   * Takes one step of upkeep. It must follow {@link #sync} with nothing saved in between, because
+   * it may drop records that only those just synced replace.
+   *
+   * @return whether another step is due at once
+   */
+  public boolean maintain() throws IOException {
+    if (wal.shouldRoll()) {
+      roll();
+      return true;
+    }
+    if (reviewDue || reviewedSnapshots != snapshots.written()) {
+      reviewedSnapshots = snapshots.written();
+      reviewDue = compact();
+    }
+    return reviewDue;
+  }
+
+  /** Every segment starts with every vote, so no segment is kept for a vote's sake. */
+  private void roll() throws IOException {
+    replicas.values().forEach(replica -> replica.save(replica.vote()));
+    wal.roll();
+    reviewDue = true;
+  }
+
+  private boolean compact() throws IOException {
+    long oldest = wal.oldestSegment();
+    if (oldest == wal.segment()) {
+      return false;
+    }
+    long snapshotBytes = 0;
+    ReplicaStore holder = null;
+    for (ReplicaStore replica : replicas.values()) {
+      snapshotBytes += replica.snapshotBytes();
+      if (replica.oldestNeededSegment() <= oldest) {
+        holder = replica;
+      }
+    }
+    // A budget as large as the snapshots keeps their share of all writing to about half.
+    budgetBytes = Math.max(tuning.logBytes(), snapshotBytes);
+    if (holder == null) {
+      wal.releaseOldest(budgetBytes);
+      return true;
+    }
+    if (snapshots.isIdle() && wal.earlierBytes() > budgetBytes * budgetShare) {
+      holder.compact();
+    }
+    return false;
+  }
+
+  /** Whether new work should be refused until compaction has caught up. */
+  public boolean isOverrun() {
+    return wal.earlierBytes() > OVERRUN * budgetBytes;
+  }
+
+  public long syncs() {
+    return wal.syncs();
+  }
+
+  public long loggedBytes() {
+    return wal.writtenBytes();
+  }
+
+  public long snapshots() {
+    return snapshots.written();
+  }
+
+  @Override
+  public void close() throws IOException {
+    wal.close();
+  }
+}

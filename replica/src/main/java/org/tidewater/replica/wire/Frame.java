@@ -1,0 +1,17 @@
+package org.tidewater.replica.wire;
+
+/** What one replica says to another. */
+public sealed interface Frame permits Frame.Hello, Frame.Peer, LinkFrame {
+  /**
+   * Opens or renews a session between two replicas of one ledger.
+   *
+   * @param incarnation drawn anew whenever the sender's log may have been replaced
+   * @param answering the receiver's incarnation, as far as the sender knows
+   * @param token what that incarnation must put in its {@link Peer} frames
+   */
+  record Hello(long incarnation, long answering, int token, boolean wantsReply, Standing standing)
+      implements Frame {}
+
+  /** A message within a session. */
+  record Peer(int token, PeerMessage message) implements Frame {}
+}

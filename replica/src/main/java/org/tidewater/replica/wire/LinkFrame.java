@@ -1,0 +1,27 @@
+package org.tidewater.replica.wire;
+
+import java.util.List;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Tree;
+
+/**
+ * What a ledger's leader says to a neighbour. It holds the link's own positions and nonces, and
+ * nothing that depends on anything else inside the ledger.
+ */
+public sealed interface LinkFrame extends Frame {
+  /**
+   * Committed messages, perhaps none.
+   *
+   * @param acknowledged how many of the receiver's messages the sender has committed
+   */
+  record Messages(long acknowledged, long firstPosition, List<Message> messages)
+      implements LinkFrame {}
+
+  /** "I lead here: send what follows {@code held}", which counts uncommitted messages too. */
+  record Resume(long acknowledged, long held, boolean wantsReply) implements LinkFrame {}
+
+  /** Asks how far the link must be applied to reflect all that is decided in a tree. */
+  record Sync(Tree tree, long nonce) implements LinkFrame {}
+
+  record Synced(long nonce, long position) implements LinkFrame {}
+}

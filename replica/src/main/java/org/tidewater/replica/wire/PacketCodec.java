@@ -1,0 +1,112 @@
+package org.tidewater.replica.wire;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.tidewater.protocol.message.MessageCodec;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
+import org.tidewater.replica.log.Position;
+
+/** A packet is a version and then envelopes, to its end. */
+public final class PacketCodec {
+  private static final int VERSION = 1;
+
+  private PacketCodec() {}
+
+  static void begin(ByteWriter out) {
+    out.writeByte(VERSION);
+  }
+
+  /** What precedes each frame on one route. */
+  static byte[] address(LedgerName to, LedgerName from, int replica) {
+    ByteWriter out = new ByteWriter();
+    to.write(out);
+    return out.writeNullable(from.equals(to) ? null : from, LedgerName::write)
+        .writeByte(replica)
+        .toArray();
+  }
+
+  public static byte[] encode(List<Envelope> envelopes) {
+    ByteWriter out = new ByteWriter();
+    begin(out);
+    for (Envelope envelope : envelopes) {
+      byte[] address = address(envelope.to(), envelope.from(), envelope.replica());
+      write(envelope.frame(), out.writeRaw(address, 0, address.length));
+    }
+    return out.toArray();
+  }
+
+  /** Throws {@link MalformedException} for anything but a valid packet. */
+  public static List<Envelope> decode(byte[] packet) {
+    ByteReader in = new ByteReader(packet);
+    in.expectVersion(VERSION, "a packet");
+    List<Envelope> envelopes = new ArrayList<>();
+    while (in.remaining() > 0) {
+      envelopes.add(in.read(PacketCodec::readEnvelope));
+    }
+    return envelopes;
+  }
+
+  private static Envelope readEnvelope(ByteReader in) {
+    LedgerName to = LedgerName.read(in);
+    LedgerName from = Objects.requireNonNullElse(in.readNullable(LedgerName::read), to);
+    return new Envelope(to, from, in.readByte(), read(in));
+  }
+
+  static void write(Frame frame, ByteWriter out) {
+    switch (frame) {
+      case Frame.Hello hello -> {
+        out.writeByte(1).writeLong(hello.incarnation()).writeLong(hello.answering());
+        out.writeInt(hello.token()).writeBoolean(hello.wantsReply());
+        Standing standing = hello.standing();
+        standing.last().write(out.writeInt(standing.term()));
+        out.writeInt(standing.leader()).writeBoolean(standing.voting());
+      }
+      case Frame.Peer peer ->
+          PeerCodec.write(peer.message(), out.writeByte(2).writeInt(peer.token()));
+      case LinkFrame.Messages m ->
+          out.writeByte(3)
+              .writeLong(m.acknowledged())
+              .writeLong(m.firstPosition())
+              .writeList(m.messages(), MessageCodec::write);
+      case LinkFrame.Resume m ->
+          out.writeByte(4)
+              .writeLong(m.acknowledged())
+              .writeLong(m.held())
+              .writeBoolean(m.wantsReply());
+      case LinkFrame.Sync m -> out.writeByte(5).writeEnum(m.tree()).writeLong(m.nonce());
+      case LinkFrame.Synced m -> out.writeByte(6).writeLong(m.nonce()).writeLong(m.position());
+    }
+  }
+
+  private static Frame read(ByteReader in) {
+    int tag = in.readByte();
+    return switch (tag) {
+      case 1 ->
+          new Frame.Hello(
+              in.readLong(),
+              in.readLong(),
+              in.readInt(),
+              in.readBoolean(),
+              new Standing(in.readInt(), Position.read(in), in.readInt(), in.readBoolean()));
+      case 2 -> new Frame.Peer(in.readInt(), PeerCodec.read(in));
+      case 3 -> new LinkFrame.Messages(position(in), position(in), in.readList(MessageCodec::read));
+      case 4 -> new LinkFrame.Resume(position(in), position(in), in.readBoolean());
+      case 5 -> new LinkFrame.Sync(Tree.read(in), in.readLong());
+      case 6 -> new LinkFrame.Synced(in.readLong(), position(in));
+      default -> throw new MalformedException("no such frame: " + tag);
+    };
+  }
+
+  private static long position(ByteReader in) {
+    long position = in.readLong();
+    if (position < 0) {
+      throw new MalformedException("a link's position is not negative");
+    }
+    return position;
+  }
+}

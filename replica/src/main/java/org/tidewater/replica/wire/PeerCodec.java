@@ -1,0 +1,106 @@
+package org.tidewater.replica.wire;
+
+import java.util.EnumSet;
+import java.util.Set;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.log.Requests;
+import org.tidewater.replica.log.Run;
+
+/** Encodes the messages between replicas of one ledger. */
+final class PeerCodec {
+  private PeerCodec() {}
+
+  static void write(PeerMessage message, ByteWriter out) {
+    switch (message) {
+      case PeerMessage.Append m -> {
+        m.run().write(out.writeByte(1).writeInt(m.term()));
+        out.writeLong(m.committed()).writeLong(m.round()).writeLong(m.flow());
+        out.writeBoolean(m.wantsReply()).writeBoolean(m.trimmed());
+      }
+      case PeerMessage.Appended m -> {
+        out.writeByte(2).writeInt(m.term()).writeLong(m.index());
+        out.writeLong(m.round()).writeLong(m.flow()).writeLong(m.wallMillis());
+      }
+      case PeerMessage.Mismatch m -> {
+        out.writeByte(3).writeInt(m.term()).writeLong(m.refused()).writeLong(m.hint());
+        out.writeLong(m.round()).writeLong(m.flow()).writeLong(m.wallMillis());
+      }
+      case PeerMessage.VoteRequest m ->
+          m.last().write(out.writeByte(4).writeBoolean(m.trial()).writeInt(m.term()));
+      case PeerMessage.VoteReply m ->
+          out.writeByte(5).writeBoolean(m.trial()).writeInt(m.term()).writeBoolean(m.granted());
+      case PeerMessage.Forward m -> {
+        out.writeByte(6).writeInt(m.term()).writeLong(m.id()).writeLong(m.since());
+        m.requests().write(out);
+      }
+      case PeerMessage.Overloaded m -> out.writeByte(7).writeInt(m.term()).writeLong(m.id());
+      case PeerMessage.BarrierRequest m -> {
+        out.writeByte(8).writeLong(m.id());
+        for (Tree tree : Tree.values()) {
+          out.writeBoolean(m.trees().contains(tree));
+        }
+      }
+      case PeerMessage.Barrier m -> out.writeByte(9).writeLong(m.id()).writeLong(m.index());
+      case PeerMessage.CopyRequest m -> {
+        m.applied().write(out.writeByte(10).writeLong(m.id()));
+        out.writeInt(m.part());
+      }
+      case PeerMessage.CopyPart m -> {
+        out.writeByte(11).writeLong(m.id()).writeLong(m.edition());
+        out.writeInt(m.part()).writeInt(m.parts()).writeBytes(m.bytes());
+      }
+    }
+  }
+
+  static PeerMessage read(ByteReader in) {
+    int tag = in.readByte();
+    return switch (tag) {
+      case 1 ->
+          new PeerMessage.Append(
+              in.readInt(),
+              Run.read(in),
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              in.readBoolean(),
+              in.readBoolean());
+      case 2 ->
+          new PeerMessage.Appended(
+              in.readInt(), in.readLong(), in.readLong(), in.readLong(), in.readLong());
+      case 3 ->
+          new PeerMessage.Mismatch(
+              in.readInt(),
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              in.readLong());
+      case 4 -> new PeerMessage.VoteRequest(in.readBoolean(), in.readInt(), Position.read(in));
+      case 5 -> new PeerMessage.VoteReply(in.readBoolean(), in.readInt(), in.readBoolean());
+      case 6 ->
+          new PeerMessage.Forward(in.readInt(), in.readLong(), in.readLong(), Requests.read(in));
+      case 7 -> new PeerMessage.Overloaded(in.readInt(), in.readLong());
+      case 8 -> new PeerMessage.BarrierRequest(in.readLong(), readTrees(in));
+      case 9 -> new PeerMessage.Barrier(in.readLong(), in.readLong());
+      case 10 -> new PeerMessage.CopyRequest(in.readLong(), Position.read(in), in.readInt());
+      case 11 ->
+          new PeerMessage.CopyPart(
+              in.readLong(), in.readLong(), in.readInt(), in.readInt(), in.readBytes());
+      default -> throw new MalformedException("no such peer message: " + tag);
+    };
+  }
+
+  private static Set<Tree> readTrees(ByteReader in) {
+    Set<Tree> trees = EnumSet.noneOf(Tree.class);
+    for (Tree tree : Tree.values()) {
+      if (in.readBoolean()) {
+        trees.add(tree);
+      }
+    }
+    return trees;
+  }
+}

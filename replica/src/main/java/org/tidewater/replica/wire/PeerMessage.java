@@ -1,0 +1,57 @@
+package org.tidewater.replica.wire;
+
+import java.util.Set;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.log.Requests;
+import org.tidewater.replica.log.Run;
+
+/** A message between two replicas of one ledger. */
+@SuppressWarnings("ArrayRecordComponent")
+public sealed interface PeerMessage {
+  /** Raft itself. {@code round} numbers a read confirmation, and {@code flow} a request. */
+  sealed interface Raft extends PeerMessage {}
+
+  /**
+   * Entries, a heartbeat or news of a commit.
+   *
+   * @param trimmed the leader no longer has what comes before; a mismatch calls for a copy
+   */
+  record Append(
+      int term, Run run, long committed, long round, long flow, boolean wantsReply, boolean trimmed)
+      implements Raft {}
+
+  /** The follower's log matches up to {@code index}, on disk. */
+  record Appended(int term, long index, long round, long flow, long wallMillis) implements Raft {}
+
+  /** The follower lacks the entry before {@code refused}; the one at {@code hint} may match. */
+  record Mismatch(int term, long refused, long hint, long round, long flow, long wallMillis)
+      implements Raft {}
+
+  /** {@code trial} marks a pre-vote, which changes nobody's term. */
+  record VoteRequest(boolean trial, int term, Position last) implements Raft {}
+
+  record VoteReply(boolean trial, int term, boolean granted) implements Raft {}
+
+  /**
+   * A client's batch, for the leader of exactly this term.
+   *
+   * @param since the sender's applied index when it first sent this to that leader
+   */
+  record Forward(int term, long id, long since, Requests requests) implements PeerMessage {}
+
+  /** That leader will never propose the batch. */
+  record Overloaded(int term, long id) implements PeerMessage {}
+
+  /** Asks the leader how far to apply before a fresh read of these trees. */
+  record BarrierRequest(long id, Set<Tree> trees) implements PeerMessage {}
+
+  record Barrier(long id, long index) implements PeerMessage {}
+
+  /** Asks for one part of a copy of all that follows {@code applied}. */
+  record CopyRequest(long id, Position applied, int part) implements PeerMessage {}
+
+  /** Parts belong together only if they have the same {@code edition}. */
+  record CopyPart(long id, long edition, int part, int parts, byte[] bytes)
+      implements PeerMessage {}
+}

@@ -1,0 +1,35 @@
+package org.tidewater.replica.write;
+
+import org.tidewater.replica.log.Requests;
+
+/** Bounds waiting requests by count and by size. An empty backlog takes any one batch. */
+final class Backlog {
+  private static final long MAX_BYTES = 16 << 20;
+
+  private final int maxRequests;
+  private int count;
+  private long bytes;
+
+  Backlog(int maxRequests) {
+    this.maxRequests = maxRequests;
+  }
+
+  boolean tryAdd(Requests requests) {
+    if (count > 0
+        && (count + requests.count() > maxRequests || bytes + requests.bytes() > MAX_BYTES)) {
+      return false;
+    }
+    count += requests.count();
+    bytes += requests.bytes();
+    return true;
+  }
+
+  void remove(Requests requests) {
+    count -= requests.count();
+    bytes -= requests.bytes();
+  }
+
+  int count() {
+    return count;
+  }
+}

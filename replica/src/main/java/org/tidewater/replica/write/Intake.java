@@ -1,0 +1,56 @@
+package org.tidewater.replica.write;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.wire.PeerMessage;
+
+/** The batches that one term's leader has yet to propose. It takes each at most once. */
+public final class Intake {
+  private static final int REMEMBERED = 65_536;
+  private static final int REMEMBERED_MILLIS = 5_000;
+
+  private record Seen(long appliedIndex, long atMillis) {}
+
+  private final int term;
+  private final Backlog backlog;
+  private final ArrayDeque<PeerMessage.Forward> waiting = new ArrayDeque<>();
+  private final SequencedMap<Long, Seen> seen = new LinkedHashMap<>();
+
+  /** A batch first sent at or before this index may have been seen and forgotten. */
+  private long horizon = -1;
+
+  public Intake(int term, int maxRequests) {
+    this.term = term;
+    this.backlog = new Backlog(maxRequests);
+  }
+
+  /** Returns false if the batch is refused, for good. A repeat is ignored. */
+  public boolean offer(PeerMessage.Forward batch, long appliedIndex, long nowMillis) {
+    if (batch.term() != term || batch.since() <= horizon || seen.containsKey(batch.id())) {
+      return true;
+    }
+    while (!seen.isEmpty() && isForgettable(seen.firstEntry().getValue(), nowMillis)) {
+      horizon = seen.pollFirstEntry().getValue().appliedIndex();
+    }
+    seen.put(batch.id(), new Seen(appliedIndex, nowMillis));
+    return backlog.tryAdd(batch.requests()) && waiting.add(batch);
+  }
+
+  private boolean isForgettable(Seen oldest, long nowMillis) {
+    return seen.size() >= REMEMBERED || nowMillis - oldest.atMillis() > REMEMBERED_MILLIS;
+  }
+
+  public boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
+  public void contribute(EntryBody body) {
+    while (!waiting.isEmpty() && !body.isFull()) {
+      PeerMessage.Forward batch = waiting.remove();
+      backlog.remove(batch.requests());
+      body.add(batch.id(), batch.requests());
+    }
+  }
+}

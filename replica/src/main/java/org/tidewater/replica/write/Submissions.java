@@ -1,0 +1,101 @@
+package org.tidewater.replica.write;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.call.Call;
+import org.tidewater.replica.call.Calls;
+import org.tidewater.replica.log.Requests;
+import org.tidewater.replica.member.Member;
+import org.tidewater.replica.wire.PeerMessage;
+import org.tidewater.replica.wire.Peers;
+
+/**
+ * The batches that clients submitted at this replica. Each is sent to the leader of one term, and
+ * answered when it is applied here. Once an entry of a later term is applied without it, it can
+ * never commit, so it goes to the new leader: a failover neither loses it nor repeats it.
+ */
+public final class Submissions implements Member.Listener {
+  private static final int MAX_BATCH_BYTES = 2 << 20;
+
+  private final Calls<List<Result>, Submission> calls;
+  private final Backlog backlog;
+
+  public Submissions(long firstId, int maxRequests) {
+    this.calls = new Calls<>(firstId);
+    this.backlog = new Backlog(maxRequests);
+  }
+
+  public void add(Requests requests, long deadlineMillis, Consumer<Answer<List<Result>>> done) {
+    if (requests.bytes() > MAX_BATCH_BYTES) {
+      done.accept(new Answer.Failed<>(Failure.TOO_LARGE));
+    } else if (backlog.tryAdd(requests)) {
+      calls.add(new Submission(requests, deadlineMillis, done));
+    } else {
+      done.accept(new Answer.Failed<>(Failure.OVERLOADED));
+    }
+  }
+
+  /** Sends and expires what is due, and returns when more will be. */
+  public long step(Member member, Peers peers, long nowMillis) {
+    return calls.step(member, peers, nowMillis);
+  }
+
+  @Override
+  public void applied(long id, List<Result> results) {
+    Submission submission = calls.find(id);
+    if (submission != null) {
+      calls.finish(submission, new Answer.Ok<>(results));
+    }
+  }
+
+  public void receive(PeerMessage.Overloaded refusal) {
+    Submission submission = calls.find(refusal.id());
+    if (submission != null && submission.term() == refusal.term()) {
+      calls.finish(submission, new Answer.Failed<>(Failure.OVERLOADED));
+    }
+  }
+
+  @Override
+  public void skipped() {
+    for (Submission submission : calls.all()) {
+      if (submission.wasSent()) {
+        calls.finish(submission, new Answer.Failed<>(Failure.UNKNOWN_OUTCOME));
+      }
+    }
+  }
+
+  public int backlog() {
+    return backlog.count();
+  }
+
+  private final class Submission extends Call<List<Result>> {
+    private final Requests requests;
+    private long since;
+
+    Submission(Requests requests, long deadlineMillis, Consumer<Answer<List<Result>>> done) {
+      super(calls.nextId(), deadlineMillis, done);
+      this.requests = requests;
+    }
+
+    @Override
+    protected PeerMessage message(int leaderTerm, long appliedIndex) {
+      if (leaderTerm != term()) {
+        since = appliedIndex;
+      }
+      return new PeerMessage.Forward(leaderTerm, id(), since, requests);
+    }
+
+    @Override
+    protected Failure silence() {
+      return Failure.UNKNOWN_OUTCOME;
+    }
+
+    @Override
+    protected void release() {
+      backlog.remove(requests);
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package org.tidewater.replica;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.answer.ReplicaStatus;
+import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.port.Clock;
+import org.tidewater.replica.port.HostId;
+import org.tidewater.replica.port.Observer;
+import org.tidewater.replica.port.Ports;
+
+/** One host of a {@link Rig}, with its disk and clock. */
+final class Machine implements Clock, Observer {
+  final HostConfig config;
+  final List<String> warnings = new ArrayList<>();
+  final List<String> notices = new ArrayList<>();
+  MemoryDisk disk = new MemoryDisk();
+  Host host;
+  Exception haltedBy;
+  long clockErrorMillis;
+  boolean paused;
+  boolean backgroundHeld;
+
+  private final Rig rig;
+  private final ArrayDeque<Runnable> background = new ArrayDeque<>();
+  private long dueMillis;
+
+  Machine(Rig rig, HostConfig config) {
+    this.rig = rig;
+    this.config = config;
+  }
+
+  void start() {
+    long seed = rig.random.nextLong();
+    Ports ports =
+        new Ports(
+            this,
+            (to, packet) -> rig.carry(this, to, packet),
+            disk,
+            purpose -> new SplittableRandom(seed + purpose.hashCode()),
+            (work, completion) -> background.addAll(List.of(work, completion)),
+            this);
+    try {
+      host = Host.open(config, ports);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    haltedBy = null;
+    dueMillis = 0;
+  }
+
+  void cutPower() {
+    host = null;
+    background.clear();
+    disk.cutPower();
+  }
+
+  void restartWith(MemoryDisk other) {
+    cutPower();
+    disk = other;
+    start();
+  }
+
+  boolean isRunning() {
+    return host != null && !paused && haltedBy == null;
+  }
+
+  LedgerName ledger() {
+    return config.replicas().getFirst().name();
+  }
+
+  Replica replica() {
+    dueMillis = 0;
+    return host.replica(ledger());
+  }
+
+  ReplicaStatus status() {
+    return host.replica(ledger()).status();
+  }
+
+  void receive(HostId from, byte[] packet) {
+    host.receive(from, packet);
+    dueMillis = 0;
+  }
+
+  void tick() {
+    if (!backgroundHeld && !background.isEmpty()) {
+      background.remove().run();
+      dueMillis = 0;
+    }
+    if (dueMillis <= rig.nowMillis) {
+      dueMillis = host.turn();
+    }
+  }
+
+  @Override
+  public long monotonicMillis() {
+    return rig.nowMillis;
+  }
+
+  @Override
+  public long wallMillis() {
+    return rig.wallMillis() + clockErrorMillis;
+  }
+
+  @Override
+  public void notice(String text) {
+    notices.add(text);
+  }
+
+  @Override
+  public void warn(String text) {
+    warnings.add(text);
+  }
+
+  @Override
+  public void halted(Exception cause) {
+    if (!disk.failing) {
+      throw new AssertionError("halted", cause);
+    }
+    haltedBy = cause;
+  }
+
+  @Override
+  public String toString() {
+    return config.id() + (host == null ? " down" : " " + status());
+  }
+}

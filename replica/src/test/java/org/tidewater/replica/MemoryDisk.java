@@ -1,0 +1,113 @@
+package org.tidewater.replica;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.tidewater.replica.port.Disk;
+
+/** A disk whose unsynced writes are lost, or torn, when the power is cut. */
+final class MemoryDisk implements Disk {
+  private final Map<String, Content> files = new TreeMap<>();
+  boolean failing;
+  int syncs;
+
+  private static final class Content {
+    byte[] bytes = new byte[0];
+    byte[] durable = new byte[0];
+  }
+
+  /** Keeps the first half of whatever was changed and not synced. */
+  void cutPower() {
+    for (Content file : files.values()) {
+      byte[] torn = Arrays.copyOf(file.durable, file.bytes.length);
+      int[] changed =
+          IntStream.range(0, torn.length).filter(i -> torn[i] != file.bytes[i]).toArray();
+      Arrays.stream(changed).limit(changed.length / 2).forEach(i -> torn[i] = file.bytes[i]);
+      file.durable = torn;
+      file.bytes = torn.clone();
+    }
+  }
+
+  MemoryDisk backup() {
+    MemoryDisk copy = new MemoryDisk();
+    files.forEach((name, file) -> copy.put(name, file.durable));
+    return copy;
+  }
+
+  byte[] get(String name) {
+    return files.get(name).bytes.clone();
+  }
+
+  void put(String name, byte[] bytes) {
+    Content content = new Content();
+    content.bytes = bytes.clone();
+    content.durable = bytes.clone();
+    files.put(name, content);
+  }
+
+  void flipBit(String name, int offset) {
+    byte[] bytes = get(name);
+    bytes[offset] ^= 1;
+    put(name, bytes);
+  }
+
+  List<String> named(String prefix) {
+    return list().stream().filter(name -> name.startsWith(prefix)).toList();
+  }
+
+  @Override
+  public List<String> list() {
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public File open(String name) {
+    Content content = files.computeIfAbsent(name, _ -> new Content());
+    return new File() {
+      @Override
+      public long size() {
+        return content.bytes.length;
+      }
+
+      @Override
+      public byte[] read(long offset, int length) {
+        return Arrays.copyOfRange(content.bytes, (int) offset, (int) offset + length);
+      }
+
+      @Override
+      public void write(long offset, ByteBuffer bytes) {
+        int end = (int) offset + bytes.remaining();
+        if (end > content.bytes.length) {
+          content.bytes = Arrays.copyOf(content.bytes, end);
+        }
+        bytes.get(content.bytes, (int) offset, bytes.remaining());
+      }
+
+      @Override
+      public void sync() throws IOException {
+        if (failing) {
+          throw new IOException("no space left");
+        }
+        syncs++;
+        content.durable = content.bytes.clone();
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    files.put(to, files.remove(from));
+  }
+
+  @Override
+  public void delete(String name) {
+    files.remove(name);
+  }
+}

@@ -1,0 +1,246 @@
+package org.tidewater.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.config.ReplicaConfig;
+import org.tidewater.replica.config.Tuning;
+import org.tidewater.replica.port.HostId;
+import org.tidewater.replica.wire.Envelope;
+import org.tidewater.replica.wire.Frame;
+import org.tidewater.replica.wire.PacketCodec;
+import org.tidewater.replica.wire.PeerMessage;
+
+/** Hosts on an in-memory network, stepped a millisecond at a time. Each hosts one replica. */
+final class Rig {
+  static final LedgerName CSD = new LedgerName("csd");
+  static final LedgerName RESERVE = new LedgerName("reserve");
+  static final LedgerName SELLER = new LedgerName("seller");
+  static final LedgerName BUYER = new LedgerName("buyer");
+  static final Tuning SMALL = new Tuning(4096, 16_384, 64, 200);
+
+  /** One frame on its way. */
+  record Sent(long atMillis, Machine from, Machine to, Envelope envelope) {
+    PeerMessage peerMessage() {
+      return envelope.frame() instanceof Frame.Peer peer ? peer.message() : null;
+    }
+
+    boolean is(Class<?> type) {
+      return type.isInstance(envelope.frame()) || type.isInstance(peerMessage());
+    }
+
+    boolean touches(Machine machine) {
+      return from.equals(machine) || to.equals(machine);
+    }
+
+    void deliver() {
+      if (to.host != null) {
+        to.receive(from.config.id(), PacketCodec.encode(List.of(envelope)));
+      }
+    }
+  }
+
+  final Random random;
+  final List<Sent> sent = new ArrayList<>();
+  long nowMillis = 1;
+  Predicate<Sent> drop = _ -> false;
+
+  /** The chance that a frame is lost, and the chance that a late copy of it arrives too. */
+  double unreliability;
+
+  private final Map<HostId, Machine> machines = new LinkedHashMap<>();
+  private final NavigableMap<Long, List<Sent>> inFlight = new TreeMap<>();
+
+  /** The two roots and two institutions, or with {@code running} only some of them. */
+  Rig(long seed, int replicas, Tuning tuning, LedgerName... running) {
+    random = new Random(seed);
+    for (LedgerName name : running) {
+      LedgerConfig ledger = ledger(name);
+      Map<LedgerName, List<HostId>> neighbours = new TreeMap<>();
+      ledger.neighbours().forEach(other -> neighbours.put(other, hosts(other, replicas)));
+      ReplicaConfig replica = new ReplicaConfig(ledger, hosts(name, replicas), neighbours);
+      for (HostId id : replica.members()) {
+        machines.put(id, new Machine(this, new HostConfig(id, List.of(replica), tuning)));
+      }
+    }
+    machines.values().forEach(Machine::start);
+  }
+
+  /** One ledger with no neighbour running, once it has a leader. */
+  static Rig alone(int replicas) {
+    return new Rig(1, replicas, SMALL, CSD).settled();
+  }
+
+  static Rig network(long seed) {
+    return new Rig(seed, 3, SMALL, CSD, RESERVE, SELLER, BUYER).settled();
+  }
+
+  static LedgerConfig ledger(LedgerName name) {
+    Branch root = new Branch(null, 1, List.of(SELLER, BUYER));
+    if (name.equals(CSD)) {
+      return new LedgerConfig(
+          name, Role.DEPOSITORY, root, null, RESERVE, Ladder.DEFAULT, Limits.DEFAULT);
+    }
+    if (name.equals(RESERVE)) {
+      return new LedgerConfig(
+          name, Role.CENTRAL_BANK, null, root, CSD, Ladder.DEFAULT, Limits.DEFAULT);
+    }
+    Branch securities = new Branch(CSD, 2, List.of());
+    Branch cash = new Branch(RESERVE, 2, List.of());
+    return new LedgerConfig(
+        name, Role.INSTITUTION, securities, cash, null, Ladder.DEFAULT, Limits.DEFAULT);
+  }
+
+  static List<HostId> hosts(LedgerName ledger, int replicas) {
+    return IntStream.range(0, replicas).mapToObj(i -> new HostId(ledger + "-" + i)).toList();
+  }
+
+  long wallMillis() {
+    return 1_800_000_000_000L + nowMillis;
+  }
+
+  void carry(Machine from, HostId to, byte[] packet) {
+    for (Envelope envelope : PacketCodec.decode(packet)) {
+      Sent frame = new Sent(nowMillis, from, machines.get(to), envelope);
+      if (frame.to() != null) {
+        sent.add(frame);
+        if (!drop.test(frame) && random.nextDouble() >= unreliability) {
+          schedule(1, frame);
+          if (random.nextDouble() < unreliability) {
+            schedule(2 + random.nextInt(300), frame);
+          }
+        }
+      }
+    }
+  }
+
+  private void schedule(long delayMillis, Sent frame) {
+    inFlight.computeIfAbsent(nowMillis + delayMillis, _ -> new ArrayList<>()).add(frame);
+  }
+
+  void run(long millis) {
+    for (long end = nowMillis + millis; nowMillis < end; ) {
+      nowMillis++;
+      for (Sent frame : Objects.requireNonNullElse(inFlight.remove(nowMillis), List.<Sent>of())) {
+        if (frame.to().isRunning()) {
+          frame.deliver();
+        }
+      }
+      machines.values().stream().filter(Machine::isRunning).forEach(Machine::tick);
+    }
+  }
+
+  /** Returns how long it took, and fails after a simulated minute. */
+  long runUntil(BooleanSupplier condition) {
+    long start = nowMillis;
+    while (!condition.getAsBoolean()) {
+      assertThat(nowMillis - start)
+          .as(() -> "waiting, with " + machines.values())
+          .isLessThan(60_000);
+      run(1);
+    }
+    return nowMillis - start;
+  }
+
+  /** Runs until every running replica has caught up, and each group has applied the same. */
+  Rig settled() {
+    runUntil(() -> machines.values().stream().filter(Machine::isRunning).allMatch(this::isLevel));
+    return this;
+  }
+
+  private boolean isLevel(Machine machine) {
+    Machine leader = findLeader(machine.ledger());
+    return leader != null
+        && machine.status().isCaughtUp()
+        && machine.status().appliedIndex() == leader.status().lastIndex();
+  }
+
+  List<Machine> group(LedgerName ledger) {
+    return machines.values().stream().filter(machine -> machine.ledger().equals(ledger)).toList();
+  }
+
+  Machine findLeader(LedgerName ledger) {
+    return group(ledger).stream()
+        .filter(machine -> machine.isRunning() && machine.status().isLeader())
+        .max(Comparator.comparingInt(machine -> machine.status().term()))
+        .orElse(null);
+  }
+
+  Machine leader(LedgerName ledger) {
+    runUntil(() -> findLeader(ledger) != null);
+    return findLeader(ledger);
+  }
+
+  List<Machine> followers(LedgerName ledger) {
+    Machine leader = leader(ledger);
+    return group(ledger).stream().filter(m -> m.isRunning() && !m.equals(leader)).toList();
+  }
+
+  <T> Answer<T> await(Consumer<Consumer<Answer<T>>> call) {
+    List<Answer<T>> answers = new ArrayList<>();
+    call.accept(answers::add);
+    runUntil(() -> !answers.isEmpty());
+    return answers.getFirst();
+  }
+
+  Answer<List<Result>> submit(Machine at, Command.Request... requests) {
+    return await(done -> at.replica().submit(List.of(requests), done));
+  }
+
+  /** Submits, and insists that the request is committed and not refused. */
+  Result commit(Machine at, Command.Request request) {
+    Result result = valueOf(submit(at, request)).getFirst();
+    assertThat(result).isNotInstanceOf(Result.Refused.class);
+    return result;
+  }
+
+  <T> Answer<T> read(Machine at, Function<Ledger, T> query) {
+    return await(done -> at.replica().readFresh(EnumSet.allOf(Tree.class), query, done));
+  }
+
+  static <T> T valueOf(Answer<T> answer) {
+    assertThat(answer).isInstanceOf(Answer.Ok.class);
+    return ((Answer.Ok<T>) answer).value();
+  }
+
+  static <T> Answer<T> failed(Failure failure) {
+    return new Answer.Failed<>(failure);
+  }
+
+  void assertAgreed(LedgerName ledger) {
+    settled();
+    assertThat(group(ledger).stream().filter(Machine::isRunning).map(m -> m.replica().stateHash()))
+        .containsOnly(leader(ledger).replica().stateHash());
+  }
+
+  List<Sent> sentSince(long millis) {
+    return sent.stream().filter(frame -> frame.atMillis() > millis).toList();
+  }
+}
