@@ -1,6 +1,6 @@
 package org.tidewater.api.json;
 
-/** Where an instruction stands. The last three are outcomes, and never change. */
+/** Where an instruction stands. The last four are outcomes, and never change. */
 public enum InstructionStatus {
   /** This party cannot pay its side yet. Nothing is locked. */
   SHORT,
@@ -12,9 +12,11 @@ public enum InstructionStatus {
   SETTLED,
   /** No attempt can start any more, and this party has paid nothing. */
   EXPIRED,
-  CANCELLED;
+  CANCELLED,
+  /** One leg was booked and the other refunded. It takes a party that broke the protocol. */
+  IRREGULAR;
 
   public boolean isFinal() {
-    return this == SETTLED || this == EXPIRED || this == CANCELLED;
+    return this == SETTLED || this == EXPIRED || this == CANCELLED || this == IRREGULAR;
   }
 }

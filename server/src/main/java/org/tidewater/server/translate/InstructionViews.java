@@ -109,6 +109,7 @@ public final class InstructionViews {
       case SETTLED -> InstructionStatus.SETTLED;
       case EXPIRED -> InstructionStatus.EXPIRED;
       case CANCELLED -> InstructionStatus.CANCELLED;
+      case IRREGULAR -> InstructionStatus.IRREGULAR;
     };
   }
 
