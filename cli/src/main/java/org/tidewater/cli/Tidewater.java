@@ -23,7 +23,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     name = "tidewater",
     description = "Settles securities against cash, atomically, across independent ledgers.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {})
+    subcommands = {SimulateCommand.class})
 public final class Tidewater {
   @Option(
       names = {"-h", "--help"},

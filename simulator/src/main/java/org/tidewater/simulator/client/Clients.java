@@ -1,0 +1,213 @@
+package org.tidewater.simulator.client;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.view.Balances;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.simulator.layout.Cluster;
+import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.Timeline;
+import org.tidewater.simulator.world.Violation.Promise;
+
+/** Every ledger's client. Calls return at once; answers go to the {@link History}. */
+public final class Clients {
+  private static final long PATIENCE_MILLIS = 1_000;
+
+  private final Cluster cluster;
+  private final History history;
+  private final Timeline timeline;
+  private final Dice dice;
+  private int calls;
+
+  public Clients(Cluster cluster, History history) {
+    this.cluster = cluster;
+    this.history = history;
+    this.timeline = cluster.world().timeline();
+    this.dice = cluster.world().dice().fork("clients");
+    cluster.watch(new EventFollower(history));
+  }
+
+  /** Describes a move, an issue or a redemption, without instructing it. */
+  public Party prepare(LedgerName ledger, Order order) {
+    return history.addParty(ledger, order);
+  }
+
+  /** Describes a trade or a transfer, without instructing it. */
+  public Deal agree(Stake deliverer, Stake receiver, Deadline deadline) {
+    return history.addDeal(
+        prepare(Side.DELIVER, deliverer, receiver, deadline),
+        prepare(Side.RECEIVE, receiver, deliverer, deadline));
+  }
+
+  private Party prepare(Side side, Stake own, Stake other, Deadline deadline) {
+    Scope scope = cluster.topology().scope(own.ledger(), other.ledger());
+    return prepare(
+        own.ledger(),
+        new Order.Settle(
+            side, own.securities(), own.cash(), deadline, scope, own.priority(), null));
+  }
+
+  public void instruct(Deal deal) {
+    instruct(deal.maker());
+    instruct(deal.taker());
+  }
+
+  /** A party that needs a ticket waits until the other has it. */
+  public void instruct(Party party) {
+    instruct(party, PATIENCE_MILLIS);
+  }
+
+  /** Sends again after this long with no answer, while the first request may still be alive. */
+  public void instruct(Party party, long patienceMillis) {
+    Dice own = nextDice();
+    Call call = new Call(cluster, history, party.ledger(), own, patienceMillis, new Instructing(party, own));
+    if (party.needsTicket()) {
+      Party maker = party.counterparty().orElseThrow();
+      maker.whenAccepted(() -> {
+        party.takeTicket(maker.known().map(Instruction::ticket).orElseThrow());
+        call.start(); });
+    } else {
+      call.start();
+    }
+  }
+
+  /** Asks to cancel, as soon as the party has been accepted. */
+  public void cancel(Party party) {
+    Command.Cancel cancel = new Command.Cancel(History.client(party.ledger()), party.reference());
+    party.whenAccepted(() ->
+        submit(
+            party.ledger(),
+            List.of(cancel),
+            results -> {
+              if (!(results.getFirst() instanceof Result.Accepted accepted)) {
+                throw Promise.SAVED_ON_A_MAJORITY.broken("cancelling " + party + ": " + results);
+              }
+              history.tell(accepted.instruction());
+            }));
+  }
+
+  /** Sends requests that are safe to repeat, such as opening accounts, until they are answered. */
+  public void submit(
+      LedgerName ledger, List<? extends Command.Request> requests, Consumer<List<Result>> done) {
+    Call.Caller caller =
+        new Call.Caller() {
+          @Override
+          public List<? extends Command.Request> requests() {
+            return requests;
+          }
+
+          @Override
+          public void answered(List<Result> results) {
+            done.accept(results);
+          }
+        };
+    new Call(cluster, history, ledger, nextDice(), PATIENCE_MILLIS, caller).start();
+  }
+
+  /** One try at a fresh read of one tree, or of both if that is null. */
+  public Reading read(LedgerName ledger, Machine at, @Nullable Tree tree) {
+    Reading reading = new Reading(ledger, tree, true, timeline.micros());
+    Set<Tree> trees = EnumSet.allOf(Tree.class);
+    trees.removeIf(t -> !reading.query().touches(t) || cluster.topology().depth(ledger, t) == 0);
+    at.call(
+        ledger,
+        replica ->
+            replica.readFresh(
+                trees,
+                books -> books.balances(reading.query()),
+                answer -> at.reply(() -> history.answer(reading, answer))));
+    return reading;
+  }
+
+  public Reading readAsItStands(LedgerName ledger, Machine at) {
+    Reading reading = new Reading(ledger, null, false, timeline.micros());
+    at.call(
+        ledger,
+        replica -> {
+          Answer<Balances> answer =
+              replica.readAsItStands(books -> books.balances(reading.query()));
+          at.reply(() -> history.answer(reading, answer));
+        });
+    return reading;
+  }
+
+  /** One try at looking up a party that has been accepted. */
+  public void lookUp(Party party, Machine at) {
+    Instruction before = party.known().orElseThrow();
+    ClientId client = History.client(party.ledger());
+    at.call(
+        party.ledger(),
+        replica ->
+            replica.readFresh(
+                Set.of(),
+                books -> Optional.ofNullable(books.lookUp(client, party.reference())),
+                answer -> {
+                  if (answer instanceof Answer.Ok<Optional<Instruction>>(var found)) {
+                    at.reply(() -> history.lookedUp(party, before, found));
+                  }
+                }));
+  }
+
+  private Dice nextDice() {
+    return dice.fork("call " + ++calls);
+  }
+
+  private final class Instructing implements Call.Caller {
+    private final Party party;
+    private final Dice secrets;
+
+    Instructing(Party party, Dice dice) {
+      this.party = party;
+      this.secrets = dice.fork("secrets");
+    }
+
+    /** As a server does, each try draws a new secret, and the first to be logged wins. */
+    @Override
+    public List<Command.Request> requests() {
+      party.requested(timeline.micros());
+      Secret secret =
+          party.order() instanceof Order.Settle settle && settle.holdsSecret()
+              ? new Secret(
+                  secrets.nextLong(), secrets.nextLong(), secrets.nextLong(), secrets.nextLong())
+              : null;
+      if (secret != null) { party.drew(secret); }
+ ClientId client = History.client(party.ledger()); return List.of(new Command.Instruct(client, party.reference(), party.order(), secret));
+    }
+
+    @Override
+    public void changedNothing() {
+      party.requestChangedNothing();
+    }
+
+    @Override
+    public void answered(List<Result> results) {
+      switch (results.getFirst()) {
+        case Result.Accepted accepted -> history.tell(accepted.instruction());
+        case Result.Refused refused when refused.reason() != Refusal.REFERENCE_CONFLICT -> {
+          cluster.world().trace().note(() -> party + " is refused: " + refused.reason());
+          party.requestChangedNothing();
+          party.refused(refused.reason());
+        }
+        case Result.Refused _, Result.Done _ ->
+            throw Promise.SAVED_ON_A_MAJORITY.broken("instructing " + party + ": " + results);
+      }
+    }
+  }
+}

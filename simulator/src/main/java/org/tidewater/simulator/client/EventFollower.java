@@ -1,0 +1,58 @@
+package org.tidewater.simulator.client;
+
+import java.util.IdentityHashMap;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.view.Events;
+import org.tidewater.replica.Host;
+import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.Violation.Promise;
+
+/**
+ * Follows every replica's events with no delay, so that a client learns each outcome as early as
+ * any could. After a restart it starts again from the first event.
+ */
+final class EventFollower implements Machine.Watcher {
+  private final History history;
+  private final IdentityHashMap<Replica, Long> cursors = new IdentityHashMap<>();
+
+  EventFollower(History history) {
+    this.history = history;
+  }
+
+  @Override
+  public void turned(Machine machine, Host host) {
+    for (Replica replica : host.replicas()) {
+      long cursor = cursors.getOrDefault(replica, 0L);
+      // Each ledger has one client, so its count of outcomes is that client's last event.
+      if (machine.isUp() && replica.inspect().outcomeCount() != cursor) {
+        ClientId client = History.client(replica.name());
+        if (replica.readAsItStands(books -> books.events(client, cursor, Integer.MAX_VALUE))
+            instanceof Answer.Ok<Events>(Events events)) {
+          follow(replica, cursor, events);
+        }
+      }
+    }
+  }
+
+  private void follow(Replica replica, long cursor, Events events) {
+    long expected = cursor;
+    for (Instruction outcome : events.outcomes()) {
+      if (outcome.event() != ++expected || !outcome.status().isFinal()) {
+        throw Promise.SAVED_ON_A_MAJORITY.broken("event " + expected + " is " + outcome);
+      }
+      history.tell(outcome);
+    }
+    if (events.last() != expected) {
+      throw Promise.SAVED_ON_A_MAJORITY.broken(
+          replica.name()
+              + " gave events to "
+              + expected
+              + ", and says its last is "
+              + events.last());
+    }
+    cursors.put(replica, expected);
+  }
+}

@@ -1,0 +1,130 @@
+package org.tidewater.simulator.client;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.view.Balances;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.simulator.world.Violation.Promise;
+import org.tidewater.simulator.world.World;
+
+/** All that clients asked and were told. */
+public final class History {
+  /** Hears each answer, outside any turn. */
+  public interface Listener {
+    /** Called before the party takes note, so that both old and new can be seen. */
+    default void telling(Party party, Instruction instruction) {}
+
+    /** Called once, after the party has first learned its outcome. */
+    default void finished(Party party) {}
+
+    /** A linearizable look-up that began when the party knew {@code before}. */
+    default void lookedUp(Party party, Instruction before, Optional<Instruction> found) {}
+
+    default void read(Reading reading) {}
+  }
+
+  public static final String MARKER_PREFIX = "inside-";
+
+  private final World world;
+  private final Map<Reference, Party> parties = new LinkedHashMap<>();
+  private final List<Deal> deals = new ArrayList<>();
+  private final List<Reading> readings = new ArrayList<>();
+  private final List<Listener> listeners = new ArrayList<>();
+
+  private int openCalls;
+
+ public History(World world) {
+    this.world = world;
+  }
+
+  /** Text that must never leave this ledger. Its client's name and references start with it. */
+  public static String marker(LedgerName ledger) {
+    return MARKER_PREFIX + ledger + ".";
+  }
+
+  public static ClientId client(LedgerName ledger) {
+    return new ClientId(marker(ledger) + "desk");
+  }
+
+  public void listen(Listener listener) {
+    listeners.add(listener);
+  }
+
+  public Collection<Party> parties() {
+    return Collections.unmodifiableCollection(parties.values());
+  }
+
+  public List<Deal> deals() {
+    return Collections.unmodifiableList(deals);
+  }
+
+  /** Those that have been answered, in that order. */
+  public List<Reading> readings() {
+    return Collections.unmodifiableList(readings);
+  }
+
+  /** How many writes are still being retried. */
+  public int openCalls() { return openCalls; }
+
+  void callBegan() { openCalls++; }
+
+  void callEnded() { openCalls--; }
+
+  Party addParty(LedgerName ledger, Order order) {
+    String number = String.format(Locale.ROOT, "%06d", parties.size());
+    Party party = new Party(ledger, new Reference(marker(ledger) + number), order);
+    parties.put(party.reference(), party);
+    return party;
+  }
+
+  Deal addDeal(Party deliverer, Party receiver) {
+    deliverer.pairWith(receiver);
+    deals.add(new Deal(deliverer, receiver));
+    return deals.getLast();
+  }
+
+  void tell(Instruction instruction) {
+    Party party = parties.get(instruction.reference());
+    if (party == null) {
+      throw Promise.SAVED_ON_A_MAJORITY.broken("nobody sent " + instruction);
+    }
+    if (party.outcome().isEmpty()) {
+      world.trace().note(() -> party + " is " + instruction.status() + brief(instruction.hash()));
+    }
+    listeners.forEach(listener -> listener.telling(party, instruction));
+    boolean wasOpen = party.outcome().isEmpty();
+    party.told(instruction, world.timeline().micros());
+    if (wasOpen && party.outcome().isPresent()) {
+      listeners.forEach(listener -> listener.finished(party));
+    }
+  }
+
+  void lookedUp(Party party, Instruction before, Optional<Instruction> found) {
+    listeners.forEach(listener -> listener.lookedUp(party, before, found));
+    found.ifPresent(this::tell);
+  }
+
+  void answer(Reading reading, Answer<Balances> answer) {
+    reading.answered(answer, world.timeline().micros());
+    world.trace().note(() -> reading + (reading.page().isPresent() ? " is done" : ": " + answer));
+    readings.add(reading);
+    listeners.forEach(listener -> listener.read(reading));
+  }
+
+  private static String brief(@Nullable HashLock hash) {
+    return hash == null ? "" : " under " + hash;
+  }
+}

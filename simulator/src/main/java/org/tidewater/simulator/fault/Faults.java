@@ -1,0 +1,240 @@
+package org.tidewater.simulator.fault;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.simulator.layout.Cluster;
+import org.tidewater.simulator.world.Drive;
+import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.Weather;
+import org.tidewater.simulator.world.Wire;
+import org.tidewater.simulator.world.World;
+
+/** Every fault, as a verb. Each takes effect at once, and may overlap any other. */
+public final class Faults {
+  private final Cluster cluster;
+  private final World world;
+  private final List<Fault> faults = new ArrayList<>();
+  private final Map<FaultKind, Long> counts = new EnumMap<>(FaultKind.class);
+
+  public Faults(Cluster cluster) {
+    this.cluster = cluster;
+    this.world = cluster.world();
+  }
+
+  /** Ends the process. What it wrote but did not sync is still at the mercy of a power cut. */
+  public Fault kill(Machine machine) {
+    machine.kill();
+    return down(FaultKind.KILL, List.of(machine));
+  }
+
+  public Fault cutPower(Machine machine) {
+    machine.cutPower();
+    return down(FaultKind.POWER_CUT, List.of(machine));
+  }
+
+  /** To all of a ledger's replicas in the same instant. */
+  public Fault cutPower(LedgerName ledger) {
+    cluster.group(ledger).forEach(Machine::cutPower);
+    return down(FaultKind.GROUP_POWER_CUT, cluster.group(ledger));
+  }
+
+  /** Crashes the victims just before one machine's n-th disk or network operation from now. */
+  public Fault crashAtOperation(Machine machine, int n, List<Machine> victims, boolean powerCut) {
+    machine.atOperation(
+        n,
+        () -> {
+          world.trace().note(() -> machine + " reached the fatal operation");
+          count(FaultKind.CRASH_AT_OPERATION);
+          victims.forEach(powerCut ? Machine::cutPower : Machine::kill);
+          if (powerCut && victims.size() > 1) {
+            count(FaultKind.GROUP_POWER_CUT);
+          }
+        });
+    return track(
+        "a crash of " + victims + " in " + n + " operations",
+        victims,
+        () -> {
+          machine.atOperation(0, () -> {});
+          victims.forEach(Machine::start);
+        });
+  }
+
+  public Fault pause(Machine machine) {
+    machine.pause();
+    return open(FaultKind.PAUSE, machine, machine::resume);
+  }
+
+  /** The process halts at its next write. */
+  public Fault fillDisk(Machine machine) {
+    machine.drive().setFull(true);
+    return open(
+        FaultKind.FULL_DISK,
+        machine,
+        () -> {
+          machine.drive().setFull(false);
+          machine.start();
+        });
+  }
+
+  public Fault slowDisk(Machine machine, int extraMicros) {
+    machine.setSyncMicros(machine.syncMicros() + extraMicros);
+    return open(
+        FaultKind.SLOW_DISK,
+        machine,
+        () -> machine.setSyncMicros(machine.syncMicros() - extraMicros));
+  }
+
+  public Fault corruptDisk(Machine machine) {
+    return damage(FaultKind.CORRUPT_DISK, machine, Drive::corrupt);
+  }
+
+  public Fault emptyDisk(Machine machine) {
+    return damage(FaultKind.EMPTY_DISK, machine, Drive::wipe);
+  }
+
+  public Fault oldDisk(Machine machine, Drive.Backup backup) {
+    return damage(FaultKind.OLD_DISK, machine, drive -> drive.restore(backup));
+  }
+
+  /** From every other machine, in both directions. Its clients still reach it. */
+  public Fault isolate(Machine machine) {
+    List<Wire> wires = bothWays(List.of(machine), cluster.machines());
+    return cut(FaultKind.REPLICA_PARTITION, machine, List.of(machine), wires);
+  }
+
+  /** From its neighbours. Its replicas still reach each other. */
+  public Fault isolate(LedgerName ledger) {
+    List<Machine> others = new ArrayList<>(cluster.machines());
+    others.removeAll(cluster.group(ledger));
+    List<Wire> wires = bothWays(cluster.group(ledger), others);
+    return cut(FaultKind.LEDGER_PARTITION, ledger, cluster.group(ledger), wires);
+  }
+
+  /** The link between two neighbours. */
+  public Fault cut(LedgerName one, LedgerName other) {
+    boolean roots =
+        Stream.of(one, other).allMatch(end -> cluster.topology().member(end).kind().isRoot());
+    return cut(
+        roots ? FaultKind.ROOTS_PARTITION : FaultKind.LINK_PARTITION,
+        one + " and " + other,
+        List.of(),
+        bothWays(cluster.group(one), cluster.group(other)));
+  }
+
+  /** Loses what one set of machines sends to another. The smaller set counts as failed. */
+  public Fault cutOneWay(List<Machine> from, List<Machine> to) {
+    List<Machine> victims = from.size() < to.size() ? from : to;
+    String what = (from.size() < to.size() ? "from " : "to ") + victims;
+    return cut(FaultKind.ONE_WAY_PARTITION, what, victims, wires(from, to));
+  }
+
+  /** Holds what one set of machines sends to another, and delivers it all on healing. */
+  public Fault clog(List<Machine> from, List<Machine> to) {
+    List<Wire> wires = wires(from, to);
+    wires.forEach(Wire::clog);
+    count(FaultKind.CLOGGED_LINK);
+    return track("a clog from " + from + " to " + to, List.of(), () -> wires.forEach(Wire::free));
+  }
+
+  /** On the wires to and from these machines, until this or other weather there is healed. */
+  public Fault spoil(List<Machine> machines, Weather weather) {
+    List<Wire> wires = bothWays(machines, cluster.machines());
+    wires.forEach(wire -> wire.setWeather(weather));
+    count(FaultKind.LOSS_DELAY_AND_DUPLICATES);
+    return track(
+        weather + " at " + machines,
+        List.of(),
+        () -> wires.forEach(w -> w.setWeather(Weather.CLEAR)));
+  }
+
+  /** Moves a wall clock, and moves it back on healing. Past the ladder's skew, it has failed. */
+  public Fault shiftClock(Machine machine, long millis) {
+    machine.setClockErrorMillis(machine.clockErrorMillis() + millis);
+    boolean jump = Math.abs(millis) > cluster.layout().ladder().skewMillis() / 2;
+    count(jump ? FaultKind.CLOCK_JUMP : FaultKind.CLOCK_SKEW);
+    return track(
+        "a clock error of " + millis + " ms at " + machine,
+        jump ? List.of(machine) : List.of(),
+        () -> machine.setClockErrorMillis(machine.clockErrorMillis() - millis));
+  }
+
+  public void healAll() {
+    faults.forEach(Fault::heal);
+    faults.clear();
+    cluster.machines().forEach(Machine::start);
+  }
+
+  /** Whether a machine has a fault, or is still catching up after one. */
+  public boolean hasFailed(Machine machine) {
+    return !machine.isCaughtUp() || faults.stream().anyMatch(fault -> fault.afflicts(machine));
+  }
+
+  public void count(FaultKind kind) {
+    counts.merge(kind, 1L, Long::sum);
+  }
+
+  public Map<FaultKind, Long> counts() {
+    Map<FaultKind, Long> all = new EnumMap<>(counts);
+    long harmed = cluster.machines().stream().mapToLong(m -> m.drive().harmedWrites()).sum();
+    if (harmed > 0) {
+      all.put(FaultKind.LOST_OR_TORN_WRITE, harmed);
+    }
+    return all;
+  }
+
+  private Fault damage(FaultKind kind, Machine machine, Consumer<Drive> damage) {
+    machine.cutPower();
+    damage.accept(machine.drive());
+    machine.suspectDisk();
+    return down(kind, List.of(machine));
+  }
+
+  private Fault down(FaultKind kind, List<Machine> machines) {
+    count(kind);
+    return track(kind.label() + ": " + machines, machines, () -> machines.forEach(Machine::start));
+  }
+
+  private Fault open(FaultKind kind, Machine machine, Runnable cure) {
+    count(kind);
+    return track(kind.label() + ": " + machine, List.of(machine), cure);
+  }
+
+  private Fault cut(FaultKind kind, Object what, List<Machine> victims, List<Wire> wires) {
+    wires.forEach(Wire::cut);
+    count(kind);
+    return track(kind.label() + ": " + what, victims, () -> wires.forEach(Wire::mend));
+  }
+
+  private Fault track(String what, List<Machine> victims, Runnable cure) {
+    world.trace().note(() -> "FAULT " + what);
+    faults.add(
+        new Fault(
+            victims,
+            () -> {
+              world.trace().note(() -> "HEALED " + what);
+              cure.run();
+            }));
+    return faults.getLast();
+  }
+
+  private List<Wire> bothWays(List<Machine> side, List<Machine> other) {
+    return Stream.concat(wires(side, other).stream(), wires(other, side).stream()).toList();
+  }
+
+  private List<Wire> wires(List<Machine> senders, List<Machine> receivers) {
+    List<Wire> wires = new ArrayList<>();
+    for (Machine from : senders) {
+      for (Machine to : receivers) {
+        if (!from.equals(to)) {
+          wires.add(world.wires().between(from.id(), to.id()));
+        }
+      }
+    }
+    return wires;
+  }
+}

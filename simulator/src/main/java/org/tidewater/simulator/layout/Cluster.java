@@ -1,0 +1,126 @@
+package org.tidewater.simulator.layout;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.ReplicaStatus;
+import org.tidewater.replica.port.HostId;
+import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.World;
+
+/** A layout's machines, running in one world. */
+public final class Cluster {
+  /** Prime, so that polling does not keep step with any timer. */
+  private static final long POLL_MILLIS = 97;
+
+  private final World world;
+  private final Layout layout;
+  private final List<Machine> machines;
+  private final Map<LedgerName, List<Machine>> groups = new HashMap<>();
+
+  public Cluster(World world, Layout layout) {
+    this.world = world;
+    this.layout = layout;
+    this.machines = layout.hostConfigs().stream().map(host -> new Machine(world, host)).toList();
+    Map<HostId, Machine> byId = new HashMap<>();
+    machines.forEach(machine -> byId.put(machine.id(), machine));
+    layout.hosts().forEach((name, ids) -> groups.put(name, ids.stream().map(byId::get).toList()));
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public Layout layout() {
+    return layout;
+  }
+
+  public Topology topology() {
+    return layout.topology();
+  }
+
+  public List<Machine> machines() {
+    return machines;
+  }
+
+  public void watch(Machine.Watcher watcher) {
+    machines.forEach(machine -> machine.watch(watcher));
+  }
+
+  /** The machines of a ledger's replicas, in order. */
+  public List<Machine> group(LedgerName ledger) {
+    return requireNonNull(groups.get(ledger), () -> "no ledger is named " + ledger);
+  }
+
+  /** Those that are running. */
+  public List<Replica> replicas(LedgerName ledger) {
+    return group(ledger).stream().flatMap(machine -> machine.replica(ledger).stream()).toList();
+  }
+
+  /** The machine that leads in the highest term. */
+  public Optional<Machine> leader(LedgerName ledger) {
+    return replicas(ledger).stream()
+        .map(Replica::status)
+        .filter(ReplicaStatus::isLeader)
+        .max(Comparator.comparingInt(ReplicaStatus::term))
+        .map(status -> group(ledger).get(status.replica()));
+  }
+
+  /** The committed books of the running replica that has applied most. */
+  public Ledger books(LedgerName ledger) {
+    return replicas(ledger).stream()
+        .max(Comparator.comparingLong(replica -> replica.status().appliedIndex()))
+        .orElseThrow(() -> new IllegalStateException("no replica of " + ledger + " is running"))
+        .inspect();
+  }
+
+  /** Whether each group on this machine would have only a minority failed if it failed too. */
+  public boolean tolerates(Machine machine, Predicate<Machine> failed) {
+    return machine.config().replicas().stream()
+        .map(replica -> group(replica.name()))
+        .allMatch(
+            group -> group.stream().filter(failed.or(machine::equals)).count() <= group.size() / 2);
+  }
+
+  /** Whether every replica is caught up and every ledger has a leader. */
+  public boolean isWhole() {
+    return machines.stream().allMatch(Machine::isCaughtUp)
+        && topology().names().stream().allMatch(ledger -> leader(ledger).isPresent());
+  }
+
+  /** Stops just after the first event that makes the condition true, or at the limit. */
+  public boolean runUntil(BooleanSupplier condition, long limitMillis) {
+    long limitMicros = world.timeline().micros() + limitMillis * 1_000;
+    while (!condition.getAsBoolean()) {
+      if (!world.timeline().step(limitMicros)) {
+        return condition.getAsBoolean();
+      }
+    }
+    return true;
+  }
+
+  public void runFor(long millis) {
+    var _ = runUntil(() -> false, millis);
+  }
+
+  /** As {@link #runUntil}, for a condition that is too costly to try after every event. */
+  public boolean pollUntil(BooleanSupplier condition, long limitMillis) {
+    for (long waited = 0; waited < limitMillis; waited += POLL_MILLIS) {
+      if (condition.getAsBoolean()) {
+        return true;
+      }
+      runFor(POLL_MILLIS);
+    }
+    return condition.getAsBoolean();
+  }
+}

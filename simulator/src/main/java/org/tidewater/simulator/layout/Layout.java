@@ -1,0 +1,106 @@
+package org.tidewater.simulator.layout;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.harness.topology.LedgerKind;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.config.ReplicaConfig;
+import org.tidewater.replica.config.Tuning;
+import org.tidewater.replica.port.HostId;
+
+/** A topology, the hosts of each ledger's replicas, and the settings that all of them share. */
+public record Layout(
+    Topology topology,
+    Map<LedgerName, List<HostId>> hosts,
+    Tuning tuning,
+    Ladder ladder,
+    Limits limits) {
+  /** Small enough that a short run fills segments, takes snapshots and copies them. */
+  public static final Tuning SMALL = new Tuning(4_096, 16_384, 32, 200);
+
+  /** Three replicas a ledger, each on a machine of its own, such as "alice/0". */
+  public static Layout of(Sketch sketch) {
+    Topology topology = sketch.topology();
+    Map<LedgerName, List<HostId>> hosts = new TreeMap<>();
+    topology.names().forEach(ledger -> hosts.put(ledger, hostsCalled(ledger.value(), 3)));
+    return new Layout(topology, hosts, SMALL, Ladder.DEFAULT, Limits.DEFAULT);
+  }
+
+  public static List<HostId> hostsCalled(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(i -> new HostId(prefix + "/" + i)).toList();
+  }
+
+  /** Ledgers that are given the same hosts share their event loops, logs and faults. */
+  public Layout placing(String ledger, List<HostId> members) {
+    Map<LedgerName, List<HostId>> placed = new TreeMap<>(hosts);
+    placed.put(new LedgerName(ledger), members);
+    return new Layout(topology, placed, tuning, ladder, limits);
+  }
+
+  public Layout with(Tuning other) {
+    return new Layout(topology, hosts, other, ladder, limits);
+  }
+
+  public Layout with(Ladder other) {
+    return new Layout(topology, hosts, tuning, other, limits);
+  }
+
+  public Layout with(Limits other) {
+    return new Layout(topology, hosts, tuning, ladder, other);
+  }
+
+  public List<HostId> members(LedgerName ledger) {
+    return requireNonNull(hosts.get(ledger), () -> "no ledger is named " + ledger);
+  }
+
+  public LedgerConfig config(LedgerName ledger) {
+    LedgerKind kind = topology.member(ledger).kind();
+    Tree otherTree = kind.isIn(Tree.CASH) ? Tree.SECURITIES : Tree.CASH;
+    return new LedgerConfig(
+        ledger,
+        Role.valueOf(kind.name()),
+        branch(ledger, Tree.SECURITIES),
+        branch(ledger, Tree.CASH),
+        kind.isRoot() ? topology.root(otherTree) : null,
+        ladder,
+        limits);
+  }
+
+  List<HostConfig> hostConfigs() {
+    Map<HostId, List<ReplicaConfig>> replicas = new LinkedHashMap<>();
+    for (LedgerName ledger : topology.names()) {
+      LedgerConfig config = config(ledger);
+      Map<LedgerName, List<HostId>> neighbours = new TreeMap<>();
+      config.neighbours().forEach(neighbour -> neighbours.put(neighbour, members(neighbour)));
+      ReplicaConfig replica = new ReplicaConfig(config, members(ledger), neighbours);
+      for (HostId host : members(ledger)) {
+        replicas.computeIfAbsent(host, _ -> new ArrayList<>()).add(replica);
+      }
+    }
+    return replicas.entrySet().stream()
+        .map(host -> new HostConfig(host.getKey(), host.getValue(), tuning))
+        .toList();
+  }
+
+  private @Nullable Branch branch(LedgerName ledger, Tree tree) {
+    int depth = topology.depth(ledger, tree);
+    return depth == 0
+        ? null
+        : new Branch(topology.member(ledger).parent(tree), depth, topology.children(ledger, tree));
+  }
+}

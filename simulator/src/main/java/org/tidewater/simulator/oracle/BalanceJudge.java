@@ -1,0 +1,148 @@
+package org.tidewater.simulator.oracle;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.view.Balances;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.simulator.client.Party;
+import org.tidewater.simulator.client.Reading;
+import org.tidewater.simulator.world.Violation.Promise;
+
+/**
+ * Explains every balance that was read, once all outcomes are known. A fresh balance is the sum of
+ * every settlement acknowledged to either party before the read, and some of those under way.
+ */
+final class BalanceJudge {
+  /** Past this many settlements under way in one account, only their bounds are checked. */
+  private static final int MOST_FOR_EXACT_SUMS = 14;
+
+  private final Trust trust;
+  private final Postings postings;
+  private final Map<HashLock, Long> decidedMicros = new HashMap<>();
+
+  /** Omnibus accounts above a cheater, which can move them without any client's word. */
+  private final Set<AccountPath> aboveCheaters = new HashSet<>();
+
+  BalanceJudge(Topology topology, Trust trust, Collection<Party> parties, List<Sent> transcript) {
+    this.trust = trust;
+    this.postings = new Postings(topology, parties);
+    for (Sent sent : transcript) {
+      if (sent.message() instanceof Message.Settled settled) {
+        decidedMicros.putIfAbsent(settled.attempt().hash(), sent.micros());
+      }
+    }
+    for (LedgerName cheater : trust.cheaters()) {
+      for (Tree tree : Tree.values()) {
+        topology.route(cheater, tree).forEach(up -> aboveCheaters.add(AccountPath.omnibusOf(up)));
+      }
+    }
+  }
+
+  /** The last read of a run must show exactly what its clients were told. */
+  void judgeClosing(Reading reading) {
+    for (Postings.Pocket pocket : pockets(reading)) {
+      List<Postings.Posting> all = postings.at(reading.ledger()).getOrDefault(pocket, List.of());
+      long expected = sum(all.stream().filter(posting -> posting.party().isSettled()));
+      Balances.Holding found = reading.holding(pocket.account(), pocket.asset());
+      // A cheater can hand an honest party one leg for nothing, but can never take one.
+      long surplus = found.balance().units() - expected;
+      boolean right =
+          isExact(pocket, all) ? surplus == 0 : surplus >= 0 || pocket.account().isOmnibus();
+      if (!right || found.locked().units() != 0) {
+        throw Promise.NEVER_ONE_LEG.broken(
+            "%s ends with %s in %s, where the outcomes that clients were told add up to %s"
+                .formatted(reading.ledger(), found, pocket.account(), expected));
+      }
+    }
+  }
+
+  void judge(Reading reading) {
+    for (Postings.Pocket pocket : pockets(reading)) {
+      List<Postings.Posting> all = postings.at(reading.ledger()).getOrDefault(pocket, List.of());
+      if (isExact(pocket, all)) {
+        explain(reading, pocket, all);
+      }
+    }
+  }
+
+  private void explain(Reading reading, Postings.Pocket pocket, List<Postings.Posting> all) {
+    long certain = 0;
+    List<Long> possible = new ArrayList<>();
+    for (Postings.Posting posting : all) {
+      Party party = posting.party();
+      if (!party.isSettled()) {
+        continue;
+      }
+      if (reading.isFresh() && acknowledgedMicros(party) < reading.beganMicros()) {
+        certain += posting.change();
+      } else if (earliestMicros(party) <= reading.endedMicros()) {
+        possible.add(posting.change());
+      }
+    }
+    long found = reading.holding(pocket.account(), pocket.asset()).balance().units();
+    if (!isSumOfSome(found - certain, possible)) {
+      throw (reading.isFresh() ? Promise.FRESH_READS : Promise.CONSERVATION)
+          .broken(
+              "%s shows %s %s in %s, but %s was acknowledged before it and %s were under way"
+                  .formatted(reading, found, pocket.asset(), pocket.account(), certain, possible));
+    }
+  }
+
+  /** Every pocket that the read shows or should show. */
+  private Set<Postings.Pocket> pockets(Reading reading) {
+    Set<Postings.Pocket> pockets = new LinkedHashSet<>(postings.at(reading.ledger()).keySet());
+    for (Balances.Row row : reading.page().orElseThrow().accounts()) {
+      if (row.leaf()) {
+        row.holdings()
+            .forEach(held -> pockets.add(new Postings.Pocket(row.account(), held.asset())));
+      }
+    }
+    pockets.removeIf(pocket -> !reading.query().covers(pocket.asset()));
+    return pockets;
+  }
+
+  private boolean isExact(Postings.Pocket pocket, List<Postings.Posting> all) {
+    return trust.cheaters().isEmpty()
+        || (!aboveCheaters.contains(pocket.account())
+            && all.stream().allMatch(posting -> trust.isBeyondCheaters(posting.party())));
+  }
+
+  private static long acknowledgedMicros(Party party) {
+    long other = party.counterparty().map(Party::toldMicros).orElse(Party.NEVER);
+    return Math.min(party.toldMicros(), other);
+  }
+
+  /** No ledger books a deal before one has sent SETTLED, unless it is decided where it was sent. */
+  private long earliestMicros(Party party) {
+    return party.hash().map(decidedMicros::get).orElse(party.sentMicros());
+  }
+
+  private static long sum(Stream<Postings.Posting> postings) {
+    return postings.mapToLong(Postings.Posting::change).sum();
+  }
+
+  private static boolean isSumOfSome(long target, List<Long> changes) {
+    long least = changes.stream().mapToLong(change -> Math.min(change, 0)).sum();
+    long most = changes.stream().mapToLong(change -> Math.max(change, 0)).sum();
+    if (target < least || target > most) {
+      return false;
+    }
+    if (changes.isEmpty() || changes.size() > MOST_FOR_EXACT_SUMS) {
+      return true;
+    }
+    List<Long> rest = changes.subList(1, changes.size());
+    return isSumOfSome(target - changes.getFirst(), rest) || isSumOfSome(target, rest);
+  }
+}

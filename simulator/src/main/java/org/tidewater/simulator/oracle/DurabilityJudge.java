@@ -1,0 +1,69 @@
+package org.tidewater.simulator.oracle;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.simulator.client.History;
+import org.tidewater.simulator.client.Party;
+import org.tidewater.simulator.layout.Cluster;
+import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.Violation.Promise;
+
+/** Promise 3: what a client was told is on a majority's disks, and is never taken back. */
+final class DurabilityJudge implements History.Listener {
+  private final Cluster cluster;
+
+  DurabilityJudge(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @Override
+  public void telling(Party party, Instruction now) {
+    if (!party.mayExist() || !now.order().equals(party.order())) {
+      throw Promise.SAVED_ON_A_MAJORITY.broken("no request that is still open asked for " + now);
+    }
+    if (party.known().isEmpty()) {
+      checkDisks(party);
+      return;
+    }
+    Instruction before = party.known().get();
+    // Answers cross, so an open status may follow an outcome. Two outcomes never differ.
+    boolean bothFinal = before.status().isFinal() && now.status().isFinal();
+    if (!Objects.equals(before.hash(), now.hash()) || (bothFinal && !before.equals(now))) {
+      throw Promise.SAVED_ON_A_MAJORITY.broken(party + " was " + before + " and is now " + now);
+    }
+  }
+
+  @Override
+  public void lookedUp(Party party, Instruction before, Optional<Instruction> found) {
+    if (found.isEmpty() || (before.status().isFinal() && !found.get().status().isFinal())) {
+      throw Promise.SAVED_ON_A_MAJORITY.broken(
+          party + " was " + before.status() + ", and a later look-up found " + found);
+    }
+  }
+
+  /** For the end of a run, when the books must hold exactly what the client knows. */
+  void judge(Party party) {
+    Ledger books = cluster.books(party.ledger());
+    Instruction found = books.lookUp(History.client(party.ledger()), party.reference());
+    if (!party.known().equals(Optional.ofNullable(found))) {
+      throw Promise.SAVED_ON_A_MAJORITY.broken(
+          party + " was told " + party.known() + ", and its ledger ends with " + found);
+    }
+  }
+
+  /** A reference is stored as plain text, so it can be found without the log's own reader. */
+  private void checkDisks(Party party) {
+    List<Machine> group = cluster.group(party.ledger());
+    List<Machine> holders =
+        group.stream()
+            .filter(m -> m.isDiskSuspect() || m.drive().holdsDurably(party.reference().value()))
+            .toList();
+    if (holders.size() <= group.size() / 2) {
+      throw Promise.SAVED_ON_A_MAJORITY.broken(
+          party + " was acknowledged while it was synced only at " + holders);
+    }
+  }
+}

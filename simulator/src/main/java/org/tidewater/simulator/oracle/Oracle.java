@@ -1,0 +1,77 @@
+package org.tidewater.simulator.oracle;
+
+import java.util.List;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.simulator.client.History;
+import org.tidewater.simulator.client.Party;
+import org.tidewater.simulator.client.Reading;
+import org.tidewater.simulator.layout.Cluster;
+
+/** Watches a run from its start, and throws a {@link Violation} when a promise is broken. */
+public final class Oracle {
+  private final History history;
+  private final Topology topology;
+  private final Trust trust;
+  private final Transcript transcript;
+  private final OutcomeJudge outcomes;
+  private final DurabilityJudge durability;
+  private final PrivacyJudge privacy;
+  private final Ending ending;
+
+  public Oracle(Cluster cluster, History history) {
+    this.history = history;
+    topology = cluster.topology();
+    trust = new Trust(topology);
+    transcript = new Transcript(cluster.world());
+    outcomes = new OutcomeJudge(trust);
+    durability = new DurabilityJudge(cluster);
+    privacy = new PrivacyJudge(cluster);
+    ending = new Ending(cluster, history, trust);
+    Omnibuses omnibuses = new Omnibuses(trust);
+    transcript.listen(omnibuses::hear);
+    cluster.watch(transcript);
+    cluster.watch(privacy);
+    history.listen(durability);
+    history.listen(outcomes);
+    history.listen(new ConservationJudge(topology, trust, omnibuses));
+  }
+
+  public Trust trust() {
+    return trust;
+  }
+
+  public Transcript transcript() {
+    return transcript;
+  }
+
+  /**
+   * From now on an outcome after its deadline is a violation. For runs in which majorities hold.
+   */
+  public void demandDeadlines() {
+    outcomes.demandDeadlines();
+  }
+
+  /** Runs the healed network until every deal has ended and no record is left. */
+  public void awaitRest() {
+    ending.awaitRest();
+  }
+
+  /** The checks that need every outcome, given a last read of each protected ledger. */
+  public void judge(List<Reading> closing) {
+    ending.compareReplicas();
+    for (Party party : history.parties()) {
+      if (trust.protects(party.ledger())) {
+        durability.judge(party);
+        outcomes.judge(party);
+      }
+    }
+    BalanceJudge balances = new BalanceJudge(topology, trust, history.parties(), transcript.all());
+    closing.forEach(balances::judgeClosing);
+    for (Reading reading : history.readings()) {
+      if (reading.page().isPresent() && trust.protects(reading.ledger())) {
+        balances.judge(reading);
+      }
+    }
+    privacy.judgeDisks();
+  }
+}

@@ -1,0 +1,48 @@
+package org.tidewater.simulator.oracle;
+
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.simulator.client.History;
+import org.tidewater.simulator.client.Party;
+import org.tidewater.simulator.world.Timeline;
+import org.tidewater.simulator.world.Violation.Promise;
+
+/** Promises 1 and 2, on what the two parties of each deal were told. */
+final class OutcomeJudge implements History.Listener {
+  private final Trust trust;
+  private boolean deadlinesHold;
+
+  OutcomeJudge(Trust trust) {
+    this.trust = trust;
+  }
+
+  void demandDeadlines() {
+    deadlinesHold = true;
+  }
+
+  @Override
+  public void finished(Party party) {
+    if (!(party.order() instanceof Order.Settle settle) || !trust.protects(party.ledger())) {
+      return;
+    }
+    long lateMillis = Timeline.wallMillisAt(party.toldMicros()) - settle.deadline().epochMillis();
+    if (deadlinesHold && lateMillis > 0) {
+      throw Promise.BY_THE_DEADLINE.broken(party + " ended " + lateMillis + " ms late");
+    }
+    if (party.counterparty().flatMap(Party::outcome).isPresent()) {
+      judge(party);
+    }
+  }
+
+  /** For when neither party is waiting for anything. */
+  void judge(Party party) {
+    Party other = party.counterparty().orElse(party);
+    if (trust.isBeyondCheaters(party) && party.isSettled() != other.isSettled()) {
+      throw Promise.NEVER_ONE_LEG.broken(describe(party) + " and " + describe(other));
+    }
+  }
+
+  private static String describe(Party party) {
+    return party + " is " + party.outcome().map(Status::name).orElse("not instructed");
+  }
+}

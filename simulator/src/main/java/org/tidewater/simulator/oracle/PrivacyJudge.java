@@ -1,0 +1,76 @@
+package org.tidewater.simulator.oracle;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.config.ReplicaConfig;
+import org.tidewater.replica.port.HostId;
+import org.tidewater.simulator.client.History;
+import org.tidewater.simulator.layout.Cluster;
+import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.Violation.Promise;
+
+/**
+ * Promise 6: no packet, file or log line at a machine holds another ledger's marker, or the name of
+ * a ledger that is not a neighbour.
+ */
+final class PrivacyJudge implements Machine.Watcher {
+  /** A shorter name would turn up by chance among hashes and checksums. */
+  private static final int SHORTEST_NAME = 7;
+
+  private final Map<Machine, List<String>> forbidden = new LinkedHashMap<>();
+
+  PrivacyJudge(Cluster cluster) {
+    for (Machine machine : cluster.machines()) {
+      forbidden.put(machine, forbiddenAt(machine, cluster.topology().names()));
+    }
+  }
+
+  private static List<String> forbiddenAt(Machine machine, List<LedgerName> ledgers) {
+    List<String> allowed = new ArrayList<>();
+    for (ReplicaConfig replica : machine.config().replicas()) {
+      allowed.add(History.marker(replica.name()));
+      replica.neighbours().keySet().forEach(neighbour -> allowed.add(neighbour.value()));
+    }
+    Predicate<String> isSecret = text -> allowed.stream().noneMatch(known -> known.contains(text));
+    // A marker holds its ledger's name, so it is needed only where the name itself will not do.
+    return ledgers.stream()
+        .map(ledger ->
+            ledger.value().length() >= SHORTEST_NAME && isSecret.test(ledger.value())
+                ? ledger.value()
+                : History.marker(ledger))
+        .filter(isSecret)
+        .toList();
+  }
+
+  @Override
+  public void received(Machine machine, HostId from, byte[] packet) {
+    check(machine, "a packet", new String(packet, StandardCharsets.ISO_8859_1));
+  }
+
+  @Override
+  public void logged(Machine machine, String line) {
+    check(machine, "a log line", line);
+    if (line.contains(History.MARKER_PREFIX)) {
+      throw Promise.PRIVACY.broken(machine + " logged an account or a reference: " + line);
+    }
+  }
+
+  void judgeDisks() {
+    for (Machine machine : forbidden.keySet()) {
+      machine.drive().contents().forEach((name, text) -> check(machine, "file " + name, text));
+    }
+  }
+
+  private void check(Machine machine, String where, String text) {
+    for (String secret : forbidden.getOrDefault(machine, List.of())) {
+      if (text.contains(secret)) {
+        throw Promise.PRIVACY.broken(where + " at " + machine + " holds \"" + secret + "\"");
+      }
+    }
+  }
+}

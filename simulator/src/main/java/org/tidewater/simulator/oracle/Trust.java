@@ -1,0 +1,50 @@
+package org.tidewater.simulator.oracle;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.simulator.client.Party;
+
+/** Who cheats, and so to whom each promise is still owed. */
+public final class Trust {
+  private final Topology topology;
+  private final Set<LedgerName> cheaters = new TreeSet<>();
+  private final Set<HashLock> leaked = new HashSet<>();
+
+  Trust(Topology topology) {
+    this.topology = topology;
+  }
+
+  public void addCheater(LedgerName ledger) {
+    cheaters.add(ledger);
+  }
+
+  /** Notes that cheaters know a hash, which lets them take either side of its deal. */
+  public void leak(HashLock hash) {
+    leaked.add(hash);
+  }
+
+  Set<LedgerName> cheaters() {
+    return cheaters;
+  }
+
+  /** Whether the ledger and all its ancestors follow the protocol. */
+  public boolean protects(LedgerName ledger) {
+    return cheaters.isEmpty()
+        || (Collections.disjoint(cheaters, topology.route(ledger, Tree.SECURITIES))
+            && Collections.disjoint(cheaters, topology.route(ledger, Tree.CASH)));
+  }
+
+  /** Whether no cheater can take part in this party's deal. */
+  public boolean isBeyondCheaters(Party party) {
+    return Stream.concat(Stream.of(party), party.counterparty().stream())
+        .allMatch(
+            side -> protects(side.ledger()) && side.hash().filter(leaked::contains).isEmpty());
+  }
+}

@@ -1,0 +1,170 @@
+package org.tidewater.simulator.seed;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.simulator.Simulation;
+import org.tidewater.simulator.fault.Fault;
+import org.tidewater.simulator.fault.Faults;
+import org.tidewater.simulator.layout.Cluster;
+import org.tidewater.simulator.oracle.Sent;
+import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Machine;
+
+/** Draws a seeded run's faults, and when each starts and ends. */
+final class Nemesis {
+  /** The ladder allows for two failovers in one descent, so waves of them come no closer. */
+  private static final int WAVE_GAP_MILLIS = 3_000;
+
+  private static final int AMBUSH_MILLIS = 1_000;
+
+  /** The steps of a deal at which a fault is most likely to do harm. */
+  private static final List<Class<? extends Message>> DELICATE =
+      List.of(
+          Message.Ready.class,
+          Message.Lock.class,
+          Message.Locked.class,
+          Message.Claim.class,
+          Message.Decided.class,
+          Message.Settled.class);
+
+  /** A fault that waits for a ledger to send a certain message. */
+  private record Ambush(Class<? extends Message> type, Consumer<LedgerName> strike) {}
+
+  private final Simulation simulation;
+  private final Cluster cluster;
+  private final Faults faults;
+  private final Dice dice;
+  private final Strikes strikes;
+  private final List<Ambush> ambushes = new ArrayList<>();
+
+  Nemesis(Simulation simulation, Dice dice) {
+    this.simulation = simulation;
+    this.cluster = simulation.cluster();
+    this.faults = simulation.faults();
+    this.dice = dice;
+    this.strikes = new Strikes(simulation, dice);
+    simulation.oracle().transcript().listen(this::spring);
+  }
+
+  /** Never leaves a ledger without a caught-up majority. Returns how long it goes on. */
+  long strikeMinorities(int lastDeadlineMillis) {
+    skewClocks((int) cluster.layout().ladder().skewMillis() / 2);
+    List<Function<Machine, Fault>> repertoire = someOf(strikes.onOneMachine());
+    int gapMillis = WAVE_GAP_MILLIS + AMBUSH_MILLIS;
+    for (int at = dice.nextInt(2_000); at < lastDeadlineMillis - gapMillis; at += gapMillis) {
+      ambush(at, ledger -> wave(ledger, repertoire));
+    }
+    return lastDeadlineMillis;
+  }
+
+  /** Returns how long it goes on. */
+  long strikeAnything(int busyMillis, int lastDeadlineMillis) {
+    skewClocks(dice.pick(List.of(0, 100, 3_000)));
+    List<Function<LedgerName, Fault>> repertoire = new ArrayList<>(strikes.onOneLedger());
+    strikes
+        .onOneMachine()
+        .forEach(strike -> repertoire.add(ledger -> strike.apply(victim(ledger))));
+    List<Function<LedgerName, Fault>> chosen = someOf(repertoire);
+    int longestMillis = dice.pick(List.of(1_000, 5_000, 15_000));
+    for (int left = dice.between(3, 40); left > 0; left--) {
+      ambush(
+          dice.nextInt(dice.percent(80) ? busyMillis : lastDeadlineMillis - 2 * AMBUSH_MILLIS),
+          ledger -> healAfter(dice.pick(chosen).apply(ledger), dice.anyScale(5, longestMillis)));
+    }
+    if (dice.percent(30)) {
+      after(dice.nextInt(busyMillis), this::clogOneByOne);
+    }
+    if (dice.percent(20)) {
+      faults.spoil(cluster.machines(), strikes.weather(10));
+    }
+    if (dice.percent(40)) {
+      // Healed only with everything else, when every deadline has passed.
+      ambush(dice.nextInt(busyMillis), strikes::outage);
+      return lastDeadlineMillis + dice.between(100, 8_000);
+    }
+    return lastDeadlineMillis;
+  }
+
+  /** A run that leaves some kinds of fault out reaches states that the full mix would disturb. */
+  private <T> List<T> someOf(List<T> kinds) {
+    return dice.shuffled(kinds).subList(0, dice.between(2, kinds.size()));
+  }
+
+  private void wave(LedgerName first, List<Function<Machine, Fault>> repertoire) {
+    LedgerName ledger = first;
+    for (int left = dice.between(1, 8); left > 0; left--) {
+      Machine machine = victim(ledger);
+      if (!faults.hasFailed(machine) && cluster.tolerates(machine, faults::hasFailed)) {
+        healAfter(dice.pick(repertoire).apply(machine), dice.anyScale(20, 10_000));
+      }
+      ledger = dice.percent(30) ? ledger : anyLedger();
+    }
+  }
+
+  /** Blocks wires one after another, and then frees them in another order. */
+  private void clogOneByOne() {
+    int count = dice.between(3, 20);
+    int gapMillis = (int) dice.anyScale(2, 300);
+    List<Integer> turns = dice.shuffled(IntStream.range(0, count).boxed().toList());
+    for (int i = 0; i < count; i++) {
+      long heldMillis = (long) (count - i + turns.get(i)) * gapMillis;
+      after((long) i * gapMillis, () -> healAfter(strikes.clog(anyLedger()), heldMillis));
+    }
+  }
+
+  private void skewClocks(int mostMillis) {
+    for (Machine machine : cluster.machines()) {
+      if (mostMillis > 0 && dice.nextBoolean()) {
+        faults.shiftClock(machine, dice.between(-mostMillis, mostMillis));
+      }
+    }
+  }
+
+  /** Strikes at one end of the next delicate message, or anywhere if none comes soon. */
+  private void ambush(long millis, Consumer<LedgerName> strike) {
+    Ambush ambush = new Ambush(dice.pick(DELICATE), strike);
+    after(millis, () -> ambushes.add(ambush));
+    after(
+        millis + (dice.percent(70) ? AMBUSH_MILLIS : 0),
+        () -> {
+          if (ambushes.remove(ambush)) {
+            strike.accept(anyLedger());
+          }
+        });
+  }
+
+  private void spring(Sent sent) {
+    for (Ambush ambush : List.copyOf(ambushes)) {
+      if (ambush.type.isInstance(sent.message()) && dice.percent(15)) {
+        ambushes.remove(ambush);
+        LedgerName ledger = dice.nextBoolean() ? sent.from() : sent.to();
+        after(dice.nextInt(4), () -> ambush.strike.accept(ledger));
+      }
+    }
+  }
+
+  private Machine victim(LedgerName ledger) {
+    Machine any = dice.pick(cluster.group(ledger));
+    return dice.percent(60) ? cluster.leader(ledger).orElse(any) : any;
+  }
+
+  private LedgerName anyLedger() {
+    return dice.percent(20)
+        ? cluster.topology().root(dice.pick(List.of(Tree.values())))
+        : dice.pick(cluster.topology().names());
+  }
+
+  private void healAfter(Fault fault, long millis) {
+    after(millis, fault::heal);
+  }
+
+  private void after(long millis, Runnable action) {
+    simulation.world().timeline().afterMillis(millis, action);
+  }
+}

@@ -1,0 +1,118 @@
+package org.tidewater.simulator.seed;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.tidewater.harness.topology.LedgerKind;
+import org.tidewater.harness.topology.Member;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.simulator.Simulation;
+import org.tidewater.simulator.client.Deal;
+import org.tidewater.simulator.layout.Layout;
+import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Trace;
+import org.tidewater.simulator.world.Violation.Promise;
+
+/** One seed's run: build, fund, trade under faults, heal, trade once more, and judge. */
+public final class SeedRun {
+  private final Dice dice;
+  private final boolean minorityOnly;
+  private final Simulation simulation;
+
+  public SeedRun(long seed) {
+    dice = new Dice(seed).fork("plan");
+    minorityOnly = dice.percent(30);
+    Layout layout = Shapes.draw(dice.fork("shape"));
+    if (!minorityOnly && dice.percent(15)) {
+      layout = layout.with(Shapes.tightLimits(dice));
+    }
+    simulation = new Simulation(layout, seed);
+  }
+
+  /** For adding watchers before the run, and for looking at it afterwards. */
+  public Simulation simulation() {
+    return simulation;
+  }
+
+  /** Throws a {@link Violation} if a promise is broken. */
+  public Tally run() {
+    describe();
+    simulation.boot();
+    Holders holders = new Holders(simulation.cluster().topology(), dice.fork("holders"));
+    holders.fund(simulation);
+    int fundingDeals = simulation.history().deals().size();
+
+    Traffic traffic = new Traffic(simulation, holders, dice.fork("traffic"));
+    traffic.schedule();
+    new Readers(simulation, dice.fork("readers")).schedule();
+    simulation.runFor(unleashFaults());
+    simulation.heal();
+    if (minorityOnly) {
+      traffic.sureDeals().forEach(this::demandSettled);
+    }
+    List<Deal> deals = simulation.history().deals();
+    Tally tally = tally(deals.subList(fundingDeals, deals.size()));
+
+    tradeAgain(traffic);
+    simulation.finish();
+    return tally;
+  }
+
+  /** Returns how long they last. */
+  private long unleashFaults() {
+    Nemesis nemesis = new Nemesis(simulation, dice.fork("nemesis"));
+    if (minorityOnly) {
+      simulation.oracle().demandDeadlines();
+      return nemesis.strikeMinorities(Traffic.LAST_DEADLINE_MILLIS);
+    }
+    return nemesis.strikeAnything(Traffic.BUSY_MILLIS, Traffic.LAST_DEADLINE_MILLIS);
+  }
+
+  private void tradeAgain(Traffic traffic) {
+    List<LedgerName> parties =
+        dice.shuffled(simulation.cluster().topology().names(LedgerKind.INSTITUTION));
+    Deal deal = traffic.tradeNow(parties.getFirst(), parties.getLast());
+    simulation.runFor(1);
+    simulation.heal();
+    demandSettled(deal);
+  }
+
+  private void demandSettled(Deal deal) {
+    if (simulation.oracle().trust().isBeyondCheaters(deal.maker()) && !deal.isSettled()) {
+      throw Promise.PROGRESS.broken(deal + " was funded and in good time, and did not settle");
+    }
+  }
+
+  private Tally tally(List<Deal> deals) {
+    long settlements = deals.stream().filter(Deal::isSettled).count();
+    long refunds =
+        deals.stream()
+            .filter(deal -> deal.maker().outcome().isPresent() && !deal.maker().isSettled())
+            .count();
+    long refundedAttempts =
+        simulation.oracle().transcript().all().stream()
+            .flatMap(s ->
+                s.message() instanceof Message.Refunded m ? Stream.of(m.attempt()) : Stream.empty())
+            .distinct()
+            .count();
+    long reads = simulation.history().readings().stream().filter(r -> r.page().isPresent()).count();
+    return new Tally(
+        1,
+        minorityOnly ? 1 : 0,
+        settlements,
+        refunds,
+        refundedAttempts,
+        reads,
+        simulation.faults().counts());
+  }
+
+  private void describe() {
+    Trace trace = simulation.world().trace();
+    Layout layout = simulation.cluster().layout();
+    trace.note(() -> minorityOnly ? "only minorities fail" : "anything may fail");
+    trace.note(() -> layout.tuning() + " " + layout.limits());
+    for (Member member : layout.topology().members()) {
+      trace.note(() -> member + " on " + layout.members(member.name()));
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package org.tidewater.simulator.seed;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.simulator.Simulation;
+import org.tidewater.simulator.fault.Fault;
+import org.tidewater.simulator.fault.Faults;
+import org.tidewater.simulator.layout.Cluster;
+import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Drive;
+import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.Weather;
+
+/** The faults that a seeded run draws from, each with sizes of its own drawing. */
+final class Strikes {
+  private static final int LONGEST_GROUP_JUMP_MILLIS = 15_000;
+
+  private final Simulation simulation;
+  private final Cluster cluster;
+  private final Faults faults;
+  private final Dice dice;
+  private final Map<Machine, Drive.Backup> backups = new HashMap<>();
+
+  /** Clocks that have been wrong by minutes or years, which only a minority's ever are. */
+  private final Set<Machine> wildClocks = new HashSet<>();
+
+  private boolean groupJumped;
+
+  Strikes(Simulation simulation, Dice dice) {
+    this.simulation = simulation;
+    this.cluster = simulation.cluster();
+    this.faults = simulation.faults();
+    this.dice = dice;
+    for (Machine machine : cluster.machines()) {
+      Runnable backUp = () -> backups.put(machine, machine.drive().backUp());
+      backUp.run();
+      simulation.world().timeline().afterMillis(dice.nextInt(Traffic.BUSY_MILLIS), backUp);
+    }
+  }
+
+  List<Function<Machine, Fault>> onOneMachine() {
+    return List.of(
+        faults::kill,
+        faults::cutPower,
+        machine ->
+            faults.crashAtOperation(machine, operations(), List.of(machine), dice.percent(75)),
+        this::pauseUnderReader,
+        faults::fillDisk,
+        this::loseDisk,
+        faults::isolate,
+        machine -> oneWay(List.of(machine), cluster.machines()),
+        this::jumpClock);
+  }
+
+  List<Function<LedgerName, Fault>> onOneLedger() {
+    return List.of(
+        faults::cutPower,
+        this::cutPowerMidWrite,
+        this::cutPowerAndLoseDisk,
+        this::crashWhileRecovering,
+        faults::isolate,
+        ledger -> faults.cut(ledger, neighbour(ledger)),
+        ledger -> oneWay(cluster.group(ledger), cluster.group(neighbour(ledger))),
+        ledger -> oneWay(List.of(member(ledger)), List.of(member(ledger))),
+        this::clog,
+        ledger -> faults.spoil(cluster.group(ledger), weather(50)),
+        ledger -> faults.slowDisk(member(ledger), (int) dice.anyScale(5_000, 500_000)),
+        this::jumpClocks);
+  }
+
+  /** Takes a ledger or one of its links away. */
+  void outage(LedgerName ledger) {
+    Topology topology = cluster.topology();
+    switch (dice.nextInt(6)) {
+      case 0 -> faults.cut(topology.root(Tree.SECURITIES), topology.root(Tree.CASH));
+      case 1 -> faults.isolate(ledger);
+      case 2 -> faults.cut(ledger, neighbour(ledger));
+      case 3 -> oneWay(cluster.group(ledger), cluster.group(neighbour(ledger)));
+      case 4 -> cluster.group(ledger).forEach(faults::pause);
+      default -> faults.cutPower(ledger);
+    }
+  }
+
+  /** One direction of a link, or all that one replica sends to its peers. */
+  Fault clog(LedgerName ledger) {
+    return dice.nextBoolean()
+        ? faults.clog(cluster.group(ledger), cluster.group(neighbour(ledger)))
+        : faults.clog(List.of(member(ledger)), dice.shuffled(cluster.group(ledger)).subList(0, 2));
+  }
+
+  Weather weather(int worstPercent) {
+    return new Weather(
+        dice.nextInt(worstPercent),
+        dice.nextInt(worstPercent),
+        dice.nextInt(worstPercent),
+        (int) dice.anyScale(10, 10_000));
+  }
+
+  /** The reads are the first thing that it sees on waking, when it may still think it leads. */
+  private Fault pauseUnderReader(Machine machine) {
+    Fault pause = faults.pause(machine);
+    LedgerName ledger = dice.pick(machine.config().replicas()).name();
+    for (int left = 3; left > 0; left--) {
+      after(dice.nextInt(4_000), () -> simulation.clients().read(ledger, machine, null));
+    }
+    return pause;
+  }
+
+  /** No protocol survives a majority's disks, so past a minority this only cuts the power. */
+  private Fault loseDisk(Machine machine) {
+    if (!cluster.tolerates(machine, Machine::isDiskSuspect)) {
+      return faults.cutPower(machine);
+    }
+    return switch (dice.nextInt(3)) {
+      case 0 -> faults.emptyDisk(machine);
+      case 1 -> faults.corruptDisk(machine);
+      default -> faults.oldDisk(machine, requireNonNull(backups.get(machine)));
+    };
+  }
+
+  private Fault cutPowerMidWrite(LedgerName ledger) {
+    return faults.crashAtOperation(member(ledger), operations(), cluster.group(ledger), true);
+  }
+
+  private Fault cutPowerAndLoseDisk(LedgerName ledger) {
+    Fault cut = faults.cutPower(ledger);
+    for (int left = cluster.group(ledger).size() / 2; left > 0; left--) {
+      after(dice.anyScale(1, 2_000), loseDisk(member(ledger))::heal);
+    }
+    return cut;
+  }
+
+  private Fault crashWhileRecovering(LedgerName ledger) {
+    Machine machine = member(ledger);
+    Fault first = dice.nextBoolean() ? faults.kill(machine) : loseDisk(machine);
+    Fault second = faults.crashAtOperation(machine, operations(), List.of(machine), true);
+    first.heal();
+    return second;
+  }
+
+  private Fault jumpClock(Machine machine) {
+    if (!cluster.tolerates(machine, wildClocks::contains)) {
+      return faults.pause(machine);
+    }
+    wildClocks.add(machine);
+    long millis = dice.anyScale(2_000, 100_000_000_000L);
+    return faults.shiftClock(machine, dice.percent(70) ? millis : -millis);
+  }
+
+  /** All of a ledger's clocks agree on a wrong time. */
+  private Fault jumpClocks(LedgerName ledger) {
+    int most = groupJumped ? LONGEST_GROUP_JUMP_MILLIS / 20 : LONGEST_GROUP_JUMP_MILLIS;
+    groupJumped = true;
+    int millis = dice.between(-most, most);
+    return Fault.allOf(
+        cluster.group(ledger).stream().map(m -> faults.shiftClock(m, millis)).toList());
+  }
+
+  private Fault oneWay(List<Machine> side, List<Machine> other) {
+    return dice.nextBoolean() ? faults.cutOneWay(side, other) : faults.cutOneWay(other, side);
+  }
+
+  private int operations() {
+    return (int) dice.anyScale(1, 80);
+  }
+
+  private Machine member(LedgerName ledger) {
+    return dice.pick(cluster.group(ledger));
+  }
+
+  private LedgerName neighbour(LedgerName ledger) {
+    return dice.pick(List.copyOf(cluster.layout().config(ledger).neighbours()));
+  }
+
+  private void after(long millis, Runnable action) {
+    simulation.world().timeline().afterMillis(millis, action);
+  }
+}

@@ -1,0 +1,180 @@
+package org.tidewater.simulator.seed;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.tidewater.harness.topology.LedgerKind;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.simulator.Simulation;
+import org.tidewater.simulator.client.Clients;
+import org.tidewater.simulator.client.Deal;
+import org.tidewater.simulator.client.Party;
+import org.tidewater.simulator.client.Stake;
+import org.tidewater.simulator.world.Dice;
+
+/** Draws what clients do in a seeded run, and schedules it. */
+final class Traffic {
+  /** How long clients keep starting new work. */
+  static final int BUSY_MILLIS = 10_000;
+
+  /** No deadline is later than this, counted from the start of the traffic. */
+  static final int LAST_DEADLINE_MILLIS = 26_000;
+
+  /** So many sellers instruct before any buyer does, and so their trades all overlap. */
+  private static final int OVERLAPPING_TRADES = 50;
+
+  private static final int FIRST_BUYER_MILLIS = 600;
+
+  /** The ladder promises that a funded trade instructed this long before its deadline settles. */
+  private static final int AMPLE_MILLIS = 10_000;
+
+  private final Simulation simulation;
+  private final Clients clients;
+  private final Topology topology;
+  private final Holders holders;
+  private final Dice dice;
+  private final List<LedgerName> institutions;
+  private final List<Integer> rushes;
+  private final List<Deal> sure = new ArrayList<>();
+
+  Traffic(Simulation simulation, Holders holders, Dice dice) {
+    this.simulation = simulation;
+    this.clients = simulation.clients();
+    this.topology = simulation.cluster().topology();
+    this.holders = holders;
+    this.dice = dice;
+    this.institutions = topology.names(LedgerKind.INSTITUTION);
+    this.rushes = dice.ints(dice.between(3, 12), FIRST_BUYER_MILLIS, BUSY_MILLIS).boxed().toList();
+  }
+
+  void schedule() {
+    for (int i = 0; i < OVERLAPPING_TRADES; i++) {
+      trade(dice.nextInt(FIRST_BUYER_MILLIS / 2), false);
+    }
+    for (int left = dice.between(5, 20); left > 0; left--) {
+      trade(moment(), dice.percent(50));
+    }
+    for (int left = dice.between(5, 15); left > 0; left--) {
+      transfer();
+    }
+    for (int left = dice.between(3, 10); left > 0; left--) {
+      bookEntry();
+    }
+  }
+
+  /** Deals that are funded, wanted by both parties and in good time, and so should settle. */
+  List<Deal> sureDeals() {
+    return sure;
+  }
+
+  /** A sure trade that both parties instruct now. */
+  Deal tradeNow(LedgerName seller, LedgerName buyer) {
+    Deal deal = agreeTrade(seller, buyer, true, simulation.deadlineIn(AMPLE_MILLIS));
+    clients.instruct(deal);
+    return deal;
+  }
+
+  private void trade(int makerMillis, boolean hurried) {
+    LedgerName seller = dice.pick(institutions);
+    LedgerName buyer = dice.pick(institutions);
+    if (buyer.equals(seller)) {
+      buyer = dice.pick(institutions);
+    }
+    boolean funded = dice.percent(70);
+    int deadlineMillis = deadlineMillis(makerMillis, hurried);
+    Deal deal = agreeTrade(seller, buyer, funded, simulation.deadlineIn(deadlineMillis));
+    perform(deal, makerMillis, deadlineMillis, funded);
+  }
+
+  private Deal agreeTrade(LedgerName seller, LedgerName buyer, boolean funded, Deadline deadline) {
+    Leg securities = holders.leg(Tree.SECURITIES);
+    Leg cash = holders.leg(Tree.CASH);
+    Function<LedgerName, Stake> stake =
+        ledger ->
+            new Stake(
+                ledger,
+                holders.split(ledger, securities, funded),
+                holders.split(ledger, cash, funded),
+                dice.between(0, Order.Settle.MAX_PRIORITY));
+    return clients.agree(stake.apply(seller), stake.apply(buyer), deadline);
+  }
+
+  /** Between any two ledgers of one tree. A root's own accounts start empty. */
+  private void transfer() {
+    Leg leg = holders.leg(dice.pick(List.of(Tree.values())));
+    List<LedgerName> ledgers = dice.shuffled(ledgersIn(leg.tree()));
+    LedgerName payer = ledgers.getFirst();
+    LedgerName receiver = ledgers.getLast();
+    boolean funded = dice.percent(70) && topology.depth(payer, leg.tree()) > 1;
+    int makerMillis = moment();
+    int deadlineMillis = deadlineMillis(makerMillis, dice.percent(20));
+    Deal deal =
+        clients.agree(
+            Stake.of(payer, holders.split(payer, leg, funded)),
+            Stake.of(receiver, holders.split(receiver, leg, false)),
+            simulation.deadlineIn(deadlineMillis));
+    perform(deal, makerMillis, deadlineMillis, funded);
+  }
+
+  /** A move, an issue or a redemption, some of which are refused. */
+  private void bookEntry() {
+    Leg leg = holders.leg(dice.pick(List.of(Tree.values())));
+    LedgerName ledger = dice.pick(ledgersIn(leg.tree()));
+    AccountPath account = holders.account(ledger);
+    Order order = new Order.Move(account, holders.account(ledger), leg);
+    if (topology.depth(ledger, leg.tree()) == 1) {
+      order = dice.percent(70) ? new Order.Issue(account, leg) : new Order.Redeem(account, leg);
+    }
+    instructAt(moment(), clients.prepare(ledger, order));
+  }
+
+  private void perform(Deal deal, int makerMillis, int deadlineMillis, boolean funded) {
+    instructAt(makerMillis, deal.maker());
+    if (dice.percent(6)) {
+      return; // The other party never comes.
+    }
+    int takerMillis = Math.max(makerMillis, moment());
+    instructAt(takerMillis, deal.taker());
+    if (dice.percent(10)) {
+      Party regretful = dice.nextBoolean() ? deal.maker() : deal.taker();
+      at(takerMillis + dice.anyScale(1, 2_000) - 20, () -> clients.cancel(regretful));
+    } else if (funded && deadlineMillis - takerMillis >= AMPLE_MILLIS + BUSY_MILLIS / 2) {
+      sure.add(deal);
+    }
+  }
+
+  private void instructAt(int millis, Party party) {
+    long patienceMillis = dice.percent(15) ? dice.anyScale(1, 20) : 1_000;
+    at(millis, () -> clients.instruct(party, patienceMillis));
+    if (dice.percent(10)) {
+      // The same instruction again, long after the first was answered.
+      at(millis + dice.anyScale(10, 15_000), () -> clients.instruct(party));
+    }
+  }
+
+  /** A hurried deadline is near the limit of what the ladder admits, on either side of it. */
+  private int deadlineMillis(int makerMillis, boolean hurried) {
+    return hurried
+        ? makerMillis + dice.between(6_000, 9_000)
+        : dice.between(BUSY_MILLIS + 6_000, LAST_DEADLINE_MILLIS);
+  }
+
+  /** Work comes in rushes, so that many deals are in mid-flight together. */
+  private int moment() {
+    return dice.pick(rushes) + (int) dice.anyScale(1, 400);
+  }
+
+  private List<LedgerName> ledgersIn(Tree tree) {
+    return topology.names().stream().filter(name -> topology.depth(name, tree) > 0).toList();
+  }
+
+  private void at(long millis, Runnable action) {
+    simulation.world().timeline().afterMillis(millis, action);
+  }
+}

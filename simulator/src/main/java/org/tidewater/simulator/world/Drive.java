@@ -1,0 +1,122 @@
+package org.tidewater.simulator.world;
+
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** A machine's storage, which outlives its processes. */
+public final class Drive {
+  /** What was durable at some moment. */
+  public static final class Backup {
+    private final SortedMap<String, StoredFile> files = new TreeMap<>();
+
+    private Backup() {}
+  }
+
+  private final Dice dice;
+  private final SortedMap<String, StoredFile> files = new TreeMap<>();
+
+  /** Files whose directory entry is not durable yet. */
+  private final Set<String> newNames = new TreeSet<>();
+
+  private boolean full;
+  private int harmedWrites;
+
+  Drive(Dice dice) {
+    this.dice = dice;
+  }
+
+  public Backup backUp() {
+    Backup backup = new Backup();
+    files.forEach((name, file) -> backup.files.put(name, file.durableCopy()));
+    return backup;
+  }
+
+  public void restore(Backup backup) {
+    wipe();
+    backup.files.forEach((name, file) -> files.put(name, file.durableCopy()));
+  }
+
+  public void wipe() {
+    files.clear();
+    newNames.clear();
+  }
+
+  /** Damages or removes one file, if there is any. */
+  public void corrupt() {
+    List<String> names = files.keySet().stream().filter(name -> open(name).size() > 0).toList();
+    if (names.isEmpty()) {
+      return;
+    }
+    String victim = dice.pick(names);
+    if (dice.percent(15)) {
+      delete(victim);
+    } else {
+      open(victim).corrupt(dice);
+    }
+  }
+
+  /** While it is full, a write stores only some of its bytes and then fails. */
+  public void setFull(boolean full) {
+    this.full = full;
+  }
+
+  /** How many unsynced writes have been lost or torn. */
+  public int harmedWrites() {
+    return harmedWrites;
+  }
+
+  /** Whether a file that would survive a power cut holds this text. */
+  public boolean holdsDurably(String text) {
+    return files.entrySet().stream()
+        .anyMatch(file ->
+            !newNames.contains(file.getKey()) && file.getValue().durableText().contains(text));
+  }
+
+  /** Each file's synced bytes, one character each. */
+  public SortedMap<String, String> contents() {
+    SortedMap<String, String> contents = new TreeMap<>();
+    files.forEach((name, file) -> contents.put(name, file.durableText()));
+    return contents;
+  }
+
+  boolean isFull() {
+    return full;
+  }
+
+  void losePower() {
+    Predicate<String> undone = name -> newNames.contains(name) && dice.nextBoolean();
+    files.keySet().removeIf(undone);
+    newNames.clear();
+    files.values().forEach(file -> harmedWrites += file.losePower(dice));
+  }
+
+  List<String> list() {
+    return dice.shuffled(files.keySet());
+  }
+
+  StoredFile open(String name) {
+    if (!files.containsKey(name)) {
+      newNames.add(name);
+    }
+    return files.computeIfAbsent(name, _ -> new StoredFile());
+  }
+
+  boolean rename(String from, String to) {
+    StoredFile file = files.get(from);
+    if (file != null) {
+      delete(from);
+      delete(to);
+      files.put(to, file);
+    }
+    return file != null;
+  }
+
+  void delete(String name) {
+    files.remove(name);
+    newNames.remove(name);
+  }
+}

@@ -1,0 +1,178 @@
+package org.tidewater.simulator.world;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.replica.Host;
+import org.tidewater.replica.port.Background;
+import org.tidewater.replica.port.Clock;
+import org.tidewater.replica.port.HostId;
+import org.tidewater.replica.port.Network;
+import org.tidewater.replica.port.Observer;
+import org.tidewater.replica.port.Ports;
+import org.tidewater.simulator.world.Violation.Promise;
+
+/** One life of a real host on a machine, from its start to its crash, and its event loop. */
+final class HostProcess implements Clock, Network, Background, Observer {
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final int TURN_MICROS = 20;
+
+  private final Machine machine;
+  private final World world;
+  private final Timeline timeline;
+  private final Dice dice;
+  private final Dice backgroundDice;
+  private final long monotonicOffsetMillis;
+  private final Queue<Runnable> inputs = new ArrayDeque<>();
+  private @Nullable Host host;
+  private boolean alive = true;
+  private boolean haltExpected;
+  private boolean inTurn;
+  private long busyUntilMicros;
+  private long wakeMicros = NEVER;
+
+  HostProcess(Machine machine, World world, Dice dice) {
+    this.machine = machine;
+    this.world = world;
+    this.timeline = world.timeline();
+    this.dice = dice;
+    this.backgroundDice = dice.fork("background");
+    this.monotonicOffsetMillis = dice.nextInt(1_000_000);
+  }
+
+  void open() {
+    MountedDisk disk = new MountedDisk(machine.drive(), this, world.trace());
+    try {
+      host = Host.open(machine.config(), new Ports(this, this, disk, dice::fork, this, this));
+    } catch (IOException | RuntimeException e) {
+      halted(e);
+    }
+    wake();
+  }
+
+  @Nullable Host host() {
+    return host;
+  }
+
+  boolean isAlive() {
+    return alive;
+  }
+
+  void die() {
+    alive = false;
+  }
+
+  void input(Runnable input) {
+    inputs.add(input);
+    wake();
+  }
+
+  /** Turns as soon as the loop is free. What arrives while it is busy shares one turn. */
+  void wake() {
+    wakeAt(timeline.micros());
+  }
+
+  boolean survivesOperation() {
+    if (alive) {
+      machine.countOperation();
+    }
+    return alive;
+  }
+
+  void expectHalt() {
+    haltExpected = true;
+  }
+
+  void waitForSync() {
+    if (inTurn) {
+      busyUntilMicros += machine.syncMicros();
+    }
+  }
+
+  private void wakeAt(long micros) {
+    long when = Math.max(micros, busyUntilMicros);
+    if (when < wakeMicros) {
+      wakeMicros = when;
+      timeline.at(when, this::turnIfDue);
+    }
+  }
+
+  private void turnIfDue() {
+    if (timeline.micros() < wakeMicros) {
+      return;
+    }
+    wakeMicros = NEVER;
+    if (!alive || host == null || machine.isPaused()) {
+      return;
+    }
+    busyUntilMicros = timeline.micros() + TURN_MICROS;
+    try {
+      for (int left = inputs.size(); left > 0 && alive; left--) {
+        inputs.remove().run();
+      }
+      inTurn = true;
+      long nextMillis = alive ? host.turn() : NEVER;
+      if (nextMillis != NEVER) {
+        wakeAt((nextMillis - monotonicOffsetMillis) * 1_000);
+      }
+    } catch (RuntimeException e) {
+      halted(e);
+    }
+    inTurn = false;
+    machine.turned(host);
+  }
+
+  @Override
+  public long monotonicMillis() {
+    return monotonicOffsetMillis + timeline.micros() / 1_000;
+  }
+
+  @Override
+  public long wallMillis() {
+    return timeline.wallMillis() + machine.clockErrorMillis();
+  }
+
+  @Override
+  public void send(HostId to, byte[] packet) {
+    if (survivesOperation()) {
+      world.trace().absorb(packet);
+      world.wires().between(machine.id(), to).send(packet, busyUntilMicros);
+    }
+  }
+
+  @Override
+  public void execute(Runnable work, Runnable completion) {
+    long workMicros = timeline.micros() + backgroundDice.anyScale(100, 100_000);
+    long completionMicros = workMicros + backgroundDice.anyScale(100, 100_000);
+    // Both go through the loop's queue, so that a pause stops them too.
+    timeline.at(workMicros, () -> input(work));
+    timeline.at(completionMicros, () -> input(completion));
+  }
+
+  @Override
+  public void notice(String text) {
+    if (alive) {
+      machine.log(text);
+    }
+  }
+
+  @Override
+  public void warn(String text) {
+    notice("warning: " + text);
+  }
+
+  @Override
+  public void halted(Exception cause) {
+    if (!alive) {
+      return;
+    }
+    machine.log("halted: " + cause);
+    machine.kill();
+    if (!haltExpected) {
+      timeline.soon(() -> {
+        throw Promise.NO_HALT.broken(machine.id() + " halted: " + cause).causedBy(cause);
+      });
+    }
+  }
+}

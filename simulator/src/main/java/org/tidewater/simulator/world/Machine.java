@@ -1,0 +1,195 @@
+package org.tidewater.simulator.world;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.Host;
+import org.tidewater.replica.Replica;
+import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.port.HostId;
+
+/** One simulated machine: a drive, a wall clock and at most one running host. */
+public final class Machine {
+  /** Hears what happens on a machine. It is never called inside a turn. */
+  public interface Watcher {
+    /** The host may have died during this turn. */
+    default void turned(Machine machine, Host host) {}
+
+    default void received(Machine machine, HostId from, byte[] packet) {}
+
+    default void logged(Machine machine, String line) {}
+  }
+
+  private final World world;
+  private final HostConfig config;
+  private final Dice dice;
+  private final Drive drive;
+  private final List<Watcher> watchers = new ArrayList<>();
+  private @Nullable HostProcess process;
+  private int starts;
+  private int pauses;
+  private int syncMicros;
+  private long clockErrorMillis;
+  private int operationsLeft;
+  private Runnable doom = () -> {};
+  private boolean diskSuspect;
+
+  public Machine(World world, HostConfig config) {
+    this.world = world;
+    this.config = config;
+    this.dice = world.dice().fork("machine " + config.id());
+    this.drive = new Drive(dice.fork("drive"));
+    this.syncMicros = dice.between(100, 2_000);
+    world.wires().attach(this);
+  }
+
+  public HostId id() {
+    return config.id();
+  }
+
+  public HostConfig config() {
+    return config;
+  }
+
+  public Drive drive() {
+    return drive;
+  }
+
+  public void watch(Watcher watcher) {
+    watchers.add(watcher);
+  }
+
+  /** Starts a host on whatever the drive holds, unless one is running. */
+  public void start() {
+    if (!isUp()) {
+      process = new HostProcess(this, world, dice.fork("start " + ++starts));
+      process.open();
+    }
+  }
+
+  /** Ends the process. Its unsynced writes stay in the page cache, and stay unsynced. */
+  public void kill() {
+    operationsLeft = 0;
+    if (process != null) {
+      process.die();
+    }
+  }
+
+  /** Ends the process, and loses or tears its unsynced writes. */
+  public void cutPower() {
+    kill();
+    drive.losePower();
+  }
+
+  /** Runs {@code doom} just before the n-th disk or network operation from now; 0 disarms it. */
+  public void atOperation(int n, Runnable doom) {
+    this.operationsLeft = n;
+    this.doom = doom;
+  }
+
+  public void pause() {
+    pauses++;
+  }
+
+  public void resume() {
+    if (--pauses == 0 && process != null) {
+      process.wake();
+    }
+  }
+
+  public boolean isPaused() {
+    return pauses > 0;
+  }
+
+  public boolean isUp() {
+    return process != null && process.isAlive();
+  }
+
+  public boolean isCaughtUp() {
+    return host().filter(Machine::isCaughtUp).isPresent();
+  }
+
+  private static boolean isCaughtUp(Host host) {
+    return host.replicas().stream().allMatch(replica -> replica.status().isCaughtUp());
+  }
+
+  /** Notes that the drive has lost synced data. That lasts until the host has caught up. */
+  public void suspectDisk() {
+    diskSuspect = true;
+  }
+
+  public boolean isDiskSuspect() {
+    return diskSuspect;
+  }
+
+  public long clockErrorMillis() {
+    return clockErrorMillis;
+  }
+
+  public void setClockErrorMillis(long errorMillis) {
+    this.clockErrorMillis = errorMillis;
+  }
+
+  public int syncMicros() {
+    return syncMicros;
+  }
+
+  public void setSyncMicros(int syncMicros) {
+    this.syncMicros = syncMicros;
+  }
+
+  public Optional<Host> host() {
+    return Optional.ofNullable(process).filter(HostProcess::isAlive).map(HostProcess::host);
+  }
+
+  public Optional<Replica> replica(LedgerName ledger) {
+    return host().map(host -> host.replica(ledger));
+  }
+
+  /** Makes a client's call on the host's loop, if it is running. */
+  public void call(LedgerName ledger, Consumer<Replica> call) {
+    replica(ledger).ifPresent(replica -> input(() -> call.accept(replica)));
+  }
+
+  /** Passes an answer from inside a turn to its client, unless the process has just died. */
+  public void reply(Runnable answer) {
+    if (isUp()) {
+      world.timeline().soon(answer);
+    }
+  }
+
+  void receive(HostId from, byte[] packet) {
+    watchers.forEach(watcher -> watcher.received(this, from, packet));
+    host().ifPresent(host -> input(() -> host.receive(from, packet)));
+  }
+
+  void countOperation() {
+    if (operationsLeft > 0 && --operationsLeft == 0) {
+      doom.run();
+    }
+  }
+
+  void turned(Host host) {
+    diskSuspect = diskSuspect && !isCaughtUp();
+    watchers.forEach(watcher -> watcher.turned(this, host));
+  }
+
+  void log(String line) {
+    world.trace().note(() -> id() + ": " + line);
+    world.timeline().soon(() -> watchers.forEach(watcher -> watcher.logged(this, line)));
+  }
+
+  private void input(Runnable input) {
+    if (process != null) {
+      process.input(input);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return id().toString();
+  }
+}

@@ -1,0 +1,62 @@
+package org.tidewater.simulator.world;
+
+import java.time.Instant;
+import java.util.PriorityQueue;
+
+/** True time, and all that is due to happen. Equal times run in the order of scheduling. */
+public final class Timeline {
+  private static final long EPOCH_MILLIS = Instant.parse("2027-01-04T09:00:00Z").toEpochMilli();
+
+  private record Event(long micros, long order, Runnable action) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return micros != other.micros
+          ? Long.compare(micros, other.micros)
+          : Long.compare(order, other.order);
+    }
+  }
+
+  private final PriorityQueue<Event> due = new PriorityQueue<>();
+  private long micros;
+  private long scheduled;
+
+  /** Since the run began. */
+  public long micros() {
+    return micros;
+  }
+
+  /** What a correct wall clock shows. */
+  public long wallMillis() {
+    return wallMillisAt(micros);
+  }
+
+  public static long wallMillisAt(long micros) {
+    return EPOCH_MILLIS + micros / 1_000;
+  }
+
+  public void at(long whenMicros, Runnable action) {
+    due.add(new Event(Math.max(micros, whenMicros), scheduled++, action));
+  }
+
+  public void afterMillis(long millis, Runnable action) {
+    at(micros + millis * 1_000, action);
+  }
+
+  /** Runs the action once the current event is over, and so outside any host's turn. */
+  public void soon(Runnable action) {
+    at(micros, action);
+  }
+
+  /** Runs the next event, or moves to the limit and returns false if none is due by then. */
+  public boolean step(long limitMicros) {
+    Event next = due.peek();
+    if (next == null || next.micros > limitMicros) {
+      micros = Math.max(micros, limitMicros);
+      return false;
+    }
+    due.remove();
+    micros = next.micros;
+    next.action.run();
+    return true;
+  }
+}

@@ -1,0 +1,92 @@
+package org.tidewater.simulator.world;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/**
+ * One direction between two hosts. It has its own chance, so no other wire's traffic shows here.
+ */
+public final class Wire {
+  private final Timeline timeline;
+  private final Dice dice;
+  private final Consumer<byte[]> receiver;
+  private final int latencyMicros;
+  private final List<byte[]> held = new ArrayList<>();
+  private UnaryOperator<byte[]> tampering = UnaryOperator.identity();
+  private Weather weather = Weather.CLEAR;
+  private int cuts;
+  private int clogs;
+  private long lastArrivalMicros;
+
+  Wire(Timeline timeline, Dice dice, Consumer<byte[]> receiver) {
+    this.timeline = timeline;
+    this.dice = dice;
+    this.receiver = receiver;
+    this.latencyMicros = dice.between(200, 3_000);
+  }
+
+  /** Loses every packet, those in flight too, until each cut has been mended. */
+  public void cut() {
+    cuts++;
+  }
+
+  public void mend() {
+    cuts--;
+  }
+
+  /** Holds every packet, to be delivered however late when each clog has been freed. */
+  public void clog() {
+    clogs++;
+  }
+
+  public void free() {
+    if (--clogs == 0) {
+      held.forEach(packet -> inject(packet, timeline.micros()));
+      held.clear();
+    }
+  }
+
+  public void setWeather(Weather weather) {
+    this.weather = weather;
+  }
+
+  /** Lets a cheater rewrite what a host sends. */
+  public void tamper(UnaryOperator<byte[]> tampering) {
+    this.tampering = tampering;
+  }
+
+  void send(byte[] packet, long departureMicros) {
+    inject(tampering.apply(packet), departureMicros);
+  }
+
+  /** Carries a packet as it is. */
+  public void inject(byte[] packet, long departureMicros) {
+    if (dice.percent(weather.lossPercent())) {
+      return;
+    }
+    long arrival = departureMicros + latencyMicros + dice.nextInt(latencyMicros);
+    lastArrivalMicros = Math.max(lastArrivalMicros, arrival);
+    boolean late = dice.percent(weather.delayPercent());
+    timeline.at(lastArrivalMicros + (late ? delayMicros() : 0), () -> arrive(packet));
+    if (dice.percent(weather.duplicatePercent())) {
+      timeline.at(lastArrivalMicros + delayMicros(), () -> arrive(packet.clone()));
+    }
+  }
+
+  private long delayMicros() {
+    return dice.anyScale(1_000, weather.delayMillis() * 1_000L);
+  }
+
+  private void arrive(byte[] packet) {
+    if (cuts > 0) {
+      return;
+    }
+    if (clogs > 0) {
+      held.add(packet);
+    } else {
+      receiver.accept(packet);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package org.tidewater.simulator.world;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.tidewater.replica.port.HostId;
+
+/** The simulated network: a one-way wire from each host to each other. */
+public final class Wires {
+  private record Ends(HostId from, HostId to) {}
+
+  private final Timeline timeline;
+  private final Dice dice;
+  private final Map<Ends, Wire> wires = new LinkedHashMap<>();
+  private final Map<HostId, Machine> machines = new LinkedHashMap<>();
+
+  Wires(Timeline timeline, Dice dice) {
+    this.timeline = timeline;
+    this.dice = dice;
+  }
+
+  public Wire between(HostId from, HostId to) {
+    Machine receiver = machines.get(to);
+    if (receiver == null) {
+      throw new IllegalArgumentException("no machine is called " + to);
+    }
+    return wires.computeIfAbsent(
+        new Ends(from, to),
+        _ -> new Wire(timeline, dice.fork(from + ">" + to), p -> receiver.receive(from, p)));
+  }
+
+  /** Visits the wires that have been used or faulted. */
+  public void forEach(Consumer<Wire> visitor) {
+    wires.values().forEach(visitor);
+  }
+
+  void attach(Machine machine) {
+    machines.put(machine.id(), machine);
+  }
+}
