@@ -93,6 +93,10 @@ class RandomTrafficTest {
       net.fund(party, SHARE, 100);
       net.fund(party, EURO, 100);
     }
+    // There and back, so that a forger has seen every kind of message and no balance has moved.
+    net.buy("beta", net.sell("alpha", 1, 1));
+    net.buy("alpha", net.sell("beta", 1, 1));
+    net.run();
     List<String> names = List.copyOf(net.ledgers.keySet());
     List<Trade> trades = new ArrayList<>();
     for (int step = 0; step < 6_000; step++) {

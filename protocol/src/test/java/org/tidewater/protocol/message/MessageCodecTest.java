@@ -1,0 +1,85 @@
+package org.tidewater.protocol.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Terms;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
+
+class MessageCodecTest {
+  private static List<Message> oneOfEach(Random random) {
+    Secret secret =
+        new Secret(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
+    Attempt attempt = new Attempt(secret.hash(), new Cutoff(random.nextLong(1L << 45)));
+    Tree tree = random.nextBoolean() ? Tree.CASH : Tree.SECURITIES;
+    Direction direction = random.nextBoolean() ? Direction.IN : Direction.OUT;
+    Amount amount = new Amount(random.nextLong(1, Long.MAX_VALUE));
+    Terms terms =
+        new Terms(
+            random.nextBoolean() ? Kind.TRADE : Kind.TRANSFER,
+            new Scope(random.nextInt(-1, 6)),
+            new Leg(Asset.of(tree == Tree.CASH ? "EUR" : "US0378331005"), amount),
+            new Deadline(random.nextLong(1L << 45)));
+    return List.of(
+        new Message.Expect(attempt.hash(), terms),
+        new Message.Wanted(attempt.hash()),
+        new Message.Unwanted(attempt.hash()),
+        new Message.Ready(attempt),
+        new Message.Lock(attempt, terms),
+        new Message.Locked(tree, attempt),
+        new Message.Claim(tree, attempt, secret),
+        new Message.Decided(attempt, secret),
+        new Message.Settled(tree, attempt, direction, secret, amount),
+        new Message.Refunded(tree, attempt, direction),
+        new Message.Withdraw(tree, attempt.hash()),
+        new Message.Gone(tree, attempt.hash()),
+        new Message.Decline(tree, attempt),
+        new Message.Watermark(attempt.cutoff()));
+  }
+
+  private static byte[] encode(Message message) {
+    ByteWriter out = new ByteWriter(1);
+    MessageCodec.write(message, out);
+    return out.toArray();
+  }
+
+  @Property
+  void everyMessageComesBackAndEachTypeHasOneSize(@ForAll long seed) {
+    List<Message> messages = oneOfEach(new Random(seed));
+    assertThat(messages.stream().map(message -> MessageCodec.read(new ByteReader(encode(message)))))
+        .isEqualTo(messages);
+    assertThat(messages.stream().map(message -> encode(message).length))
+        .containsExactly(59, 33, 33, 41, 67, 42, 74, 73, 83, 43, 34, 34, 42, 9);
+  }
+
+  @Property
+  void anyBytesAreAMessageOrMalformed(@ForAll long seed) {
+    Random random = new Random(seed);
+    for (Message message : oneOfEach(random)) {
+      byte[] bytes = Arrays.copyOf(encode(message), random.nextInt(1, 100));
+      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+      Throwable thrown =
+          catchThrowable(
+              () -> assertThat(bytes).startsWith(encode(MessageCodec.read(new ByteReader(bytes)))));
+      assertThat(thrown == null || thrown instanceof MalformedException).as("%s", thrown).isTrue();
+    }
+  }
+}
