@@ -8,6 +8,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.tidewater.cli.network.DownCommand;
+import org.tidewater.cli.network.NodeCommand;
+import org.tidewater.cli.network.ProvisionCommand;
+import org.tidewater.cli.network.StatusCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -23,7 +27,13 @@ import picocli.CommandLine.UnmatchedArgumentException;
     name = "tidewater",
     description = "Settles securities against cash, atomically, across independent ledgers.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {SimulateCommand.class})
+    subcommands = {
+      StatusCommand.class,
+      DownCommand.class,
+      SimulateCommand.class,
+      ProvisionCommand.class,
+      NodeCommand.class,
+    })
 public final class Tidewater {
   @Option(
       names = {"-h", "--help"},

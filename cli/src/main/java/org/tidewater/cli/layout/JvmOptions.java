@@ -1,0 +1,37 @@
+package org.tidewater.cli.layout;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The options that a node's JVM is given, by how much it has to do. */
+public final class JvmOptions {
+  private static final List<String> ALWAYS =
+      List.of(
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:+ExitOnOutOfMemoryError",
+          // Writing these counters to a mapped file can block a collection behind the log's syncs.
+          "-XX:+PerfDisableSharedMem",
+          "-Dio.netty.leakDetection.level=disabled");
+
+  /** The share of a machine's memory that all its large heaps together may grow to. */
+  private static final int HEAP_PERCENT = 70;
+
+  private JvmOptions() {}
+
+  /** For one of many on a machine: one collector thread, and only the quick compiler. */
+  public static List<String> small() {
+    return with("-XX:+UseSerialGC", "-Xms32m", "-Xmn16m", "-XX:TieredStopAtLevel=1");
+  }
+
+  /** For a busy process, on a machine that runs this many. */
+  public static List<String> large(int processes) {
+    int memoryPercent = Math.max(1, HEAP_PERCENT / processes);
+    return with("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50", "-XX:MaxRAMPercentage=" + memoryPercent);
+  }
+
+  private static List<String> with(String... options) {
+    return Stream.concat(ALWAYS.stream(), Stream.of(options)).toList();
+  }
+}

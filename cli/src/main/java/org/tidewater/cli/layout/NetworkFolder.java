@@ -1,0 +1,64 @@
+package org.tidewater.cli.layout;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.tidewater.api.client.ClientProfile;
+import org.tidewater.harness.topology.TopologyFile;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.server.config.ConfigFiles;
+
+/** Where everything lies in the folder of a whole network. */
+public record NetworkFolder(Path path) {
+  /** Where a local network lives unless the user names a folder. */
+  public static final String DEFAULT = ".tidewater";
+
+  public static final String CONFIG = "node.json";
+  public static final String JVM_OPTIONS = "jvm.options";
+  public static final String DATA = "data";
+
+  public NetworkFolder {
+    path = path.toAbsolutePath().normalize();
+  }
+
+  public boolean holdsNetwork() {
+    return Files.exists(planFile());
+  }
+
+  public Plan readPlan() throws IOException {
+    if (!holdsNetwork()) {
+      throw new IOException(path + " holds no network; start one with 'tidewater up'");
+    }
+    return ConfigFiles.read(planFile(), Plan.class, Plan.VERSION);
+  }
+
+  public ClientProfile readProfile(LedgerName ledger) throws IOException {
+    return ClientProfile.read(profileFile(ledger));
+  }
+
+  public Path planFile() {
+    return path.resolve("network.json");
+  }
+
+  public Path topologyFile() {
+    return path.resolve(TopologyFile.NAME);
+  }
+
+  public Path clients() {
+    return path.resolve("clients");
+  }
+
+  public Path profileFile(LedgerName ledger) {
+    return clients().resolve(ledger + ".json");
+  }
+
+  /** The authorities' private keys, which no process needs. */
+  public Path authorities() {
+    return path.resolve("authorities");
+  }
+
+  /** All that one process needs, and nothing else. */
+  public Path node(ProcessPlan process) {
+    return path.resolve("nodes").resolve(process.name());
+  }
+}

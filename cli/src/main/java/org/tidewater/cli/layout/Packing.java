@@ -1,0 +1,101 @@
+package org.tidewater.cli.layout;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.port.HostId;
+import org.tidewater.server.config.Address;
+
+/** Which ledgers share an operator, and so a process, and which of those share a loop. */
+public record Packing(List<Operator> operators, int replicas) {
+  /** With fewer loops than this, two that held only a root would starve the rest. */
+  private static final int LOOPS_FOR_LONE_ROOTS = 5;
+
+  /** More would share more compiled code, but make one kill take down more of the network. */
+  private static final int LOOPS_A_PROCESS = 4;
+
+  /** An operator runs one process for each replica, and each has these loops. */
+  public record Operator(String name, List<List<LedgerName>> loops) {}
+
+  /** Gives out addresses, two for each loop. */
+  public interface Sites {
+    Address next(Operator operator, int replica);
+  }
+
+  public Packing {
+    operators = List.copyOf(operators);
+    if (replicas != 3 && replicas != 5) {
+      throw new IllegalArgumentException("a ledger has 3 or 5 replicas, not " + replicas);
+    }
+  }
+
+  /** As in a real network: each ledger is an operator, and each replica a process. */
+  public static Packing unpacked(Topology topology, int replicas) {
+    return new Packing(
+        topology.names().stream()
+            .map(ledger -> new Operator(ledger.value(), List.of(List.of(ledger))))
+            .toList(),
+        replicas);
+  }
+
+  /** About one loop for each core, with the work spread evenly over them. */
+  public static Packing toFit(Topology topology, int replicas, int cores, Traffic traffic) {
+    List<LedgerName> rest = new ArrayList<>(topology.names());
+    int loops = Math.clamp(Math.round((double) cores / Math.max(1, replicas)), 1, rest.size());
+    List<Operator> operators = new ArrayList<>();
+    if (loops >= LOOPS_FOR_LONE_ROOTS) {
+      List<LedgerName> roots = List.of(topology.root(Tree.SECURITIES), topology.root(Tree.CASH));
+      operators.add(new Operator("rig-roots", roots.stream().map(List::of).toList()));
+      rest.removeAll(roots);
+      loops -= roots.size();
+    }
+    List<List<LedgerName>> shares = balance(rest, loops, traffic);
+    int count = Math.ceilDiv(loops, LOOPS_A_PROCESS);
+    for (int i = 0; i < count; i++) {
+      List<List<LedgerName>> own = shares.subList(i * loops / count, (i + 1) * loops / count);
+      operators.add(new Operator("rig" + (i + 1), own));
+    }
+    return new Packing(operators, replicas);
+  }
+
+  public int portsNeeded() {
+    return 2 * replicas * operators.stream().mapToInt(operator -> operator.loops().size()).sum();
+  }
+
+  public Plan plan(Sites sites) {
+    List<ProcessPlan> processes = new ArrayList<>();
+    for (Operator operator : operators) {
+
+      for (int replica = 0; replica < replicas; replica++) {
+        String name = operator.name() + "-" + replica;
+        List<LoopPlan> loops = new ArrayList<>();
+        for (List<LedgerName> ledgers : operator.loops()) {
+          HostId host = new HostId(operator.loops().size() == 1 ? name : name + "." + loops.size());
+          Address peer = sites.next(operator, replica);
+          loops.add(new LoopPlan(host, peer, sites.next(operator, replica), ledgers));
+        }
+        processes.add(new ProcessPlan(name, operator.name(), replica, loops));
+      }
+    }
+    return new Plan(Plan.VERSION, processes);
+  }
+
+  /** Heaviest first, each to the loop that has least so far. */
+  private static List<List<LedgerName>> balance(
+      List<LedgerName> ledgers, int loops, Traffic traffic) {
+    List<List<LedgerName>> shares = new ArrayList<>();
+    List<Long> work = new ArrayList<>(Collections.nCopies(loops, 0L));
+    work.forEach(_ -> shares.add(new ArrayList<>()));
+    ledgers.sort(Comparator.comparingLong(traffic::at).reversed());
+    for (LedgerName ledger : ledgers) {
+      int lightest = work.indexOf(Collections.min(work));
+      shares.get(lightest).add(ledger);
+      work.set(lightest, work.get(lightest) + traffic.at(ledger));
+    }
+    return shares;
+  }
+}

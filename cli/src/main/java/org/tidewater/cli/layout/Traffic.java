@@ -1,0 +1,52 @@
+package org.tidewater.cli.layout;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.tidewater.harness.topology.LedgerKind;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.harness.workload.Trade;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+
+/** An estimate of how much work each ledger will do, in no particular unit. */
+public final class Traffic {
+  /** A party also parses the request, keeps the instruction and sends the outcome. */
+  private static final long PARTY_COST = 2;
+
+  private final Topology topology;
+  private final Map<LedgerName, Long> work = new HashMap<>();
+
+  private Traffic(Topology topology) {
+    this.topology = topology;
+  }
+
+  /** As if every institution traded as much as every other. */
+  public static Traffic even(Topology topology) {
+    Traffic traffic = new Traffic(topology);
+    topology.names(LedgerKind.INSTITUTION).forEach(party -> traffic.add(party, 1));
+    return traffic;
+  }
+
+  public static Traffic of(Topology topology, List<Trade> trades) {
+    Map<LedgerName, Long> counts = new HashMap<>();
+    for (Trade trade : trades) {
+      counts.merge(trade.seller().ledger(), 1L, Long::sum);
+      counts.merge(trade.buyer().ledger(), 1L, Long::sum);
+    }
+    Traffic traffic = even(topology);
+    counts.forEach(traffic::add);
+    return traffic;
+  }
+
+  long at(LedgerName ledger) {
+    return work.getOrDefault(ledger, 1L);
+  }
+
+  private void add(LedgerName party, long trades) {
+    work.merge(party, PARTY_COST * trades, Long::sum);
+    for (Tree tree : Tree.values()) {
+      topology.route(party, tree).forEach(hop -> work.merge(hop, trades, Long::sum));
+    }
+  }
+}

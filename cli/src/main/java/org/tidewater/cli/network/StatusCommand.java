@@ -1,0 +1,86 @@
+package org.tidewater.cli.network;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.tidewater.api.json.LedgerStatus;
+import org.tidewater.cli.rig.GroupStatus;
+import org.tidewater.cli.rig.LocalNetwork;
+import org.tidewater.cli.rig.NodeProcess;
+import org.tidewater.protocol.value.LedgerName;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code tidewater status}. */
+@Command(
+    name = "status",
+    description = "Shows each ledger's replicas. Exits 0 if every ledger can serve.")
+public final class StatusCommand implements Callable<Integer> {
+  @Mixin FolderOption folder = new FolderOption();
+
+  @Override
+  public Integer call() throws IOException {
+    try (LocalNetwork network = LocalNetwork.open(folder.path)) {
+      Map<LedgerName, GroupStatus> groups = network.survey().ask(network.profiles().keySet());
+      if (groups.values().stream().allMatch(group -> group.answers().isEmpty())) {
+        System.out.println(
+            "No replica answers. Start them with 'tidewater up" + folder.asArgument() + "'.");
+        return 1;
+      }
+      int width = groups.keySet().stream().mapToInt(name -> name.value().length()).max().orElse(0);
+      groups.forEach((ledger, group) -> {
+        String name = ledger + " ".repeat(width - ledger.value().length());
+        String replicas = replicas(network.processesOf(ledger), group);
+        System.out.println(name + "  " + replicas + work(group));
+      });
+      long serving = groups.values().stream().filter(StatusCommand::serves).count();
+      long caughtUp = groups.values().stream().mapToLong(GroupStatus::caughtUp).sum();
+      long replicas = groups.values().stream().mapToLong(GroupStatus::replicas).sum();
+      System.out.printf(
+          "%d of %d ledgers are serving, and %d of %d replicas have caught up.%n",
+          serving, groups.size(), caughtUp, replicas);
+      return serving == groups.size() ? 0 : 1;
+    }
+  }
+
+  private static boolean serves(GroupStatus group) {
+    return group.isServing() && group.leader().filter(LedgerStatus::frozen).isEmpty();
+  }
+
+  private static String replicas(List<NodeProcess> processes, GroupStatus group) {
+    return IntStream.range(0, group.replicas())
+        .mapToObj(replica -> {
+          String role =
+              group.answers().stream()
+                  .filter(answer -> answer.replica() == replica)
+                  .map(answer -> answer.role().name().toLowerCase(Locale.ROOT))
+                  .findAny()
+                  .orElse("no answer");
+          String pid = processes.get(replica).pid().map(id -> " (pid " + id + ")").orElse("");
+          return "%-24s".formatted(role + pid);
+        })
+        .collect(joining(" "));
+  }
+
+  private static String work(GroupStatus group) {
+    return group.leader().map(StatusCommand::work).orElse("NO LEADER");
+  }
+
+  private static String work(LedgerStatus leader) {
+    List<String> notes = new ArrayList<>();
+    notes.add(leader.work().openInstructions() + " open");
+    notes.add(leader.work().locks() + " locks");
+    if (leader.work().overdueLocks() > 0) {
+      notes.add(leader.work().overdueLocks() + " OVERDUE");
+    }
+    leader.stalledLinks().forEach(neighbour -> notes.add("link to " + neighbour + " STALLED"));
+    leader.alarms().keySet().forEach(alarm -> notes.add("ALARM " + alarm));
+    return String.join(", ", notes);
+  }
+}
