@@ -8,10 +8,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.tidewater.cli.demo.DemoCommand;
 import org.tidewater.cli.network.DownCommand;
 import org.tidewater.cli.network.NodeCommand;
 import org.tidewater.cli.network.ProvisionCommand;
 import org.tidewater.cli.network.StatusCommand;
+import org.tidewater.cli.network.UpCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,6 +30,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
     description = "Settles securities against cash, atomically, across independent ledgers.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      DemoCommand.class,
+      UpCommand.class,
       StatusCommand.class,
       DownCommand.class,
       SimulateCommand.class,

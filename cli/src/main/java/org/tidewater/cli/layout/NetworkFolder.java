@@ -3,6 +3,7 @@ package org.tidewater.cli.layout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.harness.topology.TopologyFile;
 import org.tidewater.protocol.value.LedgerName;
@@ -34,6 +35,20 @@ public record NetworkFolder(Path path) {
 
   public ClientProfile readProfile(LedgerName ledger) throws IOException {
     return ClientProfile.read(profileFile(ledger));
+  }
+
+  /** Deletes the folder and all that is in it. Its processes must have stopped. */
+  public void delete() throws IOException {
+    deleteTree(path);
+  }
+
+  /** Deletes a file, or a folder and all that is in it. It follows no link. */
+  public static void deleteTree(Path root) throws IOException {
+    try (Stream<Path> tree = Files.walk(root)) {
+      for (Path file : tree.toList().reversed()) {
+        Files.delete(file);
+      }
+    }
   }
 
   public Path planFile() {

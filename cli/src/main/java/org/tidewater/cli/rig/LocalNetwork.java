@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.tidewater.api.client.ClientProfile;
+import org.tidewater.api.client.Connector;
 import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.cli.layout.JvmOptions;
 import org.tidewater.cli.layout.NetworkFolder;
@@ -22,7 +23,11 @@ import org.tidewater.cli.layout.Plan;
 import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.cli.layout.Provisioner;
 import org.tidewater.cli.layout.Settings;
+import org.tidewater.harness.drive.Clients;
+import org.tidewater.harness.funding.Funding;
 import org.tidewater.harness.topology.Topology;
+import org.tidewater.harness.topology.TopologyFile;
+import org.tidewater.harness.workload.Holding;
 import org.tidewater.protocol.value.LedgerName;
 
 /**
@@ -126,6 +131,14 @@ public final class LocalNetwork implements AutoCloseable {
         nextReport = Instant.now().plus(PROGRESS_EVERY);
       }
       Thread.sleep(POLL);
+    }
+  }
+
+  /** Opens these accounts and fills them, by issuance at the roots and transfers down. */
+  public void fund(List<Holding> holdings, Consumer<String> progress) throws IOException {
+    try (Connector connector = new Connector(2);
+        Clients clients = new Clients(ledger -> connector.client(profile(ledger)))) {
+      new Funding(TopologyFile.read(folder.topologyFile()), clients, progress).fund(holdings);
     }
   }
 

@@ -1,0 +1,48 @@
+package org.tidewater.cli.demo;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.tidewater.api.client.Connector;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.layout.Packing;
+import org.tidewater.cli.layout.Settings;
+import org.tidewater.cli.rig.LocalNetwork;
+import picocli.CommandLine.Command;
+
+/** {@code tidewater demo}. */
+@Command(
+    name = "demo",
+    description = "Settles trades on a small real network, killing a leader in the middle of one.")
+public final class DemoCommand implements Callable<Integer> {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path directory = Files.createTempDirectory("tidewater-demo-");
+    Narrator narrator = new Narrator(System.out);
+    Packing packing = Packing.unpacked(Cast.TOPOLOGY, 3);
+    try (LocalNetwork network =
+            LocalNetwork.create(directory, Cast.TOPOLOGY, packing, Settings.DEFAULT);
+        Connector connector = new Connector(1)) {
+      narrator.chapter("Starting " + network.plan().describe());
+      Cast.DIAGRAM.lines().forEach(narrator::say);
+      network.start();
+      network.awaitReady(START_TIMEOUT, narrator::say);
+      narrator.chapter("Issuing shares and cash at the roots, and paying them down");
+      network.fund(Cast.HOLDINGS, narrator::say);
+      Desks desks = new Desks(network, connector);
+      new Trading(network, desks, narrator).tell();
+      new Viewpoints(network, desks, narrator).tell();
+      network.checkNoneCrashed();
+    } catch (IOException | RuntimeException e) {
+      System.err.println("The nodes' logs and data are kept in " + directory);
+      throw e;
+    }
+    new NetworkFolder(directory).delete();
+    System.out.println("\nDemo passed: " + narrator.checks() + " checks held. All is stopped.");
+    return 0;
+  }
+}

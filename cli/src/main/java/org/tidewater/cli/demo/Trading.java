@@ -1,0 +1,125 @@
+package org.tidewater.cli.demo;
+
+import static org.tidewater.api.json.InstructionStatus.EXPIRED;
+import static org.tidewater.api.json.InstructionStatus.LOCKED;
+import static org.tidewater.api.json.InstructionStatus.SETTLED;
+import static org.tidewater.cli.demo.Cast.ALDER;
+import static org.tidewater.cli.demo.Cast.BIRCH;
+import static org.tidewater.cli.demo.Cast.CALDERA;
+import static org.tidewater.cli.demo.Cast.CASH;
+import static org.tidewater.cli.demo.Cast.DIVIDENDS;
+import static org.tidewater.cli.demo.Cast.MOMENTUM;
+import static org.tidewater.cli.demo.Cast.PENSIONS;
+import static org.tidewater.cli.demo.Cast.SHARES;
+import static org.tidewater.cli.demo.Cast.SLATE;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.text.Decimals;
+import org.tidewater.cli.rig.LocalNetwork;
+import org.tidewater.cli.rig.NodeProcess;
+import org.tidewater.harness.workload.Account;
+import org.tidewater.protocol.value.LedgerName;
+
+/**
+ * Three sales from alder to birch: a plain one, one through a crash, and one that cannot be paid.
+ */
+final class Trading {
+  private static final long CENTS_A_SHARE = 125_00;
+  private static final Duration AMPLE = Duration.ofMinutes(2);
+  private static final Duration SHORT_NOTICE = Duration.ofSeconds(10);
+
+  private final LocalNetwork network;
+  private final Desks desks;
+  private final Narrator narrator;
+
+  Trading(LocalNetwork network, Desks desks, Narrator narrator) {
+    this.network = network;
+    this.desks = desks;
+    this.narrator = narrator;
+  }
+
+  void tell() throws IOException, InterruptedException {
+    narrator.chapter("A trade");
+    instruct("first-trade", MOMENTUM, 100, AMPLE);
+    checkBoth("both legs settled", "first-trade", SETTLED, InstructionStatus::isFinal);
+
+    narrator.chapter("A leader dies in the middle of a trade");
+    killMidTrade();
+
+    narrator.chapter("A buyer who cannot pay");
+    instruct("third-trade", MOMENTUM, 600, SHORT_NOTICE);
+    checkBoth(
+        "it expired for both, and nothing moved",
+        "third-trade",
+        EXPIRED,
+        InstructionStatus::isFinal);
+  }
+
+  private void killMidTrade() throws IOException, InterruptedException {
+    NodeProcess leader =
+        Desks.poll(() -> network.leader(CALDERA), found -> found.isPresent()).orElseThrow();
+    narrator.say("Pausing " + SLATE + ", birch's bank, which holds the next trade half-way.");
+    for (NodeProcess replica : network.processesOf(SLATE)) {
+      replica.pause();
+    }
+    instruct("second-trade", DIVIDENDS, 200, AMPLE);
+    checkBoth(
+        "alder's shares and birch's cash are locked, and neither has moved",
+        "second-trade",
+        LOCKED,
+        status -> status == LOCKED);
+    narrator.say("kill -9 " + leader + ", the leader of the ledger that decides the trade.");
+    leader.kill();
+    for (NodeProcess replica : network.processesOf(SLATE)) {
+      replica.resume();
+    }
+    checkBoth("both legs settled", "second-trade", SETTLED, InstructionStatus::isFinal);
+    network.leader(CALDERA).ifPresent(next -> narrator.say(next + " leads now."));
+    leader.start();
+    boolean back = Desks.poll(() -> network.isCaughtUp(leader), caughtUp -> caughtUp);
+    narrator.check(leader + " restarted from its disk and caught up", back, true);
+  }
+
+  private void instruct(String reference, Account from, long shares, Duration notice) {
+    Instant deadline = Instant.now().plus(notice);
+    long cents = shares * CENTS_A_SHARE;
+    narrator.say(
+        "alder sells %d %s from %s for %s %s."
+            .formatted(shares, SHARES, from.path(), CASH, Decimals.format(CASH, cents)));
+    InstructionRequest sale =
+        InstructionRequest.deliver(reference, deadline)
+            .leg(SHARES, shares, from.path())
+            .leg(CASH, cents, from.path())
+            .build();
+    String ticket = Objects.requireNonNull(desks.at(ALDER).instruct(sale).join().ticket());
+    narrator.say("birch buys with alder's ticket, " + ticket);
+    InstructionRequest purchase =
+        InstructionRequest.receive(reference, deadline)
+            .leg(SHARES, shares, PENSIONS.path())
+            .leg(CASH, cents, PENSIONS.path())
+            .ticket(ticket)
+            .build();
+    desks.at(BIRCH).instruct(purchase).join();
+  }
+
+  private void checkBoth(
+      String claim,
+      String reference,
+      InstructionStatus expected,
+      Predicate<InstructionStatus> until)
+      throws InterruptedException {
+    List<InstructionStatus> statuses = new ArrayList<>();
+    for (LedgerName party : List.of(ALDER, BIRCH)) {
+      statuses.add(Desks.poll(() -> desks.at(party).lookUp(reference).join().status(), until));
+    }
+    narrator.check(claim, statuses, List.of(expected, expected));
+  }
+}

@@ -1,0 +1,56 @@
+package org.tidewater.cli.network;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tidewater.harness.generate.Instruments;
+import org.tidewater.harness.topology.LedgerKind;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.harness.workload.Account;
+import org.tidewater.harness.workload.Holding;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
+
+/** What {@code up} gives every institution, and the commands that it suggests. */
+record Playground(Topology topology) {
+  private static final List<String> ACCOUNTS = List.of("growth/equities", "income/equities");
+  private static final Asset SHARES = Instruments.isin(1);
+
+  List<Holding> holdings() {
+    List<Holding> holdings = new ArrayList<>();
+    for (LedgerName institution : topology.names(LedgerKind.INSTITUTION)) {
+      for (String path : ACCOUNTS) {
+        Account account = new Account(institution, path);
+        holdings.add(new Holding(account, SHARES, 10_000));
+        holdings.add(new Holding(account, Instruments.CURRENCY, 1_000_000_00));
+      }
+    }
+    return holdings;
+  }
+
+  List<String> suggestions(String folderArgument) {
+    List<String> commands = new ArrayList<>(List.of("status"));
+    List<LedgerName> parties =
+        topology.names(LedgerKind.INSTITUTION).stream()
+            .filter(name -> !topology.member(name).isFund())
+            .toList();
+    if (parties.size() >= 2) {
+
+      String terms =
+          " --account %s --isin %s --quantity 100 --amount 2500.00 --currency %s "
+              .formatted(ACCOUNTS.getFirst(), SHARES, Instruments.CURRENCY);
+      commands.add("instruct --ledger " + parties.get(0) + " --side sell" + terms);
+      commands.add(
+          "instruct --ledger "
+              + parties.get(1)
+              + " --side buy"
+              + terms
+              + " --wait --ticket TICKET");
+      commands.add("balances --ledger " + parties.get(1));
+    }
+    commands.add("down");
+    List<String> lines = new ArrayList<>(List.of("", "Try:"));
+    commands.forEach(command -> lines.add("  ./tidewater " + command + folderArgument));
+    lines.add("");
+    return lines;
+  }
+}

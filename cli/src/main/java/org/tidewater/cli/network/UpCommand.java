@@ -1,0 +1,86 @@
+package org.tidewater.cli.network;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.layout.Packing;
+import org.tidewater.cli.layout.Settings;
+import org.tidewater.cli.layout.Traffic;
+import org.tidewater.cli.rig.LocalNetwork;
+import org.tidewater.harness.generate.Networks;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.harness.topology.TopologyFile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tidewater up}. */
+@Command(
+    name = "up",
+    description = "Starts a funded network on this machine, or restarts one from its disks.")
+public final class UpCommand implements Callable<Integer> {
+  private static final int MOST_UNPACKED_PROCESSES = 48;
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+
+  @Mixin FolderOption folder = new FolderOption();
+
+  @Option(
+      names = "--network",
+      paramLabel = "FILE",
+      description = "A ledgers.csv (default: two institutions, a custodian, a bank and the roots).")
+  @Nullable Path shape;
+
+  @Option(names = "--replicas", paramLabel = "N", description = "3 (the default) or 5.")
+  @Nullable Integer replicas;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NetworkFolder files = new NetworkFolder(folder.path);
+    try (LocalNetwork network = files.holdsNetwork() ? reopen(files) : create()) {
+      System.out.println("Starting " + network.plan().describe());
+      network.start();
+      network.awaitReady(START_TIMEOUT, System.out::println);
+      Playground playground = new Playground(TopologyFile.read(files.topologyFile()));
+      Path funded = files.path().resolve("funded");
+      if (!Files.exists(funded)) {
+        network.fund(playground.holdings(), System.out::println);
+        Files.createFile(funded);
+      }
+      network.detach();
+      playground.suggestions(folder.asArgument()).forEach(System.out::println);
+      System.out.println("The network is up, in " + files.path());
+    }
+    return 0;
+  }
+
+  private LocalNetwork create() throws IOException {
+    Topology topology = shape == null ? Networks.tiny() : TopologyFile.read(shape);
+    int count = replicas == null ? 3 : replicas;
+    int cores = Runtime.getRuntime().availableProcessors();
+    Packing packing =
+        topology.members().size() * count <= MOST_UNPACKED_PROCESSES
+            ? Packing.unpacked(topology, count)
+            : Packing.toFit(topology, count, cores, Traffic.even(topology));
+    return LocalNetwork.create(folder.path, topology, packing, Settings.DEFAULT);
+  }
+
+  private LocalNetwork reopen(NetworkFolder files) throws IOException {
+    Topology present = TopologyFile.read(files.topologyFile());
+    List<String> addresses = files.readProfile(present.names().getFirst()).addresses();
+    boolean otherShape =
+        shape != null
+            && !Set.copyOf(TopologyFile.read(shape).members())
+                .equals(Set.copyOf(present.members()));
+    if (otherShape || (replicas != null && replicas != addresses.size())) {
+      throw new IOException(
+          files.path() + " already holds another network; choose a new folder with --dir");
+    }
+    return LocalNetwork.open(folder.path);
+  }
+}
