@@ -8,6 +8,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.tidewater.cli.bench.BenchCommand;
+import org.tidewater.cli.bench.WorkloadCommand;
 import org.tidewater.cli.demo.DemoCommand;
 import org.tidewater.cli.network.DownCommand;
 import org.tidewater.cli.network.NodeCommand;
@@ -34,6 +36,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       UpCommand.class,
       StatusCommand.class,
       DownCommand.class,
+      WorkloadCommand.class,
+      BenchCommand.class,
       SimulateCommand.class,
       ProvisionCommand.class,
       NodeCommand.class,

@@ -9,12 +9,19 @@ import org.tidewater.harness.workload.Trade;
 /**
  * How well a replay went.
  *
- * @param spanMillis from the first settled trade's buyer's time to the last settlement's answer
+ * @param firstMillis the earliest buyer's time of a trade that settled
+ * @param lastMillis when the last settlement was told
  * @param waits of the trades that could have settled at once, whether or not they did
  * @param settledWaits of every trade that settled, including time spent short
  */
 public record Figures(
-    int trades, int settled, int ideal, long spanMillis, Waits waits, Waits settledWaits) {
+    int trades,
+    int settled,
+    int ideal,
+    long firstMillis,
+    long lastMillis,
+    Waits waits,
+    Waits settledWaits) {
 
   public static Figures of(List<Trade> trades, Ideal ideal, Answers answers) {
     int[] settled = IntStream.range(0, trades.size()).filter(answers::isSettled).toArray();
@@ -25,13 +32,14 @@ public record Figures(
         trades.size(),
         settled.length,
         ideal.count(),
-        last - first,
+        first,
+        last,
         new Waits(trades, answers, ideal::settlesAtOnce),
         new Waits(trades, answers, answers::isSettled));
   }
 
   public double settlementsPerSecond() {
-    return settled * 1_000.0 / Math.max(1, spanMillis);
+    return settled * 1_000.0 / Math.max(1, lastMillis - firstMillis);
   }
 
   /** May pass 100, since the ideal settler leaves out a trade's last ten seconds. */

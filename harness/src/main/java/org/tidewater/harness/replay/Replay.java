@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.InstructionRequest;
-import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Receipt;
@@ -246,7 +245,16 @@ public final class Replay {
     long atMillis = now();
     int instruction = job.number(outcome.reference());
     Answer answer =
-        outcome.status() == InstructionStatus.SETTLED ? Answer.SETTLED : Answer.REFUNDED;
+        switch (outcome.status()) {
+          case SETTLED -> Answer.SETTLED;
+          case EXPIRED, CANCELLED -> Answer.REFUNDED;
+          default ->
+              throw new IllegalStateException(
+                  "trade "
+                      + trades.get(Party.tradeOf(instruction)).id()
+                      + " ended "
+                      + outcome.status());
+        };
     mailbox.add(
         () -> answers.tell(Party.tradeOf(instruction), Party.of(instruction), answer, atMillis));
   }

@@ -1,0 +1,120 @@
+package org.tidewater.cli.bench;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.layout.Packing;
+import org.tidewater.cli.layout.Settings;
+import org.tidewater.cli.layout.Traffic;
+import org.tidewater.harness.audit.ResultFiles;
+import org.tidewater.harness.replay.WarmUp;
+import org.tidewater.harness.workload.Workload;
+import org.tidewater.harness.workload.WorkloadFiles;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** Replays a workload on real processes, and checks the results. */
+@Command(
+    name = "bench",
+    sortOptions = false,
+    description =
+        "Starts a workload's network, funds it, replays its trades and checks the results.")
+@SuppressWarnings("NullAway.Init")
+public final class BenchCommand implements Callable<Integer> {
+  private static final List<String> LOCAL_OPTIONS =
+      List.of("--unpacked", "--faults", "--replicas", "--keep");
+
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--workload",
+      paramLabel = "DIR",
+      required = true,
+      description = "Holds ledgers.csv, holdings.csv and trades.csv.")
+  Path workloadFolder;
+
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      required = true,
+      description = "Gets outcomes.csv, balances.csv and omnibus.csv.")
+  Path outFolder;
+
+  @Option(names = "--unpacked", description = "Gives each replica its own process.")
+  boolean unpacked;
+
+  @Option(
+      names = "--faults",
+      paramLabel = "SEED",
+      description = "Kills or pauses a replica about every five seconds.")
+  @Nullable Long faultSeed;
+
+  @Option(names = "--replicas", paramLabel = "N", description = "3, the default, or 5.")
+  int replicas = 3;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "SECONDS",
+      description = "Trading before time zero. Default: 2 to 20, by the workload's size.")
+  @Nullable Integer warmUpSeconds;
+
+  @Option(names = "--keep", description = "Keeps the network's disks and logs under --out.")
+  boolean keep;
+
+  @Option(
+      names = "--running",
+      paramLabel = "DIR",
+      description = "Drives a running network, whose profiles are DIR/clients/LEDGER.json.")
+  @Nullable Path running;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    checkOptions();
+    PrintWriter out = spec.commandLine().getOut();
+    ResultFiles results = new ResultFiles(outFolder);
+    results.clear();
+    Workload workload = WorkloadFiles.read(workloadFolder);
+    out.println("Read " + workload.describe());
+    Duration warmUp =
+        warmUpSeconds == null ? WarmUp.suitableFor(workload) : Duration.ofSeconds(warmUpSeconds);
+    Bench bench = new Bench(workload, results, warmUp, out::println);
+    Summary summary =
+        running != null
+            ? bench.runOn(new NetworkFolder(running))
+            : bench.runLocally(packing(workload), Settings.DEFAULT, scenario(workload), keep);
+    summary.lines().forEach(out::println);
+    return summary.holds() ? 0 : 1;
+  }
+
+  private void checkOptions() {
+    for (String option : LOCAL_OPTIONS) {
+      if (running != null && spec.commandLine().getParseResult().hasMatchedOption(option)) {
+        throw new ParameterException(spec.commandLine(), option + " does not go with --running");
+      }
+    }
+    if (warmUpSeconds != null && warmUpSeconds < 0) {
+      throw new ParameterException(spec.commandLine(), "--warm-up must be 0 or more");
+    }
+  }
+
+  private Packing packing(Workload workload) {
+    if (unpacked) {
+      return Packing.unpacked(workload.topology(), replicas);
+    }
+    int cores = Runtime.getRuntime().availableProcessors();
+    Traffic traffic = Traffic.of(workload.topology(), workload.trades());
+    return Packing.toFit(workload.topology(), replicas, cores, traffic);
+  }
+
+  private Scenario scenario(Workload workload) {
+    return faultSeed == null ? Scenario.CALM : new RandomFaults(workload.topology(), faultSeed);
+  }
+}

@@ -1,0 +1,21 @@
+package org.tidewater.cli.bench;
+
+import java.io.IOException;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
+import org.tidewater.cli.rig.LocalNetwork;
+
+/** What is done to a local network while a workload is replayed on it. */
+@FunctionalInterface
+public interface Scenario {
+  Scenario CALM = (_, _, _) -> "none";
+
+  /**
+   * Runs on a thread of its own from time zero, and leaves every process running when it returns.
+   *
+   * @param replayEnded once this opens, the scenario should end soon
+   * @return what it did, in a few words for the summary
+   */
+  String run(LocalNetwork network, CountDownLatch replayEnded, Consumer<String> out)
+      throws IOException, InterruptedException;
+}

@@ -1,0 +1,77 @@
+package org.tidewater.cli.bench;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.harness.generate.Load;
+import org.tidewater.harness.generate.Recipe;
+import org.tidewater.harness.workload.Workload;
+import org.tidewater.harness.workload.WorkloadFiles;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Writes a seeded workload. */
+@Command(name = "workload", description = "Writes a seeded workload for bench to replay.")
+@SuppressWarnings("NullAway.Init")
+public final class WorkloadCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Parameters(
+      index = "0",
+      paramLabel = "NAME",
+      completionCandidates = Names.class,
+      description = "One of ${COMPLETION-CANDIDATES}.")
+  String name;
+
+  @Parameters(index = "1", paramLabel = "DIR", description = "Where to write its three files.")
+  Path folder;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Default: a fresh one, printed.")
+  long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
+
+  @Option(names = "--rate", paramLabel = "N", description = "Trades a second, on average.")
+  @Nullable Integer rate;
+
+  @Option(names = "--seconds", paramLabel = "N", description = "How long trades keep arriving.")
+  @Nullable Integer seconds;
+
+  static final class Names implements Iterable<String> {
+    @Override
+    public Iterator<String> iterator() {
+      return Arrays.stream(Recipe.values()).map(Recipe::label).iterator();
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    PrintWriter out = spec.commandLine().getOut();
+    Recipe recipe = Recipe.named(name);
+    Load usual = recipe.defaultLoad();
+    Load load =
+        new Load(
+            requireNonNullElse(rate, usual.rate()), requireNonNullElse(seconds, usual.seconds()));
+    out.println("Drawing " + recipe.label() + ": " + recipe.description());
+    Workload workload = recipe.generate(seed, load);
+    WorkloadFiles.write(workload, folder);
+    out.printf(
+        Locale.ROOT,
+        "Wrote %s to %s with --seed %d --rate %d --seconds %d%n",
+        workload.describe(),
+        folder,
+        seed,
+        load.rate(),
+        load.seconds());
+    return 0;
+  }
+}

@@ -1,0 +1,94 @@
+package org.tidewater.cli.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.cli.Tidewater;
+
+class BenchCommandTest {
+  @TempDir Path folder;
+  private final StringWriter printed = new StringWriter();
+
+  @Test
+  void settlesAnAwkwardWorkloadOnRealProcesses() throws IOException {
+    write(
+        "ledgers.csv",
+        """
+        name,kind,securities_parent,cash_parent
+        csd,depository,,
+        reserve,central-bank,,
+        keeper,custodian,csd,
+        house,institution,keeper,reserve
+        fund,institution,house,house
+        rival,institution,csd,reserve
+        """);
+    write(
+        "holdings.csv",
+        """
+        ledger,account,asset,amount
+        csd,issuance/own,US0378331005,7
+        keeper,own,US0378331005,3
+        fund,a/b/c/d/e,US0378331005,100
+        house,warm-up,JPY,50
+        rival,desk,JPY,9223372036854775757
+        """);
+    write(
+        "trades.csv",
+        """
+        id,seller_at_ms,buyer_at_ms,seller_ledger,seller_account,buyer_ledger,buyer_account,\
+        isin,quantity,currency,amount,deadline_ms
+        huge,0,0,fund,a/b/c/d/e,rival,desk,US0378331005,60,JPY,9223372036854775000,60000
+        internal,0,50,fund,a/b/c/d/e,house,warm-up,US0378331005,40,JPY,50,60000
+        absent,0,,rival,desk,house,warm-up,US0378331005,1,JPY,1,13000
+        hurried,0,3000,rival,desk,house,warm-up,US0378331005,1,JPY,1,6000
+        """);
+    Path out = folder.resolve("out");
+
+    int exit = run("bench", "--workload", folder.toString(), "--out", out.toString());
+
+    assertThat(exit).as(printed.toString()).isZero();
+    assertThat(out.resolve("outcomes.csv"))
+        .content()
+        .contains("huge,settled,settled,", "internal,settled,settled,", "absent,refunded,,")
+        .containsPattern("hurried,refused,refused,[0-9]+,3000\n");
+    assertThat(out.resolve("balances.csv"))
+        .content()
+        .contains("csd,issuance/own,US0378331005,7,0", "fund,a/b/c/d/e,JPY,9223372036854775050,0");
+    assertThat(out.resolve("omnibus.csv")).content().contains("csd,keeper,US0378331005,43");
+    assertThat(out).isDirectoryNotContaining(Files::isDirectory);
+    assertThat(ProcessHandle.current().descendants()).isEmpty();
+  }
+
+  @Test
+  void printsTheSeedThatRepeatsAWorkload() throws IOException {
+    assertThat(run("workload", "tiny", folder.resolve("first").toString())).isZero();
+    String seed = printed.toString().replaceAll("(?s).*--seed ([0-9]+).*", "$1");
+    assertThat(run("workload", "tiny", folder.resolve("again").toString(), "--seed", seed))
+        .isZero();
+    assertThat(folder.resolve("again/trades.csv"))
+        .hasSameTextualContentAs(folder.resolve("first/trades.csv"));
+  }
+
+  @Test
+  void aMissingWorkloadFailsAndLeavesNoOldResults() throws IOException {
+    write("outcomes.csv", "from an earlier run");
+    assertThat(run("bench", "--workload", folder.toString(), "--out", folder.toString())).isOne();
+    assertThat(printed.toString()).contains("ledgers.csv: there is no such file");
+    assertThat(folder).isEmptyDirectory();
+  }
+
+  private void write(String name, String text) throws IOException {
+    Files.writeString(folder.resolve(name), text);
+  }
+
+  private int run(String... arguments) {
+    PrintWriter out = new PrintWriter(printed, true);
+    return Tidewater.commandLine().setOut(out).setErr(out).execute(arguments);
+  }
+}
