@@ -29,6 +29,7 @@ final class Machine implements Clock, Observer {
   private final Rig rig;
   private final ArrayDeque<Runnable> background = new ArrayDeque<>();
   private long dueMillis;
+  private long suspendedMillis;
 
   Machine(Rig rig, HostConfig config) {
     this.rig = rig;
@@ -66,6 +67,15 @@ final class Machine implements Clock, Observer {
     start();
   }
 
+  /** Stops the whole machine, clock and all, so that it does not notice how long it was away. */
+  void suspendDuring(Runnable meanwhile) {
+    long start = rig.nowMillis;
+    paused = true;
+    meanwhile.run();
+    paused = false;
+    suspendedMillis += rig.nowMillis - start;
+  }
+
   boolean isRunning() {
     return host != null && !paused && haltedBy == null;
   }
@@ -93,14 +103,14 @@ final class Machine implements Clock, Observer {
       background.remove().run();
       dueMillis = 0;
     }
-    if (dueMillis <= rig.nowMillis) {
+    if (dueMillis <= monotonicMillis()) {
       dueMillis = host.turn();
     }
   }
 
   @Override
   public long monotonicMillis() {
-    return rig.nowMillis;
+    return rig.nowMillis - suspendedMillis;
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,10 @@ final class Rig {
       return from.equals(machine) || to.equals(machine);
     }
 
+    String toBytes() {
+      return atMillis + " " + HexFormat.of().formatHex(PacketCodec.encode(List.of(envelope)));
+    }
+
     void deliver() {
       if (to.host != null) {
         to.receive(from.config.id(), PacketCodec.encode(List.of(envelope)));
@@ -82,10 +87,7 @@ final class Rig {
   Rig(long seed, int replicas, Tuning tuning, LedgerName... running) {
     random = new Random(seed);
     for (LedgerName name : running) {
-      LedgerConfig ledger = ledger(name);
-      Map<LedgerName, List<HostId>> neighbours = new TreeMap<>();
-      ledger.neighbours().forEach(other -> neighbours.put(other, hosts(other, replicas)));
-      ReplicaConfig replica = new ReplicaConfig(ledger, hosts(name, replicas), neighbours);
+      ReplicaConfig replica = replica(name, hosts(name, replicas));
       for (HostId id : replica.members()) {
         machines.put(id, new Machine(this, new HostConfig(id, List.of(replica), tuning)));
       }
@@ -118,6 +120,13 @@ final class Rig {
         name, Role.INSTITUTION, securities, cash, null, Ladder.DEFAULT, Limits.DEFAULT);
   }
 
+  static ReplicaConfig replica(LedgerName name, List<HostId> members) {
+    LedgerConfig ledger = ledger(name);
+    Map<LedgerName, List<HostId>> neighbours = new TreeMap<>();
+    ledger.neighbours().forEach(other -> neighbours.put(other, hosts(other, members.size())));
+    return new ReplicaConfig(ledger, members, neighbours);
+  }
+
   static List<HostId> hosts(LedgerName ledger, int replicas) {
     return IntStream.range(0, replicas).mapToObj(i -> new HostId(ledger + "-" + i)).toList();
   }
@@ -139,6 +148,22 @@ final class Rig {
         }
       }
     }
+  }
+
+  /** Delivers a message as if one replica had sent it to another in their present session. */
+  void forge(Machine from, Machine to, PeerMessage message) {
+    for (Sent frame : sent.reversed()) {
+      if (frame.from().equals(to)
+          && frame.to().equals(from)
+          && frame.envelope().frame() instanceof Frame.Hello hello) {
+        Frame forged = new Frame.Peer(hello.token(), message);
+        LedgerName ledger = to.ledger();
+        new Sent(nowMillis, from, to, new Envelope(ledger, ledger, from.status().replica(), forged))
+            .deliver();
+        return;
+      }
+    }
+    throw new AssertionError("no session");
   }
 
   private void schedule(long delayMillis, Sent frame) {

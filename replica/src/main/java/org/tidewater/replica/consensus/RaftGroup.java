@@ -39,6 +39,9 @@ public final class RaftGroup {
   private static final int ELECTION_TIMEOUT_MILLIS = 150;
   private static final int APPEND_ENTRIES = 128;
 
+  /** News of a commit waits this long for an append to ride on. */
+  private static final int LULL_MILLIS = 40;
+
   /** Entries in memory are trimmed this many times for each {@code retainedEntries}. */
   private static final int TRIMS = 32;
 
@@ -59,6 +62,8 @@ public final class RaftGroup {
   private long trimmedIndex;
   private long untrimmedBytes;
   private long awaitedIndex;
+  private long newestCommitted;
+  private long announceMillis = Long.MAX_VALUE;
   private long leaderCommitted;
 
   /** Holds a log whose entries up to {@code applied} are applied. It is idle until started. */
@@ -207,7 +212,14 @@ public final class RaftGroup {
   }
 
   /** Ends a turn, and returns when {@link #runTimers} is next due. */
-  public long flush() {
+  public long flush(long nowMillis) {
+    if (isLeader() && state.commitIndex() != newestCommitted) {
+      newestCommitted = state.commitIndex();
+      announceMillis = nowMillis + LULL_MILLIS;
+    } else if (nowMillis >= announceMillis) {
+      announceMillis = Long.MAX_VALUE;
+      announceCommit();
+    }
     for (int peer = 0; peer < seat.size(); peer++) {
       if (peer != seat.self()) {
         boolean awaited = isLeader() && !transport.hasTold(peer, awaitedIndex);
@@ -219,7 +231,7 @@ public final class RaftGroup {
       }
     }
     time.runSubmitted();
-    return time.nextDueMillis();
+    return Math.min(announceMillis, time.nextDueMillis());
   }
 
   /** The next entry to apply. */

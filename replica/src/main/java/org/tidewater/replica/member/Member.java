@@ -165,7 +165,7 @@ public final class Member {
 
   /** Ends it, and returns when the next is due. */
   public long endTurn(long nowMillis) {
-    long due = stage == Stage.RUNNING ? raft.flush() : Long.MAX_VALUE;
+    long due = stage == Stage.RUNNING ? raft.flush(nowMillis) : Long.MAX_VALUE;
     if (!rejoin.isVoting()) {
       if (nowMillis >= nextProbeMillis) {
         nextProbeMillis = nowMillis + PROBE_MILLIS;

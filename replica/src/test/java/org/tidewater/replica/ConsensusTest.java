@@ -1,0 +1,213 @@
+package org.tidewater.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.wire.MalformedException;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.answer.HostStats;
+import org.tidewater.replica.answer.ReplicaStatus;
+import org.tidewater.replica.config.Tuning;
+import org.tidewater.replica.log.Entry;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.log.Run;
+import org.tidewater.replica.wire.PacketCodec;
+import org.tidewater.replica.wire.PeerMessage;
+
+/** Each of the library's traps, and the log's clock. */
+class ConsensusTest {
+  private final Rig rig = Rig.alone(3);
+  private final Machine leader = rig.leader(Rig.CSD);
+  private final Machine first = rig.followers(Rig.CSD).get(0);
+  private final Machine second = rig.followers(Rig.CSD).get(1);
+
+  @Test
+  void aPausedLeaderNeverServesTheOldBooks() {
+    leader.suspendDuring(() -> Orders.write(rig, first, "later", 1));
+    rig.drop = frame -> frame.touches(leader);
+
+    assertThat(leader.status().isLeader()).isTrue();
+    assertThat(rig.read(leader, ledger -> Orders.has(ledger, "later0")))
+        .isEqualTo(Rig.failed(Failure.NOT_FRESH));
+    rig.drop = _ -> false;
+    assertThat(Rig.valueOf(rig.<Boolean>read(leader, ledger -> Orders.has(ledger, "later0"))))
+        .isTrue();
+  }
+
+  @Test
+  void twoReplicasElectThoughOneHasTheBetterLogAndTheOtherTheHigherTerm() {
+    rig.drop = frame -> frame.touches(second);
+    Orders.write(rig, leader, "kept", 1);
+    leader.cutPower();
+    // One trial vote makes a candidate, whose term then climbs while it is cut off.
+    rig.drop = _ -> true;
+    rig.runUntil(() -> second.status().leader().isEmpty());
+    int term = second.status().term();
+    rig.forge(first, second, new PeerMessage.VoteReply(true, term + 1, true));
+    rig.runUntil(() -> second.status().term() > term + 3);
+
+    rig.drop = frame -> frame.from().equals(second) && frame.is(PeerMessage.VoteRequest.class);
+    assertThat(rig.leader(Rig.CSD)).isEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60, 130, 200, 245})
+  void aLeaderIsReplacedInAboutASecondAndAWaitingWriteCommitsOnce(int phaseMillis) {
+    Orders.write(rig, leader, "before", 1);
+    rig.run(phaseMillis);
+    leader.cutPower();
+    long killed = rig.nowMillis;
+
+    Result result = rig.commit(first, Orders.issue("during", Orders.SHARE));
+
+    assertThat(rig.nowMillis - killed).isBetween(750L, 1_250L);
+    assertThat(((Result.Accepted) result).created()).isTrue();
+  }
+
+  @Test
+  void aLostAppendIsSentAgainBeforeAnyElection() {
+    int term = leader.status().term();
+    long lostUntil = rig.nowMillis + 5;
+    rig.drop = frame -> frame.atMillis() < lostUntil;
+    rig.commit(leader, Orders.open("a"));
+    assertThat(rig.nowMillis - lostUntil).isLessThan(300);
+    assertThat(leader.status().term()).isEqualTo(term);
+  }
+
+  @Test
+  void aNewLeaderFindsALaggingFollowersPlaceInOneStep() {
+    Rig roomy = new Rig(1, 3, new Tuning(4096, 16_384, 8192, 200), Rig.CSD).settled();
+    Machine lagging = roomy.followers(Rig.CSD).getFirst();
+    lagging.paused = true;
+    Orders.write(roomy, roomy.leader(Rig.CSD), "missed", 200);
+    roomy.leader(Rig.CSD).cutPower();
+    lagging.paused = false;
+
+    roomy.assertAgreed(Rig.CSD);
+    assertThat(roomy.sent).filteredOn(frame -> frame.is(PeerMessage.Mismatch.class)).hasSize(1);
+  }
+
+  @Test
+  void anAppendIsLimitedInBytes() {
+    Rig roomy = new Rig(1, 3, Tuning.DEFAULT, Rig.CSD).settled();
+    Machine lagging = roomy.followers(Rig.CSD).getFirst();
+    lagging.paused = true;
+    Command.Request[] bulky = new Command.Request[10_000];
+    Arrays.fill(bulky, Orders.open("a".repeat(30)));
+    for (int i = 0; i < 8; i++) {
+      Rig.valueOf(roomy.submit(roomy.leader(Rig.CSD), bulky));
+    }
+    lagging.paused = false;
+
+    roomy.assertAgreed(Rig.CSD);
+    assertThat(roomy.sent)
+        .allMatch(frame -> PacketCodec.encode(List.of(frame.envelope())).length < 1_500_000);
+  }
+
+  @Test
+  void aCommitTakesTwoAppendsTwoRepliesAndTwoNoticesThatNeedNoReply() {
+    rig.commit(leader, Orders.open("a"));
+    rig.run(5);
+    long start = rig.nowMillis;
+    rig.commit(leader, Orders.open("b"));
+    rig.run(5);
+
+    assertThat(rig.sentSince(start)).hasSize(6);
+    assertThat(rig.sentSince(start)).filteredOn(f -> f.is(PeerMessage.Appended.class)).hasSize(2);
+  }
+
+  @Test
+  void aWriteJustAfterAReadDoesNotWaitForAHeartbeat() {
+    for (int i = 0; i < 3; i++) {
+      leader.replica().readFresh(Set.of(), _ -> 0, _ -> {});
+      rig.run(1);
+      long start = rig.nowMillis;
+      rig.commit(leader, Orders.open("a"));
+      assertThat(rig.nowMillis - start).isLessThan(10);
+    }
+  }
+
+  @Test
+  void nothingLeavesAHostWhoseSyncFailed() {
+    first.disk.failing = true;
+    second.disk.failing = true;
+    long index = leader.status().lastIndex();
+
+    assertThat(rig.submit(leader, Orders.open("a"))).isEqualTo(Rig.failed(Failure.UNKNOWN_OUTCOME));
+    assertThat(first.haltedBy).isInstanceOf(IOException.class);
+    assertThat(rig.sent)
+        .noneMatch(f -> f.peerMessage() instanceof PeerMessage.Appended ack && ack.index() > index);
+  }
+
+  @Test
+  void anEntryThatCannotBeAppliedHaltsTheHost() {
+    ReplicaStatus status = first.status();
+    Entry poison = new Entry(status.term(), status.lastIndex() + 1, new byte[] {99});
+    Run run = new Run(new Position(status.term(), status.lastIndex()), List.of(poison));
+    PeerMessage append =
+        new PeerMessage.Append(status.term(), run, poison.index(), 0, 0, true, false);
+
+    assertThatThrownBy(() -> rig.forge(leader, first, append))
+        .hasMessage("halted")
+        .hasCauseInstanceOf(MalformedException.class);
+  }
+
+  @Test
+  void aGroupHasThreeOrFiveVotersAndNoLearners() {
+    assertThatThrownBy(() -> new Rig(1, 4, Rig.SMALL, Rig.CSD)).hasMessageContaining("3 or 5");
+  }
+
+  @Test
+  void theFirstLeaderIsThePreferredReplica() {
+    Rig network = Rig.network(7);
+    for (LedgerName ledger : List.of(Rig.CSD, Rig.RESERVE, Rig.SELLER, Rig.BUYER)) {
+      Machine elected = network.leader(ledger);
+      assertThat(elected.status().replica())
+          .isEqualTo(elected.config.replicas().getFirst().preferredLeader());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_600_000, -3_600_000})
+  void oneJumpingClockDoesNotDragTheLog(long jumpMillis) {
+    for (Machine wrong : List.of(leader, first)) {
+      wrong.clockErrorMillis = jumpMillis;
+      rig.run(1_000);
+      rig.commit(leader, Orders.open("a"));
+      assertThat(rig.wallMillis() - leader.replica().inspect().nowMillis()).isBetween(0L, 10L);
+      wrong.clockErrorMillis = 0;
+      rig.run(1_000);
+    }
+  }
+
+  @Test
+  void aNewLeaderWhoseClockIsFastWaitsForAnotherClock() {
+    first.clockErrorMillis = 3_600_000;
+    rig.drop = frame -> frame.from().equals(second) && frame.is(PeerMessage.VoteRequest.class);
+    leader.cutPower();
+    rig.commit(first, Orders.open("a"));
+    assertThat(first.status().isLeader()).isTrue();
+    assertThat(first.replica().inspect().nowMillis()).isLessThanOrEqualTo(rig.wallMillis());
+  }
+
+  @Test
+  void anIdleLedgerWritesNothing() {
+    Rig quiet = new Rig(1, 3, Rig.SMALL, Rig.SELLER).settled();
+    Machine idle = quiet.leader(Rig.SELLER);
+    HostStats before = idle.host.stats();
+    quiet.run(10_000);
+    HostStats after = idle.host.stats();
+    assertThat(after.syncs()).isEqualTo(before.syncs());
+    assertThat(after.turns() - before.turns()).isLessThan(90);
+  }
+}

@@ -1,0 +1,111 @@
+package org.tidewater.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.wire.PeerMessage;
+
+/** What a client that submits can rely on. */
+class WriteTest {
+  private final Rig rig = Rig.alone(3);
+  private final Machine leader = rig.leader(Rig.CSD);
+  private final Machine follower = rig.followers(Rig.CSD).getFirst();
+
+  @Test
+  void aTurnsBatchesShareOneEntryAndOneSync() {
+    long index = leader.status().lastIndex();
+    int syncs = leader.disk.syncs;
+    List<Answer<List<Result>>> answers = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      leader.replica().submit(List.of(Orders.open("a" + i), Orders.open("b" + i)), answers::add);
+    }
+    rig.runUntil(() -> answers.size() == 20);
+
+    assertThat(answers).containsOnly(new Answer.Ok<>(List.of(Result.DONE, Result.DONE)));
+    assertThat(leader.status().lastIndex()).isEqualTo(index + 1);
+    assertThat(leader.disk.syncs).isEqualTo(syncs + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20_000})
+  void aForwardedBatchThatArrivesAgainIsNotCommittedAgain(int delayMillis) {
+    rig.commit(follower, Orders.open("a"));
+    Rig.Sent forward =
+        rig.sent.stream().filter(f -> f.is(PeerMessage.Forward.class)).findFirst().orElseThrow();
+    rig.run(delayMillis);
+    rig.commit(follower, Orders.open("b"));
+    long index = leader.status().lastIndex();
+
+    forward.deliver();
+    rig.run(5);
+    assertThat(leader.status().lastIndex()).isEqualTo(index);
+  }
+
+  @Test
+  void aFullBacklogIsRefusedAtOnceAndLaterEmpties() {
+    List<Command.Request> most = Collections.nCopies(Rig.SMALL.backlogRequests(), Orders.open("a"));
+    follower.replica().submit(most, _ -> {});
+    long start = rig.nowMillis;
+
+    assertThat(rig.submit(follower, Orders.open("b"))).isEqualTo(Rig.failed(Failure.OVERLOADED));
+    assertThat(rig.nowMillis - start).isEqualTo(1);
+    rig.runUntil(() -> follower.status().backlog() == 0);
+    rig.commit(follower, Orders.open("b"));
+  }
+
+  @Test
+  void aLeaderRefusesWhatItsFollowersTogetherForwardBeyondItsBacklog() {
+    List<Command.Request> most = Collections.nCopies(Rig.SMALL.backlogRequests(), Orders.open("a"));
+    List<Answer<List<Result>>> answers = new ArrayList<>();
+    rig.followers(Rig.CSD).forEach(machine -> machine.replica().submit(most, answers::add));
+    rig.runUntil(() -> answers.size() == 2);
+
+    assertThat(answers).containsOnlyOnce(Rig.failed(Failure.OVERLOADED));
+  }
+
+  @Test
+  void aBatchTooLargeForAnEntryIsRefused() {
+    Command.Request[] huge = new Command.Request[100_000];
+    Arrays.fill(huge, Orders.open("a".repeat(30)));
+    assertThat(rig.submit(leader, huge)).isEqualTo(Rig.failed(Failure.TOO_LARGE));
+  }
+
+  @Test
+  void aCutOffReplicaSaysWhetherTheWriteLeftIt() {
+    rig.drop = frame -> frame.touches(follower);
+    assertThat(rig.submit(follower, Orders.open("a")))
+        .isEqualTo(Rig.failed(Failure.UNKNOWN_OUTCOME));
+    assertThat(rig.submit(follower, Orders.open("a"))).isEqualTo(Rig.failed(Failure.UNAVAILABLE));
+  }
+
+  @Test
+  void aCallbackThatThrowsHarmsNobodyAndItsMessageIsNotLogged() {
+    leader.replica().submit(List.of(Orders.open("a")), _ -> Orders.open("private/!"));
+    rig.commit(leader, Orders.open("b"));
+    assertThat(leader.warnings)
+        .singleElement()
+        .asString()
+        .contains("callback")
+        .doesNotContain("private");
+  }
+
+  @Test
+  void aFollowerHearsOfNewEventsPromptly() {
+    rig.commit(leader, Orders.open("main"));
+    List<Long> heard = new ArrayList<>();
+    follower.replica().onEvents(() -> heard.add(follower.replica().inspect().outcomeCount()));
+    rig.commit(leader, Orders.issue("a", Orders.SHARE));
+    rig.run(2);
+    assertThat(heard).containsExactly(1L);
+  }
+}

@@ -1,0 +1,99 @@
+package org.tidewater.replica.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.wire.MalformedException;
+import org.tidewater.replica.log.Entry;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.log.Requests;
+import org.tidewater.replica.log.Run;
+import org.tidewater.replica.log.Vote;
+
+class PacketCodecTest {
+  private static final LedgerName BANK = new LedgerName("bank");
+  private static final LedgerName FUND = new LedgerName("fund");
+
+  private static List<Envelope> oneOfEach() {
+    Position position = new Position(2, 3);
+    Requests requests = Requests.of(List.of(new Command.ClearAlarms()));
+    Run run = new Run(position, List.of(new Entry(2, 4, new byte[] {5})));
+    Stream<Frame> peers =
+        Stream.of(
+                new PeerMessage.Append(1, run, 2, 3, 4, true, false),
+                new PeerMessage.Appended(1, 2, 3, 4, 5),
+                new PeerMessage.Mismatch(1, 2, 3, 4, 5, 6),
+                new PeerMessage.VoteRequest(true, 1, position),
+                new PeerMessage.VoteReply(false, 1, true),
+                new PeerMessage.Forward(1, 2, 3, requests),
+                new PeerMessage.Overloaded(1, 2),
+                new PeerMessage.BarrierRequest(1, Set.of(Tree.CASH)),
+                new PeerMessage.Barrier(1, 2),
+                new PeerMessage.CopyRequest(1, position, 4),
+                new PeerMessage.CopyPart(1, 2, 3, 4, new byte[] {5}))
+            .map(message -> new Frame.Peer(9, message));
+    Stream<Frame> others =
+        Stream.of(
+            new Frame.Hello(1, 2, 3, true, new Standing(4, position, Vote.NOBODY, false)),
+            new LinkFrame.Messages(
+                1, 2, List.of(new Message.Wanted(new Secret(1, 2, 3, 4).hash()))),
+            new LinkFrame.Resume(1, 2, true),
+            new LinkFrame.Sync(Tree.CASH, 1),
+            new LinkFrame.Synced(1, 2));
+    return Stream.concat(peers, others)
+        .map(frame -> new Envelope(BANK, frame instanceof LinkFrame ? FUND : BANK, 1, frame))
+        .toList();
+  }
+
+  @Test
+  void everyFrameSurvivesARoundTrip() {
+    assertThat(PacketCodec.decode(PacketCodec.encode(oneOfEach())))
+        .usingRecursiveComparison()
+        .isEqualTo(oneOfEach());
+  }
+
+  @Test
+  void theEncodingThatNeighboursRelyOnIsFixed() {
+    byte[] packet =
+        PacketCodec.encode(List.of(new Envelope(BANK, FUND, 2, new LinkFrame.Sync(Tree.CASH, 7))));
+    assertThat(HexFormat.of().formatHex(packet))
+        .isEqualTo(
+            "01" + "0000000462616e6b" + "010000000466756e64" + "02" + "05010000000000000007");
+  }
+
+  @Test
+  void anotherVersionIsRefusedByName() {
+    assertThatThrownBy(() -> PacketCodec.decode(new byte[] {2}))
+        .hasMessage("a packet has version 2, not 1");
+  }
+
+  @Test
+  void damagedPacketsAreMalformedOrDecodeToSomethingThatEncodesAsLong() {
+    Random random = new Random(1);
+    byte[] sound = PacketCodec.encode(oneOfEach());
+    int malformed = 0;
+    for (int i = 0; i < 50_000; i++) {
+      byte[] packet =
+          Arrays.copyOf(sound, i % 2 == 0 ? sound.length : 1 + random.nextInt(sound.length));
+      packet[random.nextInt(packet.length)] = (byte) random.nextInt();
+      try {
+        assertThat(PacketCodec.encode(PacketCodec.decode(packet))).hasSameSizeAs(packet);
+      } catch (MalformedException e) {
+        malformed++;
+      }
+    }
+    assertThat(malformed).isBetween(10_000, 49_000);
+  }
+}
