@@ -36,7 +36,7 @@ record Playground(Topology topology) {
     if (parties.size() >= 2) {
 
       String terms =
-          " --account %s --isin %s --quantity 100 --amount 2500.00 --currency %s "
+          " --account %s --isin %s --quantity 100 --amount 2500.00 --currency %s"
               .formatted(ACCOUNTS.getFirst(), SHARES, Instruments.CURRENCY);
       commands.add("instruct --ledger " + parties.get(0) + " --side sell" + terms);
       commands.add(

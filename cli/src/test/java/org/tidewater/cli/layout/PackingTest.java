@@ -1,0 +1,41 @@
+package org.tidewater.cli.layout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tidewater.harness.generate.Networks;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+
+class PackingTest {
+  private static final Topology FULL = Networks.full(new SplittableRandom(1));
+
+  @ParameterizedTest
+  @CsvSource({"3,1", "3,2", "3,8", "3,32", "5,32", "3,10000"})
+  void everyLedgerIsOnExactlyOneLoopAndNoLoopIsEmpty(int replicas, int cores) {
+    for (Topology topology : List.of(FULL, Networks.tiny())) {
+      List<List<LedgerName>> loops = loops(topology, replicas, cores);
+
+      assertThat(loops).noneMatch(List::isEmpty);
+      assertThat(loops.stream().flatMap(List::stream))
+          .containsExactlyInAnyOrderElementsOf(topology.names());
+    }
+  }
+
+  @Test
+  void onALargeMachineEachRootHasALoopToItself() {
+    assertThat(loops(FULL, 3, 32))
+        .contains(List.of(FULL.root(Tree.SECURITIES)), List.of(FULL.root(Tree.CASH)));
+  }
+
+  private static List<List<LedgerName>> loops(Topology topology, int replicas, int cores) {
+    return Packing.toFit(topology, replicas, cores, Traffic.even(topology)).operators().stream()
+        .flatMap(operator -> operator.loops().stream())
+        .toList();
+  }
+}
