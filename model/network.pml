@@ -15,7 +15,7 @@
 mtype = {
   EXPECT, WITHDRAW, LOCK, DECLINE, CLAIM,         /* up */
   READY, LOCKED, GONE, SETTLED, REFUNDED, SYNCED, /* down */
-  WANTED, UNWANTED, WATERMARK                     /* between the roots, with SETTLED */
+  WANTED, UNWANTED, DECIDED, WATERMARK            /* between the roots */
 }
 
 /* The terms of an EXPECT, LOCK or LOCKED. */

@@ -87,7 +87,7 @@ inline onClaim(tree) {
        if
        :: root(tree).lockTerms[cutoff - 1] == ONE_LEG -> settle(tree, cutoff)
        :: root(tree).lockTerms[cutoff - 1] != ONE_LEG && tree == CASH ->
-            send(toM, SETTLED, cutoff, 0); settle(tree, cutoff)
+            send(toM, DECIDED, cutoff, 0); settle(tree, cutoff)
        :: else
        fi
   fi
@@ -132,7 +132,7 @@ active proctype M() {
        receive(toM);
        if
        :: kind == WATERMARK && !passed(SECURITIES, cutoff) -> advanceClock(SECURITIES)
-       :: kind == SETTLED && tradeLockAtM(cutoff) -> settle(SECURITIES, cutoff)
+       :: kind == DECIDED && tradeLockAtM(cutoff) -> settle(SECURITIES, cutoff)
        :: kind == SYNCED -> synced(ROOT)
        :: else
        fi }

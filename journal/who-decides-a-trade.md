@@ -1,0 +1,64 @@
+# Who decides a trade
+
+## The problem
+
+The brief asks for hash locks with a ladder of deadlines, and for no half-done trade under any pause or partition.
+In the textbook protocol each hop pays when it sees the secret and refunds on its own clock. We modelled that
+(`model/textbook.pml`), with honest parties and perfect clocks. `model/check --trace MODEL=textbook` prints:
+
+```
+Depository   marks its lock HELD
+CentralBank  marks its lock HELD
+CentralBank  marks its lock PAID
+Time         reaches 1
+Time         reaches 2
+Depository   marks its lock RETURNED
+half_done
+```
+
+The only fault is that the secret took longer than one rung to travel. If it always arrives within a rung, the same
+model is safe. So wider rungs only lengthen the outage that it takes. The cause is that two clocks decide one trade.
+
+## Options
+
+| Design | Result in Spin |
+|---|---|
+| Each hop decides on its own clock | Half-done in six steps, of 22 states searched |
+| C decides, but M refunds on its own clock | Half-done with honest parties, after 4,802 states |
+| C decides, but a custodian refunds on its own | Half-done with honest parties, after 50,170 states |
+| C decides, and M refunds on a watermark that can overtake the decision | Half-done with honest parties, after 5,647 states |
+| C decides, and everything else waits for its word on FIFO links | No fault in any search. The largest in CI has 13.7 million states. |
+
+We took the last. The secret goes up to C, C's log compares the claim with the cut-off once, and the outcome comes
+down. C and not M, because the seller holds the secret and claims cash, so the claim arrives there anyway.
+
+The hash still locks every hop, and the ladder still says when each ledger is due to have booked. But a missed rung
+raises an alarm and moves no money.
+
+## The price
+
+A ledger that is cut off from C keeps its locks past the deadline, and while C has no majority no trade is decided.
+Each of the rows above that lets somebody else time out loses a leg, so we accept late over half-done.
+
+## What the model taught us
+
+- **The secret is not what keeps a trade whole.** Every search of a trade gives the cheater the secret from the
+  start, and all pass. Safety comes from READY, which makes the seller the only owner of (H, T) at C. Remove the
+  binding or let C repeat a T, and a cheater pays itself under that (H, T) and takes the seller's shares. This is also
+  why a retry can keep its hash after a late claim has shown the secret to the seller's banks.
+- **A transfer does rest on its secret,** since it has no READY and no second leg.
+- **A read must count an open EXPECT.** With locks alone, a third party can pay for the buyer, and the seller is told
+  "settled" while the buyer's ledger has not yet heard of any lock.
+
+## Wrong guesses
+
+- We expected a stale read if M never asks C. There is none, because a party is told only when both its legs are
+  booked. The ledger still asks, so that freshness does not depend on when the answer is given.
+- We expected a bank that reuses an earlier attempt's secret to break a trade. Between honest parties it does not. It
+  breaks a transfer, by paying a receiver who was told "expired".
+- We expected rule 10 to matter at M. One search did report a stale read without it, but the trace showed a second,
+  separate settlement under the same (H, T), which the check had mistaken for the first. We do not count it.
+- Outcomes that name no direction passed with honest parties at one custodian, because a root always ends the payer's
+  lock first. It took a third party's lock to show the loss.
+- A depth limit, meant to keep counterexamples short, made three searches miss theirs. Spin does not revisit a state
+  that it first met near the limit. Now only `--trace` has a limit, and it does revisit.
