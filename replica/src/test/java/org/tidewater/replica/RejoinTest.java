@@ -85,18 +85,20 @@ class RejoinTest {
 
   @Test
   void aRestartedReplicaHasSpentItsVoteInTheHighestTerm() {
-    rig.drop = frame -> frame.is(PeerMessage.Append.class);
+    rig.drop = frame -> frame.is(PeerMessage.VoteRequest.class);
     ReplicaStatus status = second.status();
-    first.restartWith(first.disk);
-    rig.run(20);
+    leader.restartWith(leader.disk);
+    first.restartWith(new MemoryDisk());
+    rig.run(2_000);
+    rig.sent.removeIf(frame -> frame.is(PeerMessage.VoteReply.class));
 
     Position last = new Position(status.term(), status.lastIndex());
     rig.forge(second, first, new PeerMessage.VoteRequest(false, status.term(), last));
     rig.run(1);
-    assertThat(rig.sent.stream().map(Rig.Sent::peerMessage).toList().reversed())
+    assertThat(rig.sent)
+        .map(Rig.Sent::peerMessage)
         .filteredOn(PeerMessage.VoteReply.class::isInstance)
-        .first()
-        .isEqualTo(new PeerMessage.VoteReply(false, status.term(), false));
+        .containsExactly(new PeerMessage.VoteReply(false, status.term(), false));
   }
 
   @ParameterizedTest

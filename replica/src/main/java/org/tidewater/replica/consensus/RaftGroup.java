@@ -169,6 +169,9 @@ public final class RaftGroup {
     if (follower == null || m.term() != state.term() || m.refused() != follower.nextIndex()) {
       return m.refused();
     }
+    if (m.refused() <= follower.matchIndex() + 1) {
+      return 0; // A late refusal of what has since been accepted: no index to act on.
+    }
     follower.nextIndex(Math.min(m.refused(), Math.max(m.hint(), follower.matchIndex()) + 2));
     return follower.nextIndex();
   }
