@@ -34,6 +34,7 @@ import org.tidewater.protocol.value.Tree;
  * that account empty. Methods block, and throw if any step is refused.
  */
 public final class Funding {
+  private static final String ISSUANCE = "tidewater.issuance";
   private static final int BATCHES_IN_FLIGHT = 64;
   private static final int ACCOUNTS_A_BATCH = 1_000;
 
@@ -51,7 +52,7 @@ public final class Funding {
   /** Opens the accounts and adds the holdings to them. */
   public void fund(List<Holding> holdings) {
     Plan plan = new Plan(holdings);
-    open(holdings, plan.treasury);
+    open(holdings);
     plan.supply(LedgerClient::issue);
     plan.transfer(true);
   }
@@ -59,12 +60,11 @@ public final class Funding {
   /** Takes the holdings back to the roots and redeems them. They must have been funded. */
   public void withdraw(List<Holding> holdings) {
     Plan plan = new Plan(holdings);
-    open(List.of(), plan.treasury);
     plan.transfer(false);
     plan.supply(LedgerClient::redeem);
   }
 
-  private void open(List<Holding> holdings, String treasury) {
+  private void open(List<Holding> holdings) {
     Map<LedgerName, Set<String>> paths =
         holdings.stream()
             .map(Holding::account)
@@ -74,7 +74,7 @@ public final class Funding {
                     LinkedHashMap::new,
                     mapping(Account::path, toCollection(LinkedHashSet::new))));
     for (Tree tree : Tree.values()) {
-      paths.computeIfAbsent(topology.root(tree), _ -> new LinkedHashSet<>()).add(treasury);
+      paths.computeIfAbsent(topology.root(tree), _ -> new LinkedHashSet<>()).add(ISSUANCE);
     }
     clients.follow(paths.keySet());
     Progress progress =
@@ -101,15 +101,10 @@ public final class Funding {
 
   /** What the roots supply to their own accounts, and what travels. */
   private final class Plan {
-    final String treasury;
     private final Map<Position, Long> supplies = new LinkedHashMap<>();
     private final List<Parcel> parcels;
 
     Plan(List<Holding> holdings) {
-      treasury =
-          Account.unusedName(
-              "issuance",
-              holdings.stream().filter(Funding.this::isAtRoot).map(Holding::account).toList());
       List<Holding> travelling = new ArrayList<>();
       for (Holding holding : holdings) {
         if (holding.amount() == 0) {
@@ -117,7 +112,7 @@ public final class Funding {
         }
         Account source = holding.account();
         if (!isAtRoot(holding)) {
-          source = new Account(topology.root(holding.asset().tree()), treasury);
+          source = new Account(topology.root(holding.asset().tree()), ISSUANCE);
           travelling.add(holding);
         }
         supplies.merge(new Position(source, holding.asset()), holding.amount(), Math::addExact);
@@ -154,7 +149,7 @@ public final class Funding {
             Transfers.End root =
                 new Transfers.End(
                     topology.root(parcel.tree()),
-                    (request, block) -> request.leg(block.asset(), block.total(), treasury));
+                    (request, block) -> request.leg(block.asset(), block.total(), ISSUANCE));
             Transfers.End holder =
                 new Transfers.End(
                     parcel.ledger(),

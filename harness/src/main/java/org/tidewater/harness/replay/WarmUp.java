@@ -34,6 +34,7 @@ import org.tidewater.protocol.value.LedgerName;
  * assets that the workload does not, and redeems them afterwards, so every balance is as it was.
  */
 public final class WarmUp {
+  private static final String ACCOUNT = "tidewater.warm-up";
   private static final int ROUND_MILLIS = 2_000;
   private static final int FIRST_RATE = 250;
   private static final int MAX_RATE = 50_000;
@@ -48,7 +49,6 @@ public final class WarmUp {
   private final Workload workload;
   private final Clients clients;
   private final List<Trade> models;
-  private final String path;
   private final Asset isin;
   private final Asset currency;
   private final RandomGenerator random = new SplittableRandom(0);
@@ -61,8 +61,6 @@ public final class WarmUp {
         workload.trades().stream()
             .filter(trade -> isInstitution(trade.seller()) && isInstitution(trade.buyer()))
             .toList();
-    path =
-        Account.unusedName("warm-up", workload.holdings().stream().map(Holding::account).toList());
     Set<Asset> used = workload.holdings().stream().map(Holding::asset).collect(toSet());
     isin =
         firstUnused(IntStream.iterate(999_999_999, n -> n - 1).mapToObj(Instruments::isin), used);
@@ -155,8 +153,8 @@ public final class WarmUp {
     return Holding.listOf(balances);
   }
 
-  private Account accountAt(LedgerName ledger) {
-    return new Account(ledger, path);
+  private static Account accountAt(LedgerName ledger) {
+    return new Account(ledger, ACCOUNT);
   }
 
   private boolean isInstitution(Account account) {
