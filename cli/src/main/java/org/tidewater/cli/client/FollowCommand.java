@@ -1,0 +1,50 @@
+package org.tidewater.cli.client;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.client.Subscription;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "follow",
+    description = "Prints this client's outcomes as they happen, across any failover.")
+public final class FollowCommand extends LedgerCommand {
+  @Option(
+      names = "--after",
+      paramLabel = "EVENT",
+      description = "Starts after this event; 0 is the beginning (default: only new ones).")
+  private @Nullable Long after;
+
+  @Option(
+      names = "--count",
+      paramLabel = "N",
+      description = "Stops after this many (default: never).")
+  private long count = Long.MAX_VALUE;
+
+  @Override
+  boolean run(LedgerClient client) {
+    if (count < 1) {
+      throw misuse("--count is at least 1");
+    }
+    client.ready().join(); // A subscription would try a wrong address for ever, in silence.
+    long start = after != null ? after : client.status(false).join().lastEvent();
+    CompletableFuture<Void> enough = new CompletableFuture<>();
+    try (Subscription subscription =
+        client.follow(
+            start,
+            outcome -> {
+              if (!enough.isDone()) {
+                print(outcome, Lines.of(outcome));
+                // Checking flushes, and finds a pipe whose reader has gone.
+                if (out().checkError() || outcome.event() - start >= count) {
+                  enough.complete(null);
+                }
+              }
+            })) {
+      CompletableFuture.anyOf(enough, subscription.ended()).join();
+    }
+    return true;
+  }
+}

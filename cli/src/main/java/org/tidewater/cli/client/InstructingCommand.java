@@ -1,0 +1,43 @@
+package org.tidewater.cli.client;
+
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.Receipt;
+import picocli.CommandLine.Option;
+
+/** A command that starts one instruction under a reference. */
+abstract class InstructingCommand extends LedgerCommand {
+  @Option(
+      names = "--reference",
+      paramLabel = "TEXT",
+      description =
+          "Your name for it, which makes running the command again safe (default: a new one).")
+  private @Nullable String reference;
+
+  final String reference() {
+    if (reference == null) {
+      reference = commandLine().getCommandName() + "-" + UUID.randomUUID();
+    }
+    return reference;
+  }
+
+  /** Prints the receipt. If the outcome is unknown, says how to find out. */
+  final Receipt report(CompletableFuture<Receipt> sent) {
+    try {
+      Receipt receipt = sent.join();
+      print(receipt, Lines.of(receipt));
+      return receipt;
+    } catch (CompletionException e) {
+      ApiError error = ApiException.errorOf(e);
+      if (error != null && error.code() == ErrorCode.UNKNOWN_OUTCOME) {
+        note("Look it up, or send it again, under the reference " + reference());
+      }
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package org.tidewater.cli.client;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.client.ClientOptions;
+import org.tidewater.api.client.ClientProfile;
+import org.tidewater.api.client.Connector;
+import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.Json;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** What the client commands share: finding the ledger, and printing for a person or a program. */
+abstract class LedgerCommand implements Callable<Integer> {
+  private static final int LATE_OPTIONS = 100;
+
+  @Spec private @Nullable CommandSpec spec;
+
+  @Option(
+      names = "--ledger",
+      paramLabel = "NAME",
+      order = LATE_OPTIONS,
+      description = "A ledger of the local network.")
+  private @Nullable String ledger;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      order = LATE_OPTIONS,
+      description = "The local network's folder (default: ${DEFAULT-VALUE}).")
+  private Path dir = Path.of(".tidewater");
+
+  @Option(
+      names = "--profile",
+      paramLabel = "FILE",
+      order = LATE_OPTIONS,
+      description = "A client profile, for a ledger of any network.")
+  private @Nullable Path profile;
+
+  @Option(
+      names = "--replica",
+      paramLabel = "N",
+      order = LATE_OPTIONS,
+      description = "Calls only this replica, counted from 0.")
+  private @Nullable Integer replica;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      order = LATE_OPTIONS,
+      description = "How long to keep trying (default: ${DEFAULT-VALUE}).")
+  private int timeoutSeconds = 10;
+
+  @Option(
+      names = "--json",
+      order = LATE_OPTIONS,
+      description = "Prints the API's documents, one a line.")
+  private boolean json;
+
+  /** Whether all that was asked for was done. */
+  abstract boolean run(LedgerClient client) throws IOException;
+
+  @Override
+  public Integer call() throws IOException {
+    ClientOptions options = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(timeoutSeconds));
+    try (Connector connector = new Connector(1)) {
+      boolean done =
+          run(
+              connector.client(
+                  readProfile(), replica == null ? options : options.pinnedTo(replica)));
+      return done ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
+    } finally {
+      out().flush();
+    }
+  }
+
+  /** Prints the document under {@code --json}, and otherwise the text. */
+  final void print(Object document, String text) {
+    out().append(json ? Json.MAPPER.writeValueAsString(document) : text).append('\n');
+  }
+
+  /** For what is not the result, so that the result can be piped. */
+  final void note(String text) {
+    out().flush();
+    commandLine().getErr().println(text);
+  }
+
+  final PrintWriter out() {
+    return commandLine().getOut();
+  }
+
+  final ParameterException misuse(String message) {
+    return new ParameterException(commandLine(), message);
+  }
+
+  final CommandLine commandLine() {
+    return requireNonNull(spec).commandLine();
+  }
+
+  private ClientProfile readProfile() throws IOException {
+    if (profile != null && ledger == null) {
+      return ClientProfile.read(profile);
+    }
+    if (ledger != null && profile == null) {
+      return ClientProfile.read(dir.resolve("clients").resolve(ledger + ".json"));
+    }
+    throw misuse("name the ledger with either --ledger or --profile");
+  }
+}

@@ -1,0 +1,106 @@
+package org.tidewater.cli.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.tidewater.api.json.InstructionState;
+import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Outcome;
+import org.tidewater.api.json.Receipt;
+import tools.jackson.databind.JsonNode;
+
+/** The API's documents as a person reads them. */
+final class Lines {
+  private Lines() {}
+
+  /** A ticket comes last, so that a shell can cut it out. */
+  static String of(Receipt receipt) {
+    return receipt.reference()
+        + "  "
+        + Json.name(receipt.status())
+        + (receipt.created() ? "" : "  (sent before)")
+        + (receipt.ticket() == null ? "" : "  ticket " + receipt.ticket());
+  }
+
+  static String of(Outcome outcome) {
+    return outcome.event()
+        + "  "
+        + outcome.finishedAt()
+        + "  "
+        + outcome.reference()
+        + "  "
+        + Json.name(outcome.status());
+  }
+
+  static String headline(InstructionState state) {
+    boolean cancelling = state.cancelRequested() && !state.status().isFinal();
+    return state.reference()
+        + "  "
+        + Json.name(state.status())
+        + meaning(state.status())
+        + (cancelling ? "; it is cancelled if this attempt fails" : "");
+  }
+
+  /** The headline, and under it every other field. */
+  static String of(InstructionState state) {
+    StringBuilder text = new StringBuilder(headline(state));
+    addFields(text, Json.MAPPER.valueToTree(state));
+    return text.toString();
+  }
+
+  /** Aligns columns: the first {@code textColumns} to the left, and the rest to the right. */
+  static String table(List<List<String>> rows, int textColumns) {
+    int[] widths =
+        IntStream.range(0, rows.getFirst().size())
+            .map(column ->
+                rows.stream().mapToInt(row -> row.get(column).length()).max().orElseThrow())
+            .toArray();
+    List<String> lines = new ArrayList<>();
+    for (List<String> row : rows) {
+      StringBuilder line = new StringBuilder();
+      for (int column = 0; column < widths.length; column++) {
+        String cell = row.get(column);
+        String padding = " ".repeat(widths[column] - cell.length());
+        line.append(column < textColumns ? cell + padding : padding + cell).append("  ");
+      }
+      lines.add(line.toString().stripTrailing());
+    }
+    return String.join("\n", lines);
+  }
+
+  private static void addFields(StringBuilder text, JsonNode object) {
+    object.forEachEntry((name, value) -> {
+      if (value.isObject()) {
+        addField(text, "kind", name);
+        addFields(text, value);
+      } else if (value.isArray()) {
+        value.forEach(share ->
+            addField(
+                text,
+                name,
+                share.path("account").asString() + " " + share.path("amount").asString()));
+      } else if (!Set.of("reference", "status", "cancel_requested").contains(name)) {
+        addField(text, name, value.asString());
+      }
+    });
+  }
+
+  private static void addField(StringBuilder text, String name, String value) {
+    text.append(String.format("\n  %-23s %s", name, value));
+  }
+
+  private static String meaning(InstructionStatus status) {
+    return switch (status) {
+      case SHORT -> ": this side cannot pay yet, and nothing is locked";
+      case PENDING -> ": waiting for the other party or the next attempt, with nothing locked";
+      case LOCKED -> ": an attempt is under way";
+      case OVERDUE ->
+          ": the outcome has not reached this ledger, which keeps the lock until it does";
+      case SETTLED -> "";
+      case IRREGULAR -> ": only one leg was booked, because another party broke the protocol";
+      case EXPIRED, CANCELLED -> ": this side has paid nothing";
+    };
+  }
+}

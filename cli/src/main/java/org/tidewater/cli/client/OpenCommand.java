@@ -1,0 +1,30 @@
+package org.tidewater.cli.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ItemResult;
+import org.tidewater.api.json.OpenAccount;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "open", description = "Opens leaf accounts. Opening one again changes nothing.")
+public final class OpenCommand extends LedgerCommand {
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "ACCOUNT",
+      description = "One to five segments, such as growth-fund/emea-desk.")
+  private List<String> accounts = new ArrayList<>();
+
+  @Override
+  boolean run(LedgerClient client) {
+    List<ItemResult<OpenAccount>> results = client.open(accounts).join();
+    for (int i = 0; i < results.size(); i++) {
+      ApiError error = results.get(i).error();
+      print(
+          results.get(i), accounts.get(i) + "  " + (error == null ? "open" : "refused: " + error));
+    }
+    return results.stream().allMatch(result -> result.error() == null);
+  }
+}

@@ -1,0 +1,106 @@
+package org.tidewater.cli.client;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionState;
+import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.Receipt;
+import org.tidewater.api.text.Times;
+import org.tidewater.protocol.value.Ticket;
+import picocli.CommandLine.Option;
+
+/** A command that starts one side of a trade or a transfer. */
+abstract class SettlingCommand extends InstructingCommand {
+  private static final Duration DEFAULT_TERM = Duration.ofHours(1);
+  private static final Pattern TERM = Pattern.compile("(\\d{1,6})([smhd])");
+  private static final long POLL_MILLIS = 100;
+
+  @Option(
+      names = "--deadline",
+      paramLabel = "TIME",
+      description =
+          "Such as 2030-01-31T17:00:00Z, or from now: 30s, 10m, 2h, 1d (default: the ticket's, or 1h).")
+  private @Nullable String deadline;
+
+  @Option(
+      names = "--ticket",
+      paramLabel = "TICKET",
+      description = "The other party's ticket, which a buyer or a payer needs.")
+  @Nullable String ticket;
+
+  @Option(
+      names = "--priority",
+      paramLabel = "0-9",
+      description = "When funds are short, higher goes first.")
+  @Nullable Integer priority;
+
+  @Option(
+      names = "--internal",
+      paramLabel = "STEPS",
+      description =
+          "Inside one institution: how many ledgers up the lowest one over both parties is.")
+  @Nullable Integer internal;
+
+  @Option(names = "--wait", description = "Waits for the outcome, and fails unless it is settled.")
+  private boolean waits;
+
+  /** Sends the instruction that has the given deadline. */
+  final boolean settle(LedgerClient client, Function<String, InstructionRequest> withDeadline) {
+    Receipt receipt = report(client.instruct(withDeadline.apply(deadline(client))));
+    if (!waits || receipt.status().isFinal()) {
+      return !receipt.status().isFinal() || receipt.status() == InstructionStatus.SETTLED;
+    }
+    out().flush();
+    Executor shortly = CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS);
+    InstructionState state;
+    do {
+      state =
+          CompletableFuture.supplyAsync(this::reference, shortly)
+              .thenCompose(client::lookUp)
+              .join();
+    } while (!state.status().isFinal());
+    print(state, Lines.headline(state));
+    return state.status() == InstructionStatus.SETTLED;
+  }
+
+  private String deadline(LedgerClient client) {
+    if (deadline == null) {
+      return ticket == null
+          ? fromNow(client, DEFAULT_TERM)
+          : Times.format(Ticket.parse(ticket).deadline());
+    }
+    Matcher term = TERM.matcher(deadline);
+    return term.matches()
+        ? fromNow(client, Duration.parse((term.group(2).equals("d") ? "P" : "PT") + deadline))
+        : deadline;
+  }
+
+  /** A command that is run again keeps its first deadline, or it would conflict with itself. */
+  private String fromNow(LedgerClient client, Duration term) {
+    String counted =
+        Instant.now().plus(term).plusMillis(999).truncatedTo(ChronoUnit.SECONDS).toString();
+    try {
+      InstructionRequest earlier = client.lookUp(reference()).join().instruction();
+      return earlier == null ? counted : earlier.deadline();
+    } catch (CompletionException e) {
+      ApiError error = ApiException.errorOf(e);
+      if (error == null || error.retry()) {
+        throw e;
+      }
+      return counted;
+    }
+  }
+}

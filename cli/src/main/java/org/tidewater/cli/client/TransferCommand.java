@@ -1,0 +1,56 @@
+package org.tidewater.cli.client;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.text.AssetCodes;
+import org.tidewater.api.text.Decimals;
+import org.tidewater.api.text.Times;
+import org.tidewater.protocol.value.Asset;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "transfer",
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    description = "Instructs one side of a payment, or of a delivery free of payment.",
+    footer = {
+      "",
+      "The receiver goes first, with --to, and is given a ticket. The payer then uses --from and that ticket."
+    })
+public final class TransferCommand extends SettlingCommand {
+  @Option(names = "--to", paramLabel = "ACCOUNT", description = "Receives into this account.")
+  private @Nullable String to;
+
+  @Option(names = "--from", paramLabel = "ACCOUNT", description = "Pays from this account.")
+  private @Nullable String from;
+
+  @Mixin private Quantity quantity = new Quantity();
+
+  @Override
+  boolean run(LedgerClient client) {
+    String account = to == null ? from : to;
+    if (account == null || (to != null && from != null)) {
+      throw misuse(
+          "give --to as the receiver, or --from as the payer; between two accounts of one ledger, use move");
+    }
+    Asset asset = AssetCodes.parse(quantity.asset);
+    long units = Decimals.parse(asset, quantity.amount).units();
+    return settle(
+        client,
+        deadline -> {
+          Instant by = Instant.ofEpochMilli(Times.parse(deadline).epochMillis());
+          return (to == null
+                  ? InstructionRequest.deliver(reference(), by)
+                  : InstructionRequest.receive(reference(), by))
+              .leg(asset, units, account)
+              .priority(priority)
+              .internal(internal)
+              .ticket(ticket)
+              .build();
+        });
+  }
+}

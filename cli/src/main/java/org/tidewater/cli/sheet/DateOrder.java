@@ -1,0 +1,7 @@
+package org.tidewater.cli.sheet;
+
+/** How to read a date such as 01/02/2030. */
+public enum DateOrder {
+  DMY,
+  MDY
+}

@@ -1,0 +1,73 @@
+package org.tidewater.cli.sheet;
+
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads numbers with grouped digits or a decimal comma, going by how the rest of the file spells
+ * them.
+ */
+final class NumberSpelling {
+  private static final Pattern GAP = Pattern.compile("[\\h'’]");
+
+  /** Such as 1,234: a thousand and more, or one and a bit. */
+  private static final Pattern AMBIGUOUS = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
+
+  private static final int GROUP_DIGITS = 3;
+  private static final int MAX_LENGTH = 60;
+
+  private final @Nullable DecimalMark chosen;
+  private final Set<DecimalMark> seen = EnumSet.noneOf(DecimalMark.class);
+
+  NumberSpelling(@Nullable DecimalMark chosen) {
+    this.chosen = chosen;
+  }
+
+  /** Notes the decimal mark, if this number can be read in only one way. */
+  void observe(String text) {
+    List<DecimalMark> fitting = fitting(text);
+    if (fitting.size() == 1) {
+      seen.add(fitting.getFirst());
+    }
+  }
+
+  /** Plain digits with an optional point. {@code scale} is the asset's. */
+  String plain(String text, int scale, char separator) {
+    List<DecimalMark> fitting =
+        chosen == null ? fitting(text) : fitting(text).stream().filter(chosen::equals).toList();
+    if (fitting.isEmpty()) {
+      throw new IllegalArgumentException(
+          "expected a number such as "
+              + (chosen == DecimalMark.COMMA ? "1250,50" : "1250.50")
+              + ", with no sign, symbol or exponent");
+    }
+    boolean twoReadings = fitting.size() > 1 && AMBIGUOUS.matcher(text).matches();
+    return (twoReadings ? settle(text, scale, separator) : fitting.getFirst())
+        .plain(GAP.matcher(text).replaceAll(""));
+  }
+
+  private DecimalMark settle(String text, int scale, char separator) {
+    // Where the comma is the decimal mark, spreadsheets separate fields with something else.
+    if (separator == ',' && !seen.contains(DecimalMark.COMMA)) {
+      return DecimalMark.POINT;
+    }
+    if (seen.size() == 1) {
+      DecimalMark mark = seen.iterator().next();
+      if (!mark.isIn(text) || scale >= GROUP_DIGITS) {
+        return mark;
+      }
+    }
+    throw new IllegalArgumentException(
+        "this could be thousands or decimals; say which mark is decimal with --decimal-mark point or comma");
+  }
+
+  private static List<DecimalMark> fitting(String text) {
+    return Arrays.stream(DecimalMark.values())
+        .filter(mark -> text.length() <= MAX_LENGTH && mark.fits(text))
+        .toList();
+  }
+}
