@@ -10,6 +10,17 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.tidewater.cli.bench.BenchCommand;
 import org.tidewater.cli.bench.WorkloadCommand;
+import org.tidewater.cli.client.BalancesCommand;
+import org.tidewater.cli.client.CancelCommand;
+import org.tidewater.cli.client.ClearAlarmsCommand;
+import org.tidewater.cli.client.FollowCommand;
+import org.tidewater.cli.client.InstructCommand;
+import org.tidewater.cli.client.IssueCommand;
+import org.tidewater.cli.client.LookupCommand;
+import org.tidewater.cli.client.MoveCommand;
+import org.tidewater.cli.client.OpenCommand;
+import org.tidewater.cli.client.RedeemCommand;
+import org.tidewater.cli.client.TransferCommand;
 import org.tidewater.cli.demo.DemoCommand;
 import org.tidewater.cli.network.DownCommand;
 import org.tidewater.cli.network.NodeCommand;
@@ -41,6 +52,17 @@ import picocli.CommandLine.UnmatchedArgumentException;
       SimulateCommand.class,
       ProvisionCommand.class,
       NodeCommand.class,
+      OpenCommand.class,
+      InstructCommand.class,
+      TransferCommand.class,
+      MoveCommand.class,
+      CancelCommand.class,
+      LookupCommand.class,
+      FollowCommand.class,
+      BalancesCommand.class,
+      IssueCommand.class,
+      RedeemCommand.class,
+      ClearAlarmsCommand.class
     })
 public final class Tidewater {
   @Option(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -13,6 +14,8 @@ import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Json;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.protocol.value.LedgerName;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -37,7 +40,7 @@ abstract class LedgerCommand implements Callable<Integer> {
       paramLabel = "DIR",
       order = LATE_OPTIONS,
       description = "The local network's folder (default: ${DEFAULT-VALUE}).")
-  private Path dir = Path.of(".tidewater");
+  private Path dir = Path.of(NetworkFolder.DEFAULT);
 
   @Option(
       names = "--profile",
@@ -106,12 +109,24 @@ abstract class LedgerCommand implements Callable<Integer> {
     return requireNonNull(spec).commandLine();
   }
 
+  private ClientProfile localProfile(LedgerName name) throws IOException {
+    NetworkFolder folder = new NetworkFolder(dir);
+    if (!Files.exists(folder.profileFile(name))) {
+      throw new IOException(
+          folder.holdsNetwork()
+              ? "the network has no ledger " + name + "; 'tidewater status' lists them"
+              : folder.path()
+                  + " holds no network; start one with 'tidewater up', or give --profile");
+    }
+    return folder.readProfile(name);
+  }
+
   private ClientProfile readProfile() throws IOException {
     if (profile != null && ledger == null) {
       return ClientProfile.read(profile);
     }
     if (ledger != null && profile == null) {
-      return ClientProfile.read(dir.resolve("clients").resolve(ledger + ".json"));
+      return localProfile(new LedgerName(ledger));
     }
     throw misuse("name the ledger with either --ledger or --profile");
   }
