@@ -26,7 +26,8 @@ final class Call {
 
   private static final long RETRY_MILLIS = 150;
 
-  private final Cluster cluster; private final History history;
+  private final Cluster cluster;
+  private final History history;
   private final LedgerName ledger;
   private final Dice dice;
   private final Caller caller;
@@ -34,8 +35,15 @@ final class Call {
   private int tries;
   private boolean answered;
 
-  Call(Cluster cluster, History history, LedgerName ledger, Dice dice, long patienceMillis, Caller caller) {
-    this.cluster = cluster; this.history = history;
+  Call(
+      Cluster cluster,
+      History history,
+      LedgerName ledger,
+      Dice dice,
+      long patienceMillis,
+      Caller caller) {
+    this.cluster = cluster;
+    this.history = history;
     this.ledger = ledger;
     this.dice = dice;
     this.patienceMillis = patienceMillis;
@@ -65,7 +73,10 @@ final class Call {
   private void hear(int thisTry, Answer<List<Result>> answer) {
     switch (answer) {
       case Answer.Ok<List<Result>>(List<Result> results) -> {
-        if (!answered) { answered = true; history.callEnded(); }
+        if (!answered) {
+          answered = true;
+          history.callEnded();
+        }
         caller.answered(results);
       }
       case Answer.Failed<List<Result>>(Failure failure) -> {

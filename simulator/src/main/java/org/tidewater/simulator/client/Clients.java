@@ -77,12 +77,15 @@ public final class Clients {
   /** Sends again after this long with no answer, while the first request may still be alive. */
   public void instruct(Party party, long patienceMillis) {
     Dice own = nextDice();
-    Call call = new Call(cluster, history, party.ledger(), own, patienceMillis, new Instructing(party, own));
+    Call call =
+        new Call(
+            cluster, history, party.ledger(), own, patienceMillis, new Instructing(party, own));
     if (party.needsTicket()) {
       Party maker = party.counterparty().orElseThrow();
       maker.whenAccepted(() -> {
         party.takeTicket(maker.known().map(Instruction::ticket).orElseThrow());
-        call.start(); });
+        call.start();
+      });
     } else {
       call.start();
     }
@@ -187,8 +190,11 @@ public final class Clients {
               ? new Secret(
                   secrets.nextLong(), secrets.nextLong(), secrets.nextLong(), secrets.nextLong())
               : null;
-      if (secret != null) { party.drew(secret); }
- ClientId client = History.client(party.ledger()); return List.of(new Command.Instruct(client, party.reference(), party.order(), secret));
+      if (secret != null) {
+        party.drew(secret);
+      }
+      ClientId client = History.client(party.ledger());
+      return List.of(new Command.Instruct(client, party.reference(), party.order(), secret));
     }
 
     @Override

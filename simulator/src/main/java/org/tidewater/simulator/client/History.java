@@ -46,7 +46,7 @@ public final class History {
 
   private int openCalls;
 
- public History(World world) {
+  public History(World world) {
     this.world = world;
   }
 
@@ -77,11 +77,17 @@ public final class History {
   }
 
   /** How many writes are still being retried. */
-  public int openCalls() { return openCalls; }
+  public int openCalls() {
+    return openCalls;
+  }
 
-  void callBegan() { openCalls++; }
+  void callBegan() {
+    openCalls++;
+  }
 
-  void callEnded() { openCalls--; }
+  void callEnded() {
+    openCalls--;
+  }
 
   Party addParty(LedgerName ledger, Order order) {
     String number = String.format(Locale.ROOT, "%06d", parties.size());

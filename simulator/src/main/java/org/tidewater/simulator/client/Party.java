@@ -12,6 +12,7 @@ import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Ticket;
 
 /** One client's instruction, and all that the client has been told about it. */
@@ -23,7 +24,7 @@ public final class Party {
   private final Reference reference;
   private final List<Runnable> awaitingAcceptance = new ArrayList<>();
   private final List<Secret> drawn = new ArrayList<>();
- private Order order;
+  private Order order;
   private @Nullable Party counterparty;
   private @Nullable Instruction known;
   private @Nullable Refusal refusal;
@@ -134,9 +135,11 @@ public final class Party {
     unrefusedRequests++;
   }
 
-  void drew(Secret secret) { drawn.add(secret); }
+  void drew(Secret secret) {
+    drawn.add(secret);
+  }
 
- void requestChangedNothing() {
+  void requestChangedNothing() {
     unrefusedRequests--;
   }
 

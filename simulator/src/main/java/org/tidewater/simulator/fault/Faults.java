@@ -1,5 +1,6 @@
 package org.tidewater.simulator.fault;
 
+import org.tidewater.simulator.world.Operation;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -43,10 +44,8 @@ public final class Faults {
     return down(FaultKind.GROUP_POWER_CUT, cluster.group(ledger));
   }
 
-  /** Crashes the victims just before one machine's n-th disk or network operation from now. */
-  public Fault crashAtOperation(Machine machine, int n, List<Machine> victims, boolean powerCut) {
-    machine.atOperation(
-        n,
+  /** Crashes the victims just before one machine's n-th such operation from now. */
+ public Fault crashAt(Machine machine, int n, Operation operation, List<Machine> victims, boolean powerCut) { machine.at(n, operation,
         () -> {
           world.trace().note(() -> machine + " reached the fatal operation");
           count(FaultKind.CRASH_AT_OPERATION);
@@ -56,10 +55,10 @@ public final class Faults {
           }
         });
     return track(
-        "a crash of " + victims + " in " + n + " operations",
+        "a crash of " + victims + " at " + operation + " operation " + n,
         victims,
         () -> {
-          machine.atOperation(0, () -> {});
+          machine.at(0, operation, () -> {});
           victims.forEach(Machine::start);
         });
   }

@@ -54,13 +54,11 @@ final class BalanceJudge {
   void judgeClosing(Reading reading) {
     for (Postings.Pocket pocket : pockets(reading)) {
       List<Postings.Posting> all = postings.at(reading.ledger()).getOrDefault(pocket, List.of());
-      long expected = sum(all.stream().filter(posting -> posting.party().isSettled()));
+      long expected =
+          all.stream().filter(Postings.Posting::isBooked).mapToLong(Postings.Posting::change).sum();
       Balances.Holding found = reading.holding(pocket.account(), pocket.asset());
-      // A cheater can hand an honest party one leg for nothing, but can never take one.
-      long surplus = found.balance().units() - expected;
-      boolean right =
-          isExact(pocket, all) ? surplus == 0 : surplus >= 0 || pocket.account().isOmnibus();
-      if (!right || found.locked().units() != 0) {
+      boolean wrong = isKnowable(pocket, all) && found.balance().units() != expected;
+      if (wrong || found.locked().units() != 0) {
         throw Promise.NEVER_ONE_LEG.broken(
             "%s ends with %s in %s, where the outcomes that clients were told add up to %s"
                 .formatted(reading.ledger(), found, pocket.account(), expected));
@@ -71,7 +69,7 @@ final class BalanceJudge {
   void judge(Reading reading) {
     for (Postings.Pocket pocket : pockets(reading)) {
       List<Postings.Posting> all = postings.at(reading.ledger()).getOrDefault(pocket, List.of());
-      if (isExact(pocket, all)) {
+      if (isKnowable(pocket, all)) {
         explain(reading, pocket, all);
       }
     }
@@ -82,7 +80,7 @@ final class BalanceJudge {
     List<Long> possible = new ArrayList<>();
     for (Postings.Posting posting : all) {
       Party party = posting.party();
-      if (!party.isSettled()) {
+      if (!posting.isBooked()) {
         continue;
       }
       if (reading.isFresh() && acknowledgedMicros(party) < reading.beganMicros()) {
@@ -113,15 +111,14 @@ final class BalanceJudge {
     return pockets;
   }
 
-  private boolean isExact(Postings.Pocket pocket, List<Postings.Posting> all) {
-    return trust.cheaters().isEmpty()
-        || (!aboveCheaters.contains(pocket.account())
-            && all.stream().allMatch(posting -> trust.isBeyondCheaters(posting.party())));
+  private boolean isKnowable(Postings.Pocket pocket, List<Postings.Posting> all) {
+    return !aboveCheaters.contains(pocket.account()) && all.stream().allMatch(posting -> trust.protects(posting.party().ledger()));
   }
 
-  private static long acknowledgedMicros(Party party) {
-    long other = party.counterparty().map(Party::toldMicros).orElse(Party.NEVER);
-    return Math.min(party.toldMicros(), other);
+  /** A counterparty's word counts only if no cheater can have taken its place. */
+  private long acknowledgedMicros(Party party) {
+    Party other = party.counterparty().filter(trust::isBeyondCheaters).orElse(party);
+    return Math.min(party.toldMicros(), other.toldMicros());
   }
 
   /** No ledger books a deal before one has sent SETTLED, unless it is decided where it was sent. */
@@ -129,9 +126,7 @@ final class BalanceJudge {
     return party.hash().map(decidedMicros::get).orElse(party.sentMicros());
   }
 
-  private static long sum(Stream<Postings.Posting> postings) {
-    return postings.mapToLong(Postings.Posting::change).sum();
-  }
+  
 
   private static boolean isSumOfSome(long target, List<Long> changes) {
     long least = changes.stream().mapToLong(change -> Math.min(change, 0)).sum();

@@ -1,5 +1,8 @@
 package org.tidewater.simulator.oracle;
 
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -50,19 +53,30 @@ final class Ending {
     }
   }
 
-  /** Compares each ledger's replicas at a moment when they have applied equally far. */
+  /** A root's log never stops, so its replicas may pass one index at different moments. */
   void compareReplicas() {
     for (LedgerName ledger : cluster.topology().names()) {
-      Supplier<List<Long>> applied =
-          () -> cluster.replicas(ledger).stream().map(r -> r.status().appliedIndex()).toList();
-      if (!cluster.pollUntil(() -> Set.copyOf(applied.get()).size() == 1, GRACE_MILLIS)) {
-        throw Promise.PROGRESS.broken(ledger + "'s replicas stay apart, at " + applied.get());
-      }
-      List<String> hashes = cluster.replicas(ledger).stream().map(Replica::stateHash).toList();
-      if (Set.copyOf(hashes).size() != 1) {
-        throw Promise.SAVED_ON_A_MAJORITY.broken(ledger + "'s replicas differ: " + hashes);
+      Map<Long, Map<Integer, String>> hashes = new HashMap<>();
+      if (!cluster.runUntil(() -> haveMet(ledger, hashes), GRACE_MILLIS)) {
+        throw Promise.PROGRESS.broken(ledger + "'s replicas never reach one index");
       }
     }
+  }
+
+  private boolean haveMet(LedgerName ledger, Map<Long, Map<Integer, String>> hashesByIndex) {
+    boolean met = false;
+    for (Replica replica : cluster.replicas(ledger)) {
+      ReplicaStatus status = replica.status();
+      Map<Integer, String> hashes =
+          hashesByIndex.computeIfAbsent(status.appliedIndex(), _ -> new TreeMap<>());
+      hashes.computeIfAbsent(status.replica(), _ -> replica.stateHash());
+      if (Set.copyOf(hashes.values()).size() > 1) {
+        throw Promise.SAVED_ON_A_MAJORITY.broken(
+            ledger + "'s replicas differ at index " + status.appliedIndex() + ": " + hashes);
+      }
+      met |= hashes.size() == cluster.group(ledger).size();
+    }
+    return met;
   }
 
   private Optional<String> leftOver() {

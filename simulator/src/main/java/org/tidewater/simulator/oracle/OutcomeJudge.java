@@ -1,5 +1,6 @@
 package org.tidewater.simulator.oracle;
 
+import java.util.Optional;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.simulator.client.History;
@@ -37,7 +38,8 @@ final class OutcomeJudge implements History.Listener {
   /** For when neither party is waiting for anything. */
   void judge(Party party) {
     Party other = party.counterparty().orElse(party);
-    if (trust.isBeyondCheaters(party) && party.isSettled() != other.isSettled()) {
+    boolean irregular = party.outcome().equals(Optional.of(Status.IRREGULAR));
+    if (trust.isBeyondCheaters(party) && (irregular || party.isSettled() != other.isSettled())) {
       throw Promise.NEVER_ONE_LEG.broken(describe(party) + " and " + describe(other));
     }
   }

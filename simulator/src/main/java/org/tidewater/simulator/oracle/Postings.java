@@ -1,5 +1,7 @@
 package org.tidewater.simulator.oracle;
 
+import java.util.Optional;
+import org.tidewater.ledger.command.Status;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -23,7 +25,12 @@ final class Postings {
   /** One asset in one account. */
   record Pocket(AccountPath account, Asset asset) {}
 
-  record Posting(Party party, long change) {}
+  record Posting(Party party, long change) {
+    /** A cheater can hand an honest party one leg for nothing, but can never take one. */
+    boolean isBooked() {
+      return party.isSettled() || (change > 0 && party.outcome().equals(Optional.of(Status.IRREGULAR)));
+    }
+  }
 
   private final Topology topology;
   private final Map<LedgerName, Map<Pocket, List<Posting>>> ledgers = new HashMap<>();

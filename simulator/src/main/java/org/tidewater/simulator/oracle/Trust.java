@@ -30,8 +30,7 @@ public final class Trust {
     leaked.add(hash);
   }
 
-  Set<LedgerName> cheaters() {
-    return cheaters;
+  public Set<LedgerName> cheaters() { return Collections.unmodifiableSet(cheaters);
   }
 
   /** Whether the ledger and all its ancestors follow the protocol. */

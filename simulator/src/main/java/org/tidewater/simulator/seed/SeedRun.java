@@ -1,5 +1,8 @@
 package org.tidewater.simulator.seed;
 
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.simulator.cheat.Swindle;
+import org.tidewater.protocol.value.Tree;
 import java.util.List;
 import java.util.stream.Stream;
 import org.tidewater.harness.topology.LedgerKind;
@@ -17,7 +20,7 @@ import org.tidewater.simulator.world.Violation.Promise;
 public final class SeedRun {
   private final Dice dice;
   private final boolean minorityOnly;
-  private final Simulation simulation;
+  private final Simulation simulation; private final List<Swindle> swindles;
 
   public SeedRun(long seed) {
     dice = new Dice(seed).fork("plan");
@@ -26,7 +29,16 @@ public final class SeedRun {
     if (!minorityOnly && dice.percent(15)) {
       layout = layout.with(Shapes.tightLimits(dice));
     }
+    List<LedgerName> cheaters = drawCheaters(layout);
+    for (LedgerName cheater : cheaters) {
+      int size = layout.members(cheater).size();
+      layout = layout.placing(cheater.value(), Layout.hostsCalled(cheater.value(), size));
+    }
     simulation = new Simulation(layout, seed);
+    swindles =
+        cheaters.stream()
+            .map(cheater -> new Swindle(simulation, cheater, dice.fork("swindle " + cheater)))
+            .toList();
   }
 
   /** For adding watchers before the run, and for looking at it afterwards. */
@@ -45,7 +57,8 @@ public final class SeedRun {
     Traffic traffic = new Traffic(simulation, holders, dice.fork("traffic"));
     traffic.schedule();
     new Readers(simulation, dice.fork("readers")).schedule();
-    simulation.runFor(unleashFaults());
+    swindles.forEach(swindle -> swindle.cheatFor(Traffic.BUSY_MILLIS + 5_000));
+simulation.runFor(unleashFaults());
     simulation.heal();
     if (minorityOnly) {
       traffic.sureDeals().forEach(this::demandSettled);
@@ -56,6 +69,17 @@ public final class SeedRun {
     tradeAgain(traffic);
     simulation.finish();
     return tally;
+  }
+
+  /** One or two that are not neighbours, and that leave some institution with honest ancestors. */
+  private List<LedgerName> drawCheaters(Layout layout) { Topology topology = layout.topology();
+    LedgerName spared = dice.pick(topology.names(LedgerKind.INSTITUTION));
+    List<LedgerName> able = dice.shuffled(topology.names());
+    for (Tree tree : Tree.values()) {
+      able.removeAll(topology.route(spared, tree));
+    }
+    able.removeAll(layout.config(able.getFirst()).neighbours());
+ return able.subList(0, dice.percent(30) ? Math.min(able.size(), dice.between(1, 2)) : 0);
   }
 
   /** Returns how long they last. */
@@ -111,7 +135,8 @@ public final class SeedRun {
     Layout layout = simulation.cluster().layout();
     trace.note(() -> minorityOnly ? "only minorities fail" : "anything may fail");
     trace.note(() -> layout.tuning() + " " + layout.limits());
-    for (Member member : layout.topology().members()) {
+    trace.note(() -> "cheaters: " + simulation.oracle().trust().cheaters());
+for (Member member : layout.topology().members()) {
       trace.note(() -> member + " on " + layout.members(member.name()));
     }
   }

@@ -1,5 +1,6 @@
 package org.tidewater.simulator.seed;
 
+import org.tidewater.simulator.world.Operation;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -52,7 +53,7 @@ final class Strikes {
         faults::kill,
         faults::cutPower,
         machine ->
-            faults.crashAtOperation(machine, operations(), List.of(machine), dice.percent(75)),
+            crashSoon(machine, List.of(machine), dice.percent(75)),
         this::pauseUnderReader,
         faults::fillDisk,
         this::loseDisk,
@@ -128,7 +129,10 @@ final class Strikes {
   }
 
   private Fault cutPowerMidWrite(LedgerName ledger) {
-    return faults.crashAtOperation(member(ledger), operations(), cluster.group(ledger), true);
+    List<Machine> group = cluster.group(ledger);
+    return dice.nextBoolean()
+        ? crashSoon(member(ledger), group, true)
+        : Fault.allOf(group.stream().map(machine -> crashSoon(machine, List.of(machine), true)).toList());
   }
 
   private Fault cutPowerAndLoseDisk(LedgerName ledger) {
@@ -142,7 +146,7 @@ final class Strikes {
   private Fault crashWhileRecovering(LedgerName ledger) {
     Machine machine = member(ledger);
     Fault first = dice.nextBoolean() ? faults.kill(machine) : loseDisk(machine);
-    Fault second = faults.crashAtOperation(machine, operations(), List.of(machine), true);
+    Fault second = crashSoon(machine, List.of(machine), true);
     first.heal();
     return second;
   }
@@ -169,8 +173,10 @@ final class Strikes {
     return dice.nextBoolean() ? faults.cutOneWay(side, other) : faults.cutOneWay(other, side);
   }
 
-  private int operations() {
-    return (int) dice.anyScale(1, 80);
+  private Fault crashSoon(Machine machine, List<Machine> victims, boolean powerCut) {
+    return dice.nextBoolean()
+        ? faults.crashAt(machine, (int) dice.anyScale(1, 80), Operation.ANY, victims, powerCut)
+        : faults.crashAt(machine, (int) dice.anyScale(1, 8), Operation.SYNC, victims, powerCut);
   }
 
   private Machine member(LedgerName ledger) {

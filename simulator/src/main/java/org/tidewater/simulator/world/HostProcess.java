@@ -73,9 +73,7 @@ final class HostProcess implements Clock, Network, Background, Observer {
     wakeAt(timeline.micros());
   }
 
-  boolean survivesOperation() {
-    if (alive) {
-      machine.countOperation();
+  boolean survives(Operation operation) { if (alive) { machine.count(operation);
     }
     return alive;
   }
@@ -135,7 +133,7 @@ final class HostProcess implements Clock, Network, Background, Observer {
 
   @Override
   public void send(HostId to, byte[] packet) {
-    if (survivesOperation()) {
+    if (survives(Operation.ANY)) {
       world.trace().absorb(packet);
       world.wires().between(machine.id(), to).send(packet, busyUntilMicros);
     }

@@ -33,7 +33,7 @@ public final class Machine {
   private int pauses;
   private int syncMicros;
   private long clockErrorMillis;
-  private int operationsLeft;
+  private int operationsLeft; private Operation fatal = Operation.ANY;
   private Runnable doom = () -> {};
   private boolean diskSuspect;
 
@@ -84,8 +84,8 @@ public final class Machine {
     drive.losePower();
   }
 
-  /** Runs {@code doom} just before the n-th disk or network operation from now; 0 disarms it. */
-  public void atOperation(int n, Runnable doom) {
+  /** Runs {@code doom} just before the n-th such operation from now; 0 disarms it. */
+  public void at(int n, Operation operation, Runnable doom) { this.fatal = operation;
     this.operationsLeft = n;
     this.doom = doom;
   }
@@ -166,8 +166,8 @@ public final class Machine {
     host().ifPresent(host -> input(() -> host.receive(from, packet)));
   }
 
-  void countOperation() {
-    if (operationsLeft > 0 && --operationsLeft == 0) {
+  void count(Operation operation) { boolean counts = fatal == Operation.ANY || fatal == operation;
+ if (counts && operationsLeft > 0 && --operationsLeft == 0) {
       doom.run();
     }
   }

@@ -21,19 +21,19 @@ final class MountedDisk implements Disk {
 
   @Override
   public List<String> list() throws IOException {
-    operate();
+    operate(Operation.ANY);
     return drive.list();
   }
 
   @Override
   public Disk.File open(String name) throws IOException {
-    operate();
+    operate(Operation.ANY);
     return new OpenFile(drive.open(name));
   }
 
   @Override
   public void rename(String from, String to) throws IOException {
-    operate();
+    operate(Operation.ANY);
     if (!drive.rename(from, to)) {
       throw new NoSuchFileException(from);
     }
@@ -41,12 +41,11 @@ final class MountedDisk implements Disk {
 
   @Override
   public void delete(String name) throws IOException {
-    operate();
+    operate(Operation.ANY);
     drive.delete(name);
   }
 
-  private void operate() throws IOException {
-    if (!process.survivesOperation()) {
+  private void operate(Operation operation) throws IOException { if (!process.survives(operation)) {
       throw new IOException("the process is dead");
     }
   }
@@ -65,13 +64,13 @@ final class MountedDisk implements Disk {
 
     @Override
     public byte[] read(long offset, int length) throws IOException {
-      operate();
+      operate(Operation.ANY);
       return file.read(Math.toIntExact(offset), length);
     }
 
     @Override
     public void write(long offset, ByteBuffer buffer) throws IOException {
-      operate();
+      operate(Operation.ANY);
       byte[] bytes = new byte[buffer.remaining()];
       buffer.get(bytes);
       trace.absorb(bytes);
@@ -85,8 +84,7 @@ final class MountedDisk implements Disk {
 
     @Override
     public void sync() throws IOException {
-      operate();
-      file.sync();
+      operate(Operation.SYNC); file.sync();
       process.waitForSync();
     }
 

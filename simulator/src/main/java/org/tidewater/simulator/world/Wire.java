@@ -1,5 +1,6 @@
 package org.tidewater.simulator.world;
 
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,7 +15,7 @@ public final class Wire {
   private final Consumer<byte[]> receiver;
   private final int latencyMicros;
   private final List<byte[]> held = new ArrayList<>();
-  private UnaryOperator<byte[]> tampering = UnaryOperator.identity();
+  private Function<byte[], byte[]> tampering = Function.identity();
   private Weather weather = Weather.CLEAR;
   private int cuts;
   private int clogs;
@@ -52,9 +53,8 @@ public final class Wire {
     this.weather = weather;
   }
 
-  /** Lets a cheater rewrite what a host sends. */
-  public void tamper(UnaryOperator<byte[]> tampering) {
-    this.tampering = tampering;
+  /** Adds a step that sees, and may rewrite, each packet as it is sent. */
+ public void tamper(UnaryOperator<byte[]> step) { tampering = tampering.andThen(step);
   }
 
   void send(byte[] packet, long departureMicros) {

@@ -1,0 +1,101 @@
+package org.tidewater.simulator.cheat;
+
+import org.tidewater.simulator.layout.Cluster;
+import java.util.function.Function;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.message.Message;
+import static java.util.Objects.requireNonNull;
+import java.util.TreeMap;
+import org.tidewater.replica.wire.Envelope;
+import org.tidewater.simulator.world.Machine;
+import org.tidewater.replica.port.HostId;
+import org.tidewater.simulator.Simulation;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.tidewater.simulator.world.World;
+import org.tidewater.simulator.fault.FaultKind;
+import java.util.Map;
+import org.tidewater.replica.wire.LinkFrame;
+import org.tidewater.replica.wire.PacketCodec;
+import org.tidewater.replica.wire.Frame;
+/**
+ * Makes one ledger break the protocol. Its real replicas keep running, so it takes part in deals
+ * far enough to do harm, while its messages are dropped, repeated, altered and added to on the
+ * wire. It needs machines of its own, and must be made before the network boots.
+ */
+public final class Cheater {
+  private final Simulation simulation;
+  private final Cluster cluster;
+  private final LedgerName name;
+  private final Map<LedgerName, ForgedLink> links = new TreeMap<>();
+  private Function<Sending, List<Message>> rewrite = sending -> List.of(sending.message());
+
+  /** An honest message that is about to leave. */
+  public record Sending(LedgerName to, Message message) {}
+
+  public Cheater(Simulation simulation, LedgerName name) {
+    this.simulation = simulation;
+    this.cluster = simulation.cluster();
+    this.name = name;
+    simulation.oracle().trust().addCheater(name);
+    for (LedgerName neighbour : cluster.layout().config(name).neighbours()) {
+      ForgedLink link = new ForgedLink(neighbour, m -> rewrite.apply(new Sending(neighbour, m)));
+      links.put(neighbour, link);
+      intercept(name, neighbour, link::outward);
+      intercept(neighbour, name, link::inward);
+    }
+  }
+
+  public LedgerName name() {
+    return name;
+  }
+
+  /** From now on, sends these messages in place of each honest one. */
+  public void rewrite(Function<Sending, List<Message>> rewrite) {
+    this.rewrite = rewrite;
+  }
+
+  /** Sends one more message, at the link's next position. */
+  public void send(LedgerName to, Message message) {
+    simulation.faults().count(FaultKind.FORGED_MESSAGE);
+    simulation.world().trace().note(() -> name + " FORGES for " + to + " " + message);
+    sendFrame(to, name, requireNonNull(links.get(to)).insert(message));
+  }
+
+  /** Sends any frame in any ledger's name, from a machine that can only prove that it is here. */
+  public void sendFrame(LedgerName to, LedgerName claimedSender, Frame frame) {
+    sendPacket(to, PacketCodec.encode(List.of(new Envelope(to, claimedSender, speaker(), frame))));
+  }
+
+  /** Sends any bytes to each of a neighbour's replicas. */
+  public void sendPacket(LedgerName to, byte[] packet) {
+    World world = simulation.world();
+    HostId from = cluster.group(name).get(speaker()).id();
+    for (Machine machine : cluster.group(to)) {
+      world.wires().between(from, machine.id()).inject(packet, world.timeline().micros());
+    }
+  }
+
+  private int speaker() {
+    return cluster.leader(name).map(cluster.group(name)::indexOf).orElse(0);
+  }
+
+  private void intercept(LedgerName from, LedgerName to, UnaryOperator<LinkFrame> change) {
+    UnaryOperator<Envelope> edit =
+        envelope ->
+            envelope.from().equals(from)
+                    && envelope.to().equals(to)
+                    && envelope.frame() instanceof LinkFrame frame
+                ? new Envelope(to, from, envelope.replica(), change.apply(frame))
+                : envelope;
+    for (Machine sender : cluster.group(from)) {
+      for (Machine receiver : cluster.group(to)) {
+        simulation
+            .world()
+            .wires()
+            .between(sender.id(), receiver.id())
+            .tamper(packet -> PacketCodec.encode(PacketCodec.decode(packet).stream().map(edit).toList()));
+      }
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package org.tidewater.simulator.cheat;
+
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.simulator.world.Timeline;
+import org.tidewater.protocol.value.Secret;
+import static org.tidewater.simulator.layout.Sketch.CASH;
+import org.tidewater.protocol.value.Terms;
+import org.tidewater.protocol.value.Tree;
+import java.util.List;
+import org.tidewater.simulator.world.Dice;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Amount;
+import static org.tidewater.simulator.layout.Sketch.SHARES;
+/** Builds any message at all. Most are nearly right, because those get furthest. */
+final class Forger {
+  /** A forged deadline that is admitted at all must pass soon, or the run could never end. */
+  private static final int LONGEST_MILLIS = 15_000;
+
+  private static final List<Long> ABSURD_TIMES = List.of(0L, 1L << 47);
+
+  private final Timeline timeline;
+  private final Dice dice;
+
+  Forger(Timeline timeline, Dice dice) {
+    this.timeline = timeline;
+    this.dice = dice;
+  }
+
+  /** Usually a message that could go that way on a link in that tree. */
+  Message forge(Lead lead, boolean upward, Tree usualTree) {
+    Tree tree = dice.percent(5) ? usualTree.other() : usualTree;
+    Attempt attempt = new Attempt(lead.hash(), cutoff(lead));
+    if (dice.percent(5)) {
+      return dice.pick(
+          List.of(
+              new Message.Wanted(lead.hash()),
+              new Message.Unwanted(lead.hash()),
+              new Message.Decided(attempt, secret(lead)),
+              new Message.Watermark(attempt.cutoff())));
+    }
+    return upward != dice.percent(5) ? up(lead, tree, attempt) : down(lead, tree, attempt);
+  }
+
+  Secret anySecret() {
+    return new Secret(dice.nextLong(), dice.nextLong(), dice.nextLong(), dice.nextLong());
+  }
+
+  private Message up(Lead lead, Tree tree, Attempt attempt) {
+    return switch (dice.nextInt(8)) {
+      case 0, 1 -> new Message.Expect(lead.hash(), terms(lead, tree));
+      case 2, 3 -> new Message.Lock(attempt, terms(lead, tree));
+      case 4, 5 -> new Message.Claim(tree, attempt, secret(lead));
+      case 6 -> new Message.Withdraw(tree, lead.hash());
+      default -> new Message.Decline(tree, attempt);
+    };
+  }
+
+  private Message down(Lead lead, Tree tree, Attempt attempt) {
+    Direction direction = dice.pick(List.of(Direction.values()));
+    return switch (dice.nextInt(5)) {
+      case 0 -> new Message.Ready(attempt);
+      case 1 -> new Message.Locked(tree, attempt);
+      case 2 -> new Message.Settled(tree, attempt, direction, secret(lead), amount());
+      case 3 -> new Message.Refunded(tree, attempt, direction);
+      default -> new Message.Gone(tree, lead.hash());
+    };
+  }
+
+  private Terms terms(Lead lead, Tree tree) {
+    List<Terms> known = lead.terms(tree);
+    Terms made =
+        new Terms(
+            dice.pick(List.of(Kind.values())),
+            dice.percent(80) ? Scope.NETWORK : Scope.internal(dice.between(0, Scope.MAX_STEPS)),
+            new Leg(tree == Tree.SECURITIES ? SHARES : CASH, amount()),
+            new Deadline(time()));
+    if (known.isEmpty()) {
+      lead.learn(made);
+      return made;
+    }
+    Terms real = dice.pick(known);
+    return switch (dice.nextInt(12)) {
+      case 0 -> new Terms(made.kind(), real.scope(), real.leg(), real.deadline());
+      case 1 -> new Terms(real.kind(), made.scope(), real.leg(), real.deadline());
+      case 2 -> new Terms(real.kind(), real.scope(), made.leg(), real.deadline());
+      case 3 -> new Terms(real.kind(), real.scope(), real.leg(), made.deadline());
+      default -> real;
+    };
+  }
+
+  private Cutoff cutoff(Lead lead) {
+    return lead.cutoff().filter(_ -> dice.percent(85)).orElseGet(() -> new Cutoff(time()));
+  }
+
+  private Secret secret(Lead lead) {
+    return lead.secret().filter(_ -> dice.percent(85)).orElseGet(this::anySecret);
+  }
+
+  private Amount amount() {
+    return new Amount(dice.percent(15) ? Long.MAX_VALUE : dice.anyScale(1, 10_000_000_000L));
+  }
+
+  private long time() {
+    return dice.percent(10)
+        ? dice.pick(ABSURD_TIMES)
+        : timeline.wallMillis() + dice.between(-1_000, LONGEST_MILLIS);
+  }
+}
