@@ -1,23 +1,23 @@
 package org.tidewater.simulator.cheat;
 
-import org.tidewater.simulator.layout.Cluster;
-import java.util.function.Function;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.message.Message;
 import static java.util.Objects.requireNonNull;
-import java.util.TreeMap;
-import org.tidewater.replica.wire.Envelope;
-import org.tidewater.simulator.world.Machine;
-import org.tidewater.replica.port.HostId;
-import org.tidewater.simulator.Simulation;
+
 import java.util.List;
-import java.util.function.UnaryOperator;
-import org.tidewater.simulator.world.World;
-import org.tidewater.simulator.fault.FaultKind;
 import java.util.Map;
-import org.tidewater.replica.wire.LinkFrame;
-import org.tidewater.replica.wire.PacketCodec;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.port.HostId;
+import org.tidewater.replica.wire.Envelope;
 import org.tidewater.replica.wire.Frame;
+import org.tidewater.replica.wire.PacketCodec;
+import org.tidewater.simulator.Simulation;
+import org.tidewater.simulator.fault.FaultKind;
+import org.tidewater.simulator.layout.Cluster;
+import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.World;
+
 /**
  * Makes one ledger break the protocol. Its real replicas keep running, so it takes part in deals
  * far enough to do harm, while its messages are dropped, repeated, altered and added to on the
@@ -41,8 +41,8 @@ public final class Cheater {
     for (LedgerName neighbour : cluster.layout().config(name).neighbours()) {
       ForgedLink link = new ForgedLink(neighbour, m -> rewrite.apply(new Sending(neighbour, m)));
       links.put(neighbour, link);
-      intercept(name, neighbour, link::outward);
-      intercept(neighbour, name, link::inward);
+      Interception.place(cluster, name, neighbour, link::outward);
+      Interception.place(cluster, neighbour, name, link::inward);
     }
   }
 
@@ -78,24 +78,5 @@ public final class Cheater {
 
   private int speaker() {
     return cluster.leader(name).map(cluster.group(name)::indexOf).orElse(0);
-  }
-
-  private void intercept(LedgerName from, LedgerName to, UnaryOperator<LinkFrame> change) {
-    UnaryOperator<Envelope> edit =
-        envelope ->
-            envelope.from().equals(from)
-                    && envelope.to().equals(to)
-                    && envelope.frame() instanceof LinkFrame frame
-                ? new Envelope(to, from, envelope.replica(), change.apply(frame))
-                : envelope;
-    for (Machine sender : cluster.group(from)) {
-      for (Machine receiver : cluster.group(to)) {
-        simulation
-            .world()
-            .wires()
-            .between(sender.id(), receiver.id())
-            .tamper(packet -> PacketCodec.encode(PacketCodec.decode(packet).stream().map(edit).toList()));
-      }
-    }
   }
 }

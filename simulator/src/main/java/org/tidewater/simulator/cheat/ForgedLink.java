@@ -1,11 +1,12 @@
 package org.tidewater.simulator.cheat;
 
-import java.util.function.Function;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.message.Message;
-import java.util.List;
-import org.tidewater.replica.wire.LinkFrame;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.wire.LinkFrame;
+
 /**
  * Sits in one link of a cheater. The cheater's real replicas write an honest stream of messages;
  * the neighbour is sent a forged one, and positions are translated both ways.
@@ -47,7 +48,8 @@ final class ForgedLink {
         yield messagesAfter(forgedEnds.get((int) first - 1), acknowledged);
       }
       case LinkFrame.Synced(long nonce, long position) ->
-          new LinkFrame.Synced(nonce, forgedEnds.get((int) Math.min(position, forgedEnds.size() - 1)));
+          new LinkFrame.Synced(
+              nonce, forgedEnds.get((int) Math.min(position, forgedEnds.size() - 1)));
       case LinkFrame.Resume _, LinkFrame.Sync _ -> frame;
     };
   }

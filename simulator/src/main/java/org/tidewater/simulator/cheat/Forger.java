@@ -1,22 +1,24 @@
 package org.tidewater.simulator.cheat;
 
-import org.tidewater.protocol.value.Attempt;
-import org.tidewater.protocol.value.Kind;
-import org.tidewater.protocol.value.Deadline;
-import org.tidewater.protocol.value.Cutoff;
-import org.tidewater.protocol.message.Message;
-import org.tidewater.simulator.world.Timeline;
-import org.tidewater.protocol.value.Secret;
 import static org.tidewater.simulator.layout.Sketch.CASH;
+import static org.tidewater.simulator.layout.Sketch.SHARES;
+
+import java.util.List;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
-import java.util.List;
 import org.tidewater.simulator.world.Dice;
-import org.tidewater.protocol.value.Scope;
-import org.tidewater.protocol.value.Direction;
-import org.tidewater.protocol.value.Leg;
-import org.tidewater.protocol.value.Amount;
-import static org.tidewater.simulator.layout.Sketch.SHARES;
+import org.tidewater.simulator.world.Timeline;
+
 /** Builds any message at all. Most are nearly right, because those get furthest. */
 final class Forger {
   /** A forged deadline that is admitted at all must pass soon, or the run could never end. */

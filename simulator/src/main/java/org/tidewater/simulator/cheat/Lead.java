@@ -1,16 +1,17 @@
 package org.tidewater.simulator.cheat;
 
-import org.tidewater.protocol.value.Cutoff;
-import org.tidewater.protocol.message.Message;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Terms;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Tree;
-import java.util.List;
-import org.tidewater.protocol.value.HashLock;
-import java.util.ArrayList;
-import org.tidewater.protocol.value.Attempt;
+
 /** What a cheater knows about one hash. */
 final class Lead {
   private final HashLock hash;

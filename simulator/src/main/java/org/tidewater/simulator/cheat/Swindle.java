@@ -1,33 +1,34 @@
 package org.tidewater.simulator.cheat;
 
-import org.tidewater.ledger.link.Link;
-import org.tidewater.ledger.config.Branch;
-import org.tidewater.protocol.value.HashLock;
-import org.tidewater.simulator.fault.FaultKind;
-import org.tidewater.protocol.value.Scope;
-import java.util.Map;
-import org.tidewater.ledger.Ledger;
-import org.tidewater.replica.Replica;
-import org.tidewater.simulator.client.Deal;
-import org.tidewater.simulator.world.Timeline;
-import org.tidewater.protocol.value.Terms;
-import java.util.Objects;
-import org.tidewater.simulator.oracle.Sent;
-import org.tidewater.replica.wire.LinkFrame;
-import org.tidewater.simulator.client.Party;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.ledger.config.LedgerConfig;
-import org.tidewater.simulator.Simulation;
-import java.util.stream.Stream;
-import org.tidewater.protocol.value.Tree;
-import org.tidewater.ledger.command.Order;
-import java.util.HashMap;
 import java.util.ArrayList;
-import org.tidewater.protocol.message.Message;
-import java.util.Optional;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Terms;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.Replica;
+import org.tidewater.replica.wire.LinkFrame;
+import org.tidewater.simulator.Simulation;
+import org.tidewater.simulator.client.Deal;
+import org.tidewater.simulator.client.Party;
+import org.tidewater.simulator.fault.FaultKind;
+import org.tidewater.simulator.oracle.Sent;
 import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Timeline;
+
 /** Drives a cheater by chance, using all that it hears and some tickets and secrets that leak. */
 public final class Swindle {
   private static final int RECENT_LEADS = 6;
@@ -55,7 +56,9 @@ public final class Swindle {
     this.leakPercent = dice.pick(List.of(0, 10, 40));
   }
 
-  /** Cheats for this long, aiming also at the deals that have been agreed and not yet instructed. */
+  /**
+   * Cheats for this long, aiming also at the deals that have been agreed and not yet instructed.
+   */
   public void cheatFor(int millis) {
     endMicros = timeline.micros() + millis * 1_000L;
     cheater.rewrite(this::rewrite);
@@ -80,7 +83,8 @@ public final class Swindle {
     if (maker.order() instanceof Order.Settle order) {
       Stream.of(order.securities(), order.cash())
           .filter(Objects::nonNull)
-          .forEach(split -> lead.learn(new Terms(order.kind(), Scope.NETWORK, split.leg(), order.deadline())));
+          .forEach(split ->
+              lead.learn(new Terms(order.kind(), Scope.NETWORK, split.leg(), order.deadline())));
     }
     maker.secret().filter(_ -> dice.nextBoolean()).ifPresent(lead::learn);
     forgeSoon(lead);
@@ -138,7 +142,8 @@ public final class Swindle {
   /** Frames that no link would carry: in another's name, far out of place, or not frames at all. */
   private void abuseWire(LedgerName to) {
     simulation.faults().count(FaultKind.FORGED_MESSAGE);
-    Ledger victim = simulation.cluster().replicas(to).stream().findFirst().map(Replica::inspect).orElse(null);
+    Ledger victim =
+        simulation.cluster().replicas(to).stream().findFirst().map(Replica::inspect).orElse(null);
     if (victim == null || recent.isEmpty()) {
       return;
     }
@@ -149,8 +154,10 @@ public final class Swindle {
     if (!link.neighbour().equals(cheater.name())) {
       cheater.sendFrame(to, link.neighbour(), new LinkFrame.Messages(0, link.received() + 1, one));
     }
-    cheater.sendFrame(to, cheater.name(), new LinkFrame.Messages(Long.MAX_VALUE, Long.MAX_VALUE, one));
-    cheater.sendFrame(to, cheater.name(), new LinkFrame.Resume(Long.MAX_VALUE, Long.MAX_VALUE, true));
+    cheater.sendFrame(
+        to, cheater.name(), new LinkFrame.Messages(Long.MAX_VALUE, Long.MAX_VALUE, one));
+    cheater.sendFrame(
+        to, cheater.name(), new LinkFrame.Resume(Long.MAX_VALUE, Long.MAX_VALUE, true));
     cheater.sendFrame(to, cheater.name(), new LinkFrame.Sync(tree(), dice.nextLong()));
     cheater.sendFrame(to, cheater.name(), new LinkFrame.Synced(dice.nextLong(), Long.MAX_VALUE));
     cheater.sendPacket(to, noise);

@@ -1,7 +1,9 @@
 package org.tidewater.simulator.client;
 
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -34,7 +36,7 @@ public final class Clients {
   private final History history;
   private final Timeline timeline;
   private final Dice dice;
-  private int calls;
+  private final Map<String, Integer> calls = new HashMap<>();
 
   public Clients(Cluster cluster, History history) {
     this.cluster = cluster;
@@ -76,7 +78,7 @@ public final class Clients {
 
   /** Sends again after this long with no answer, while the first request may still be alive. */
   public void instruct(Party party, long patienceMillis) {
-    Dice own = nextDice();
+    Dice own = nextDice(party.reference().value());
     Call call =
         new Call(
             cluster, history, party.ledger(), own, patienceMillis, new Instructing(party, own));
@@ -121,7 +123,7 @@ public final class Clients {
             done.accept(results);
           }
         };
-    new Call(cluster, history, ledger, nextDice(), PATIENCE_MILLIS, caller).start();
+    new Call(cluster, history, ledger, nextDice(ledger.value()), PATIENCE_MILLIS, caller).start();
   }
 
   /** One try at a fresh read of one tree, or of both if that is null. */
@@ -168,8 +170,9 @@ public final class Clients {
                 }));
   }
 
-  private Dice nextDice() {
-    return dice.fork("call " + ++calls);
+  /** One ledger's calls never disturb another's secrets or choice of replica. */
+  private Dice nextDice(String caller) {
+    return dice.fork(caller + " " + calls.merge(caller, 1, Integer::sum));
   }
 
   private final class Instructing implements Call.Caller {

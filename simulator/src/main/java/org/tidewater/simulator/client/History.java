@@ -3,6 +3,7 @@ package org.tidewater.simulator.client;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -40,6 +41,7 @@ public final class History {
 
   private final World world;
   private final Map<Reference, Party> parties = new LinkedHashMap<>();
+  private final Map<LedgerName, Integer> counts = new HashMap<>();
   private final List<Deal> deals = new ArrayList<>();
   private final List<Reading> readings = new ArrayList<>();
   private final List<Listener> listeners = new ArrayList<>();
@@ -90,7 +92,7 @@ public final class History {
   }
 
   Party addParty(LedgerName ledger, Order order) {
-    String number = String.format(Locale.ROOT, "%06d", parties.size());
+    String number = String.format(Locale.ROOT, "%06d", counts.merge(ledger, 1, Integer::sum));
     Party party = new Party(ledger, new Reference(marker(ledger) + number), order);
     parties.put(party.reference(), party);
     return party;

@@ -1,6 +1,5 @@
 package org.tidewater.simulator.fault;
 
-import org.tidewater.simulator.world.Operation;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Drive;
 import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.Operation;
 import org.tidewater.simulator.world.Weather;
 import org.tidewater.simulator.world.Wire;
 import org.tidewater.simulator.world.World;
@@ -45,7 +45,11 @@ public final class Faults {
   }
 
   /** Crashes the victims just before one machine's n-th such operation from now. */
- public Fault crashAt(Machine machine, int n, Operation operation, List<Machine> victims, boolean powerCut) { machine.at(n, operation,
+  public Fault crashAt(
+      Machine machine, int n, Operation operation, List<Machine> victims, boolean powerCut) {
+    machine.at(
+        n,
+        operation,
         () -> {
           world.trace().note(() -> machine + " reached the fatal operation");
           count(FaultKind.CRASH_AT_OPERATION);

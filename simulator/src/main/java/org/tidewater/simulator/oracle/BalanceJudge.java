@@ -8,7 +8,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.tidewater.harness.topology.Topology;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.view.Balances;
@@ -57,7 +56,10 @@ final class BalanceJudge {
       long expected =
           all.stream().filter(Postings.Posting::isBooked).mapToLong(Postings.Posting::change).sum();
       Balances.Holding found = reading.holding(pocket.account(), pocket.asset());
-      boolean wrong = isKnowable(pocket, all) && found.balance().units() != expected;
+      List<Long> gifts =
+          all.stream().filter(this::mayBeGift).map(Postings.Posting::change).toList();
+      boolean wrong =
+          isKnowable(pocket, all) && !isSumOfSome(found.balance().units() - expected, gifts);
       if (wrong || found.locked().units() != 0) {
         throw Promise.NEVER_ONE_LEG.broken(
             "%s ends with %s in %s, where the outcomes that clients were told add up to %s"
@@ -80,12 +82,10 @@ final class BalanceJudge {
     List<Long> possible = new ArrayList<>();
     for (Postings.Posting posting : all) {
       Party party = posting.party();
-      if (!posting.isBooked()) {
-        continue;
-      }
-      if (reading.isFresh() && acknowledgedMicros(party) < reading.beganMicros()) {
+      boolean booked = posting.isBooked();
+      if (booked && reading.isFresh() && acknowledgedMicros(party) < reading.beganMicros()) {
         certain += posting.change();
-      } else if (earliestMicros(party) <= reading.endedMicros()) {
+      } else if ((booked || mayBeGift(posting)) && earliestMicros(party) <= reading.endedMicros()) {
         possible.add(posting.change());
       }
     }
@@ -96,6 +96,15 @@ final class BalanceJudge {
               "%s shows %s %s in %s, but %s was acknowledged before it and %s were under way"
                   .formatted(reading, found, pocket.asset(), pocket.account(), certain, possible));
     }
+  }
+
+  /** A cheater's free leg may also arrive after its receiver was told that the deal expired. */
+  private boolean mayBeGift(Postings.Posting posting) {
+    Party party = posting.party();
+    return posting.change() > 0
+        && !posting.isBooked()
+        && !trust.isBeyondCheaters(party)
+        && party.hash().filter(decidedMicros::containsKey).isPresent();
   }
 
   /** Every pocket that the read shows or should show. */
@@ -112,7 +121,8 @@ final class BalanceJudge {
   }
 
   private boolean isKnowable(Postings.Pocket pocket, List<Postings.Posting> all) {
-    return !aboveCheaters.contains(pocket.account()) && all.stream().allMatch(posting -> trust.protects(posting.party().ledger()));
+    return !aboveCheaters.contains(pocket.account())
+        && all.stream().allMatch(posting -> trust.protects(posting.party().ledger()));
   }
 
   /** A counterparty's word counts only if no cheater can have taken its place. */
@@ -125,8 +135,6 @@ final class BalanceJudge {
   private long earliestMicros(Party party) {
     return party.hash().map(decidedMicros::get).orElse(party.sentMicros());
   }
-
-  
 
   private static boolean isSumOfSome(long target, List<Long> changes) {
     long least = changes.stream().mapToLong(change -> Math.min(change, 0)).sum();

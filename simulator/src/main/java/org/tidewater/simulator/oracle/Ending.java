@@ -1,12 +1,11 @@
 package org.tidewater.simulator.oracle;
 
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.TreeMap;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.link.Link;

@@ -1,19 +1,19 @@
 package org.tidewater.simulator.oracle;
 
-import java.util.Optional;
-import org.tidewater.ledger.command.Status;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.harness.topology.Topology;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
@@ -28,7 +28,8 @@ final class Postings {
   record Posting(Party party, long change) {
     /** A cheater can hand an honest party one leg for nothing, but can never take one. */
     boolean isBooked() {
-      return party.isSettled() || (change > 0 && party.outcome().equals(Optional.of(Status.IRREGULAR)));
+      return party.isSettled()
+          || (change > 0 && party.outcome().equals(Optional.of(Status.IRREGULAR)));
     }
   }
 

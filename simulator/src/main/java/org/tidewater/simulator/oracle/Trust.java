@@ -30,7 +30,8 @@ public final class Trust {
     leaked.add(hash);
   }
 
-  public Set<LedgerName> cheaters() { return Collections.unmodifiableSet(cheaters);
+  public Set<LedgerName> cheaters() {
+    return Collections.unmodifiableSet(cheaters);
   }
 
   /** Whether the ledger and all its ancestors follow the protocol. */

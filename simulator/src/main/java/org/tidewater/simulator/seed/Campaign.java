@@ -15,9 +15,9 @@ public final class Campaign {
 
   /** Called on the seeds' threads, one call at a time. */
   public interface Progress {
-    void passed(Tally soFar);
+    default void passed(Tally soFar) {}
 
-    void failed(Failure failure);
+    default void failed(Failure failure) {}
   }
 
   private final long lastSeed;

@@ -2,6 +2,7 @@ package org.tidewater.simulator.seed;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -53,7 +54,7 @@ final class Nemesis {
   }
 
   /** Never leaves a ledger without a caught-up majority. Returns how long it goes on. */
-  long strikeMinorities(int lastDeadlineMillis) {
+  int strikeMinorities(int lastDeadlineMillis) {
     skewClocks((int) cluster.layout().ladder().skewMillis() / 2);
     List<Function<Machine, Fault>> repertoire = someOf(strikes.onOneMachine());
     int gapMillis = WAVE_GAP_MILLIS + AMBUSH_MILLIS;
@@ -64,7 +65,7 @@ final class Nemesis {
   }
 
   /** Returns how long it goes on. */
-  long strikeAnything(int busyMillis, int lastDeadlineMillis) {
+  int strikeAnything(int busyMillis, int lastDeadlineMillis, Optional<LedgerName> besieged) {
     skewClocks(dice.pick(List.of(0, 100, 3_000)));
     List<Function<LedgerName, Fault>> repertoire = new ArrayList<>(strikes.onOneLedger());
     strikes
@@ -77,6 +78,7 @@ final class Nemesis {
           dice.nextInt(dice.percent(80) ? busyMillis : lastDeadlineMillis - 2 * AMBUSH_MILLIS),
           ledger -> healAfter(dice.pick(chosen).apply(ledger), dice.anyScale(5, longestMillis)));
     }
+    besieged.ifPresent(ledger -> besiege(ledger, someOf(repertoire), busyMillis));
     if (dice.percent(30)) {
       after(dice.nextInt(busyMillis), this::clogOneByOne);
     }
@@ -104,6 +106,16 @@ final class Nemesis {
         healAfter(dice.pick(repertoire).apply(machine), dice.anyScale(20, 10_000));
       }
       ledger = dice.percent(30) ? ledger : anyLedger();
+    }
+  }
+
+  /** Many short faults at one ledger, so that each finds it still recovering from the last. */
+  private void besiege(LedgerName ledger, List<Function<LedgerName, Fault>> kinds, int millis) {
+    int longestMillis = dice.pick(List.of(100, 1_000, 3_000));
+    for (int left = (int) dice.anyScale(10, 200); left > 0; left--) {
+      after(
+          dice.nextInt(2 * millis),
+          () -> healAfter(dice.pick(kinds).apply(ledger), dice.anyScale(1, longestMillis)));
     }
   }
 

@@ -1,15 +1,16 @@
 package org.tidewater.simulator.seed;
 
-import org.tidewater.harness.topology.Topology;
-import org.tidewater.simulator.cheat.Swindle;
-import org.tidewater.protocol.value.Tree;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.tidewater.harness.topology.LedgerKind;
 import org.tidewater.harness.topology.Member;
+import org.tidewater.harness.topology.Topology;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.simulator.Simulation;
+import org.tidewater.simulator.cheat.Swindle;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.world.Dice;
@@ -18,9 +19,13 @@ import org.tidewater.simulator.world.Violation.Promise;
 
 /** One seed's run: build, fund, trade under faults, heal, trade once more, and judge. */
 public final class SeedRun {
+  /** For this long a leader may still go by what its followers' clocks last said. */
+  private static final int CLOCK_MEMORY_MILLIS = 3_000;
+
   private final Dice dice;
   private final boolean minorityOnly;
-  private final Simulation simulation; private final List<Swindle> swindles;
+  private final Simulation simulation;
+  private final List<Swindle> swindles;
 
   public SeedRun(long seed) {
     dice = new Dice(seed).fork("plan");
@@ -58,7 +63,9 @@ public final class SeedRun {
     traffic.schedule();
     new Readers(simulation, dice.fork("readers")).schedule();
     swindles.forEach(swindle -> swindle.cheatFor(Traffic.BUSY_MILLIS + 5_000));
-simulation.runFor(unleashFaults());
+    simulation.runFor(unleashFaults(traffic));
+    simulation.faults().healAll();
+    simulation.runFor(CLOCK_MEMORY_MILLIS);
     simulation.heal();
     if (minorityOnly) {
       traffic.sureDeals().forEach(this::demandSettled);
@@ -72,24 +79,29 @@ simulation.runFor(unleashFaults());
   }
 
   /** One or two that are not neighbours, and that leave some institution with honest ancestors. */
-  private List<LedgerName> drawCheaters(Layout layout) { Topology topology = layout.topology();
+  private List<LedgerName> drawCheaters(Layout layout) {
+    Topology topology = layout.topology();
     LedgerName spared = dice.pick(topology.names(LedgerKind.INSTITUTION));
     List<LedgerName> able = dice.shuffled(topology.names());
     for (Tree tree : Tree.values()) {
       able.removeAll(topology.route(spared, tree));
     }
     able.removeAll(layout.config(able.getFirst()).neighbours());
- return able.subList(0, dice.percent(30) ? Math.min(able.size(), dice.between(1, 2)) : 0);
+    return able.subList(0, dice.percent(30) ? Math.min(able.size(), dice.between(1, 2)) : 0);
   }
 
   /** Returns how long they last. */
-  private long unleashFaults() {
+  private int unleashFaults(Traffic traffic) {
     Nemesis nemesis = new Nemesis(simulation, dice.fork("nemesis"));
     if (minorityOnly) {
       simulation.oracle().demandDeadlines();
       return nemesis.strikeMinorities(Traffic.LAST_DEADLINE_MILLIS);
     }
-    return nemesis.strikeAnything(Traffic.BUSY_MILLIS, Traffic.LAST_DEADLINE_MILLIS);
+    Optional<LedgerName> besieged =
+        Optional.of(dice.pick(simulation.cluster().topology().names()))
+            .filter(_ -> dice.percent(50));
+    besieged.ifPresent(traffic::keepBusy);
+    return nemesis.strikeAnything(Traffic.BUSY_MILLIS, Traffic.LAST_DEADLINE_MILLIS, besieged);
   }
 
   private void tradeAgain(Traffic traffic) {
@@ -136,7 +148,7 @@ simulation.runFor(unleashFaults());
     trace.note(() -> minorityOnly ? "only minorities fail" : "anything may fail");
     trace.note(() -> layout.tuning() + " " + layout.limits());
     trace.note(() -> "cheaters: " + simulation.oracle().trust().cheaters());
-for (Member member : layout.topology().members()) {
+    for (Member member : layout.topology().members()) {
       trace.note(() -> member + " on " + layout.members(member.name()));
     }
   }

@@ -79,7 +79,8 @@ final class Shapes {
   }
 
   private String add(String kind, List<String> ofKind, int parentDepth) {
-    String name = kind + "-" + (char) ('a' + depths.size());
+    // No flipped bit may turn one name into another, which would look like a leak.
+    String name = kind + "-" + Character.toString('a' + depths.size()).repeat(3);
     depths.put(name, parentDepth + 1);
     ofKind.add(name);
     return name;

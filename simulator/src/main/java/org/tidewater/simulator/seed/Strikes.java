@@ -1,6 +1,5 @@
 package org.tidewater.simulator.seed;
 
-import org.tidewater.simulator.world.Operation;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -19,11 +18,11 @@ import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.Drive;
 import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.Operation;
 import org.tidewater.simulator.world.Weather;
 
 /** The faults that a seeded run draws from, each with sizes of its own drawing. */
 final class Strikes {
-  private static final int LONGEST_GROUP_JUMP_MILLIS = 15_000;
 
   private final Simulation simulation;
   private final Cluster cluster;
@@ -34,7 +33,8 @@ final class Strikes {
   /** Clocks that have been wrong by minutes or years, which only a minority's ever are. */
   private final Set<Machine> wildClocks = new HashSet<>();
 
-  private boolean groupJumped;
+  /** A log follows a majority of clocks forward and never back, so these errors are bounded. */
+  private int groupJumpMillisLeft = 40_000;
 
   Strikes(Simulation simulation, Dice dice) {
     this.simulation = simulation;
@@ -44,7 +44,9 @@ final class Strikes {
     for (Machine machine : cluster.machines()) {
       Runnable backUp = () -> backups.put(machine, machine.drive().backUp());
       backUp.run();
-      simulation.world().timeline().afterMillis(dice.nextInt(Traffic.BUSY_MILLIS), backUp);
+      for (int left = dice.between(0, 4); left > 0; left--) {
+        after(dice.nextInt(2 * Traffic.BUSY_MILLIS), backUp);
+      }
     }
   }
 
@@ -52,8 +54,7 @@ final class Strikes {
     return List.of(
         faults::kill,
         faults::cutPower,
-        machine ->
-            crashSoon(machine, List.of(machine), dice.percent(75)),
+        machine -> crashSoon(machine, List.of(machine), dice.percent(75)),
         this::pauseUnderReader,
         faults::fillDisk,
         this::loseDisk,
@@ -132,7 +133,8 @@ final class Strikes {
     List<Machine> group = cluster.group(ledger);
     return dice.nextBoolean()
         ? crashSoon(member(ledger), group, true)
-        : Fault.allOf(group.stream().map(machine -> crashSoon(machine, List.of(machine), true)).toList());
+        : Fault.allOf(
+            group.stream().map(machine -> crashSoon(machine, List.of(machine), true)).toList());
   }
 
   private Fault cutPowerAndLoseDisk(LedgerName ledger) {
@@ -162,9 +164,8 @@ final class Strikes {
 
   /** All of a ledger's clocks agree on a wrong time. */
   private Fault jumpClocks(LedgerName ledger) {
-    int most = groupJumped ? LONGEST_GROUP_JUMP_MILLIS / 20 : LONGEST_GROUP_JUMP_MILLIS;
-    groupJumped = true;
-    int millis = dice.between(-most, most);
+    int millis = dice.between(-groupJumpMillisLeft, groupJumpMillisLeft) / 2;
+    groupJumpMillisLeft -= Math.abs(millis);
     return Fault.allOf(
         cluster.group(ledger).stream().map(m -> faults.shiftClock(m, millis)).toList());
   }

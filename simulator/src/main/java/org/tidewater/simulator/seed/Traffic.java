@@ -17,6 +17,7 @@ import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.client.Party;
 import org.tidewater.simulator.client.Stake;
 import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Machine;
 
 /** Draws what clients do in a seeded run, and schedules it. */
 final class Traffic {
@@ -64,7 +65,18 @@ final class Traffic {
       transfer();
     }
     for (int left = dice.between(3, 10); left > 0; left--) {
-      bookEntry();
+      Tree tree = dice.pick(List.of(Tree.values()));
+      bookEntry(dice.pick(ledgersIn(tree)), holders.leg(tree), moment());
+    }
+  }
+
+  /** Entries and reads that need no neighbour, so that one log moves whatever is cut off. */
+  void keepBusy(LedgerName ledger) {
+    Tree tree = topology.depth(ledger, Tree.CASH) > 0 ? Tree.CASH : Tree.SECURITIES;
+    for (int left = dice.between(30, 150); left > 0; left--) {
+      bookEntry(ledger, holders.leg(tree), dice.nextInt(2 * BUSY_MILLIS));
+      Machine machine = dice.pick(simulation.cluster().group(ledger));
+      at(dice.nextInt(2 * BUSY_MILLIS), () -> clients.read(ledger, machine, tree));
     }
   }
 
@@ -123,15 +135,13 @@ final class Traffic {
   }
 
   /** A move, an issue or a redemption, some of which are refused. */
-  private void bookEntry() {
-    Leg leg = holders.leg(dice.pick(List.of(Tree.values())));
-    LedgerName ledger = dice.pick(ledgersIn(leg.tree()));
+  private void bookEntry(LedgerName ledger, Leg leg, int millis) {
     AccountPath account = holders.account(ledger);
     Order order = new Order.Move(account, holders.account(ledger), leg);
     if (topology.depth(ledger, leg.tree()) == 1) {
       order = dice.percent(70) ? new Order.Issue(account, leg) : new Order.Redeem(account, leg);
     }
-    instructAt(moment(), clients.prepare(ledger, order));
+    instructAt(millis, clients.prepare(ledger, order));
   }
 
   private void perform(Deal deal, int makerMillis, int deadlineMillis, boolean funded) {
@@ -154,7 +164,7 @@ final class Traffic {
     at(millis, () -> clients.instruct(party, patienceMillis));
     if (dice.percent(10)) {
       // The same instruction again, long after the first was answered.
-      at(millis + dice.anyScale(10, 15_000), () -> clients.instruct(party));
+      at(millis + dice.anyScale(10, LAST_DEADLINE_MILLIS - millis), () -> clients.instruct(party));
     }
   }
 

@@ -73,7 +73,9 @@ final class HostProcess implements Clock, Network, Background, Observer {
     wakeAt(timeline.micros());
   }
 
-  boolean survives(Operation operation) { if (alive) { machine.count(operation);
+  boolean survives(Operation operation) {
+    if (alive) {
+      machine.count(operation);
     }
     return alive;
   }
@@ -104,7 +106,7 @@ final class HostProcess implements Clock, Network, Background, Observer {
     if (!alive || host == null || machine.isPaused()) {
       return;
     }
-    busyUntilMicros = timeline.micros() + TURN_MICROS;
+    busyUntilMicros = timeline.micros() + Math.min(TURN_MICROS, machine.syncMicros());
     try {
       for (int left = inputs.size(); left > 0 && alive; left--) {
         inputs.remove().run();

@@ -33,7 +33,8 @@ public final class Machine {
   private int pauses;
   private int syncMicros;
   private long clockErrorMillis;
-  private int operationsLeft; private Operation fatal = Operation.ANY;
+  private int operationsLeft;
+  private Operation fatal = Operation.ANY;
   private Runnable doom = () -> {};
   private boolean diskSuspect;
 
@@ -85,7 +86,8 @@ public final class Machine {
   }
 
   /** Runs {@code doom} just before the n-th such operation from now; 0 disarms it. */
-  public void at(int n, Operation operation, Runnable doom) { this.fatal = operation;
+  public void at(int n, Operation operation, Runnable doom) {
+    this.fatal = operation;
     this.operationsLeft = n;
     this.doom = doom;
   }
@@ -137,6 +139,7 @@ public final class Machine {
     return syncMicros;
   }
 
+  /** At zero, the machine takes no time for anything. */
   public void setSyncMicros(int syncMicros) {
     this.syncMicros = syncMicros;
   }
@@ -166,8 +169,9 @@ public final class Machine {
     host().ifPresent(host -> input(() -> host.receive(from, packet)));
   }
 
-  void count(Operation operation) { boolean counts = fatal == Operation.ANY || fatal == operation;
- if (counts && operationsLeft > 0 && --operationsLeft == 0) {
+  void count(Operation operation) {
+    boolean counts = fatal == Operation.ANY || fatal == operation;
+    if (counts && operationsLeft > 0 && --operationsLeft == 0) {
       doom.run();
     }
   }

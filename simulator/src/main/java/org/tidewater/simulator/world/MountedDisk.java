@@ -45,7 +45,8 @@ final class MountedDisk implements Disk {
     drive.delete(name);
   }
 
-  private void operate(Operation operation) throws IOException { if (!process.survives(operation)) {
+  private void operate(Operation operation) throws IOException {
+    if (!process.survives(operation)) {
       throw new IOException("the process is dead");
     }
   }
@@ -84,7 +85,8 @@ final class MountedDisk implements Disk {
 
     @Override
     public void sync() throws IOException {
-      operate(Operation.SYNC); file.sync();
+      operate(Operation.SYNC);
+      file.sync();
       process.waitForSync();
     }
 

@@ -1,9 +1,9 @@
 package org.tidewater.simulator.world;
 
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
@@ -13,10 +13,12 @@ public final class Wire {
   private final Timeline timeline;
   private final Dice dice;
   private final Consumer<byte[]> receiver;
-  private final int latencyMicros;
+
   private final List<byte[]> held = new ArrayList<>();
   private Function<byte[], byte[]> tampering = Function.identity();
   private Weather weather = Weather.CLEAR;
+  private int latencyMicros;
+  private int jitterMicros;
   private int cuts;
   private int clogs;
   private long lastArrivalMicros;
@@ -26,6 +28,7 @@ public final class Wire {
     this.dice = dice;
     this.receiver = receiver;
     this.latencyMicros = dice.between(200, 3_000);
+    this.jitterMicros = latencyMicros;
   }
 
   /** Loses every packet, those in flight too, until each cut has been mended. */
@@ -49,12 +52,18 @@ public final class Wire {
     }
   }
 
+  public void setLatency(int leastMicros, int jitterMicros) {
+    this.latencyMicros = leastMicros;
+    this.jitterMicros = jitterMicros;
+  }
+
   public void setWeather(Weather weather) {
     this.weather = weather;
   }
 
   /** Adds a step that sees, and may rewrite, each packet as it is sent. */
- public void tamper(UnaryOperator<byte[]> step) { tampering = tampering.andThen(step);
+  public void tamper(UnaryOperator<byte[]> step) {
+    tampering = tampering.andThen(step);
   }
 
   void send(byte[] packet, long departureMicros) {
@@ -66,7 +75,7 @@ public final class Wire {
     if (dice.percent(weather.lossPercent())) {
       return;
     }
-    long arrival = departureMicros + latencyMicros + dice.nextInt(latencyMicros);
+    long arrival = departureMicros + latencyMicros + dice.between(0, jitterMicros);
     lastArrivalMicros = Math.max(lastArrivalMicros, arrival);
     boolean late = dice.percent(weather.delayPercent());
     timeline.at(lastArrivalMicros + (late ? delayMicros() : 0), () -> arrive(packet));

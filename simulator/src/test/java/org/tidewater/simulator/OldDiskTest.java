@@ -1,0 +1,119 @@
+package org.tidewater.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tidewater.simulator.layout.Sketch.SHARES;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.simulator.client.Party;
+import org.tidewater.simulator.client.Reading;
+import org.tidewater.simulator.fault.Fault;
+import org.tidewater.simulator.fault.Faults;
+import org.tidewater.simulator.layout.Layout;
+import org.tidewater.simulator.layout.Sketch;
+import org.tidewater.simulator.world.Drive;
+import org.tidewater.simulator.world.Machine;
+
+/**
+ * A write is held by a bare majority, and then all of that majority but one lose it from their
+ * disks. While that one is away, the rest are a majority that has never heard of the write.
+ */
+class OldDiskTest {
+  enum Loss {
+    OLD,
+    EMPTY,
+    CORRUPT
+  }
+
+  private static final String ROOT = Sketch.DEPOSITORY;
+
+  private Simulation sim;
+  private Machine witness;
+  private List<Machine> forgetful;
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, OLD, false", "3, EMPTY, false", "3, OLD, true", "3, EMPTY, true",
+    "5, OLD, false", "5, EMPTY, false", "5, OLD, true", "5, EMPTY, true"
+  })
+  void nobodyVotesOrAnswersUntilTheWitnessReturns(int replicas, Loss loss, boolean powerCutToAll) {
+    loseAWrite(replicas, loss, powerCutToAll);
+    sim.runFor(20_000);
+
+    assertThat(sim.cluster().leader(sim.ledger(ROOT))).isEmpty();
+    for (Machine machine : forgetful) {
+      assertThat(machine.isCaughtUp()).isFalse();
+      assertThat(sim.read(ROOT, machine).page()).isEmpty();
+      Reading asItStands = sim.clients().readAsItStands(sim.ledger(ROOT), machine);
+      sim.runFor(10);
+      assertThat(asItStands.answer()).contains(new Answer.Failed<>(Failure.UNAVAILABLE));
+    }
+    sim.finish();
+    assertThat(sim.balance(ROOT, SHARES)).isEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aReplicaThatHasCaughtUpCarriesTheWriteAlone(Loss loss) {
+    loseAWrite(3, loss, true);
+    sim.heal();
+    sim.faults().emptyDisk(witness);
+    sim.runUntil(
+        "the other two elect a leader", () -> sim.cluster().leader(sim.ledger(ROOT)).isPresent());
+
+    assertThat(sim.balance(ROOT, SHARES)).isEqualTo(8);
+    sim.finish();
+  }
+
+  /** This is the risk that vouching takes, and it shows that the scripts above could fail. */
+  @Test
+  void vouchingForAnOldDiskLosesTheWrite() {
+    loseAWrite(3, Loss.OLD, false);
+    forgetful.getFirst().call(sim.ledger(ROOT), Replica::vouchForDisk);
+
+    sim.runFor(5_000);
+    assertThat(sim.balance(ROOT, SHARES)).isEqualTo(1);
+
+    Party lost = List.copyOf(sim.history().parties()).getLast();
+    sim.clients().lookUp(lost, sim.leader(ROOT));
+    assertThatThrownBy(() -> sim.runFor(1_000)).hasMessageStartingWith("promise 3");
+  }
+
+  private void loseAWrite(int replicas, Loss loss, boolean powerCutToAll) {
+    sim =
+        Simulation.start(
+            Layout.of(new Sketch()).placing(ROOT, Layout.hostsCalled(ROOT, replicas)), 1);
+    Faults faults = sim.faults();
+    sim.fund(ROOT, SHARES, 1);
+    witness = sim.leader(ROOT);
+    forgetful = sim.followers(ROOT).subList(0, replicas / 2);
+    List<Machine> behind = sim.followers(ROOT).subList(replicas / 2, replicas - 1);
+    List<Drive.Backup> backups =
+        forgetful.stream().map(machine -> machine.drive().backUp()).toList();
+    Fault partition = Fault.allOf(behind.stream().map(faults::isolate).toList());
+    sim.fund(ROOT, SHARES, 7);
+
+    faults.cutPower(witness);
+    if (powerCutToAll) {
+      behind.forEach(machine -> faults.cutPower(machine).heal());
+    }
+    for (int i = 0; i < forgetful.size(); i++) {
+      Machine machine = forgetful.get(i);
+      Fault lost =
+          switch (loss) {
+            case OLD -> faults.oldDisk(machine, backups.get(i));
+            case EMPTY -> faults.emptyDisk(machine);
+            case CORRUPT -> faults.corruptDisk(machine);
+          };
+      lost.heal();
+    }
+    partition.heal();
+  }
+}

@@ -1,0 +1,141 @@
+package org.tidewater.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tidewater.simulator.Scripts.ONE_ATTEMPT_MILLIS;
+import static org.tidewater.simulator.Scripts.funded;
+import static org.tidewater.simulator.Scripts.sell;
+import static org.tidewater.simulator.Scripts.sellInOneAttempt;
+import static org.tidewater.simulator.layout.Sketch.SHARES;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.replica.wire.LinkFrame;
+import org.tidewater.simulator.cheat.Interception;
+import org.tidewater.simulator.client.Deal;
+import org.tidewater.simulator.world.Violation;
+import org.tidewater.simulator.world.Violation.Promise;
+import org.tidewater.simulator.world.Wire;
+
+/** Each promise is broken behind the oracle's back, and the oracle must name it. */
+class OracleTest {
+  private final Simulation sim = funded();
+
+  @Test
+  void catchesOneLeg() {
+    rewriteMessages(
+        "bob-custodian",
+        message ->
+            message instanceof Message.Settled m
+                ? new Message.Refunded(m.tree(), m.attempt(), m.direction())
+                : message);
+    sell(sim);
+    assertBreaks(Promise.NEVER_ONE_LEG, sim::finish);
+  }
+
+  @Test
+  void catchesALateOutcome() {
+    sim.oracle().demandDeadlines();
+    sellInOneAttempt(sim);
+    sim.runUntilSent("alice", Message.Claim.class);
+    sim.faults().isolate(sim.ledger("bob"));
+    sim.runFor(ONE_ATTEMPT_MILLIS);
+    assertBreaks(Promise.BY_THE_DEADLINE, sim::finish);
+  }
+
+  @Test
+  void catchesAnAnswerThatNoMajorityHasSynced() {
+    sim.followers("alice").forEach(machine -> machine.drive().wipe());
+    sell(sim);
+    assertBreaks(Promise.SAVED_ON_A_MAJORITY, () -> sim.runFor(100));
+  }
+
+  @Test
+  void catchesAnOmnibusThatDiffersFromTheParentsFigure() {
+    rewriteMessages(
+        "bob-custodian",
+        message ->
+            message instanceof Message.Settled m
+                ? new Message.Settled(m.tree(), m.attempt(), m.direction(), m.secret(), Amount.ZERO)
+                : message);
+    sell(sim);
+    assertBreaks(Promise.CONSERVATION, sim::finish);
+  }
+
+  @Test
+  void catchesAStaleRead() {
+    Deal trade = sell(sim);
+    sim.runUntilSent("bob", Message.Lock.class);
+    AtomicBoolean lying = new AtomicBoolean(true);
+    intercept(
+        "bob-custodian",
+        frame ->
+            switch (frame) {
+              case LinkFrame.Messages m when lying.get() ->
+                  new LinkFrame.Messages(m.acknowledged(), 1, List.of());
+              case LinkFrame.Synced m when lying.get() -> new LinkFrame.Synced(m.nonce(), 0);
+              default -> frame;
+            });
+    sim.runUntil("Alice is told", trade.deliverer()::isSettled);
+    sim.runFor(1);
+    assertThat(sim.balance("bob", SHARES)).isZero();
+    lying.set(false);
+    assertBreaks(Promise.FRESH_READS, sim::finish);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"inside-bob.main", "alice-bank"})
+  void catchesAnAccountOrAStrangersNameOnTheWire(String leak) {
+    wireFromBob().inject(leak.getBytes(StandardCharsets.UTF_8), sim.world().timeline().micros());
+    assertBreaks(Promise.PRIVACY, () -> sim.runFor(100));
+  }
+
+  @Test
+  void catchesAHalt() {
+    sim.leader("bob")
+        .call(
+            sim.ledger("bob"),
+            _ -> {
+              throw new IllegalStateException("a broken invariant");
+            });
+    assertBreaks(Promise.NO_HALT, sim::finish);
+  }
+
+  @Test
+  void catchesALockThatIsLeft() {
+    sell(sim);
+    sim.runUntilSent("bob", Message.Lock.class);
+    intercept("bob-custodian", _ -> new LinkFrame.Synced(0, 0));
+    assertBreaks(Promise.PROGRESS, sim::finish);
+  }
+
+  private Wire wireFromBob() {
+    return sim.world().wires().between(sim.leader("bob").id(), sim.leader("bob-bank").id());
+  }
+
+  private void rewriteMessages(String toBobFrom, UnaryOperator<Message> change) {
+    intercept(
+        toBobFrom,
+        frame ->
+            frame instanceof LinkFrame.Messages(long acknowledged, long first, List<Message> all)
+                ? new LinkFrame.Messages(acknowledged, first, all.stream().map(change).toList())
+                : frame);
+  }
+
+  private void intercept(String toBobFrom, UnaryOperator<LinkFrame> change) {
+    Interception.place(sim.cluster(), sim.ledger(toBobFrom), sim.ledger("bob"), change);
+  }
+
+  private static void assertBreaks(Promise promise, Runnable run) {
+    assertThatThrownBy(run::run)
+        .isInstanceOfSatisfying(
+            Violation.class, v -> assertThat(v.promise()).as(v.getMessage()).isEqualTo(promise));
+  }
+}

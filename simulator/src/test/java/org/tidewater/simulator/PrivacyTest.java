@@ -1,0 +1,241 @@
+package org.tidewater.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.simulator.layout.Sketch.CASH;
+import static org.tidewater.simulator.layout.Sketch.SHARES;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.Host;
+import org.tidewater.replica.Replica;
+import org.tidewater.replica.port.HostId;
+import org.tidewater.replica.wire.LinkFrame;
+import org.tidewater.simulator.cheat.Interception;
+import org.tidewater.simulator.client.Deal;
+import org.tidewater.simulator.client.History;
+import org.tidewater.simulator.client.Party;
+import org.tidewater.simulator.client.Stake;
+import org.tidewater.simulator.fault.Fault;
+import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.Timeline;
+
+/**
+ * The same trades, reads and faults, with Alice's holdings split in different ways. Everything that
+ * exists outside her ledger must be the same, byte for byte and to the microsecond.
+ */
+class PrivacyTest {
+  private static final LedgerName ALICE = new LedgerName("alice");
+  private static final int DEALS = 12;
+
+  /**
+   * So many leaves, each so many levels down. With more than one, they also deal with each other.
+   */
+  private record Inside(int accounts, int depth) {
+    List<AccountPath> paths() {
+      return IntStream.range(0, accounts)
+          .mapToObj(i ->
+              new AccountPath((History.marker(ALICE) + i + "/").repeat(depth - 1) + "leaf-" + i))
+          .toList();
+    }
+
+    Split spread(Asset asset, long units) {
+      List<Allocation> shares = new ArrayList<>();
+      for (AccountPath path : paths()) {
+        long share = units / accounts + (shares.isEmpty() ? units % accounts : 0);
+        shares.add(new Allocation(path, new Amount(share)));
+      }
+      return new Split(asset, shares);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void theOutsideIsTheSameHoweverHoldingsAreSplit(long seed) {
+    List<String> plain = outside(seed, new Inside(1, 1), _ -> {});
+
+    assertThat(plain).hasSizeGreaterThan(1_000);
+    for (Inside other : List.of(new Inside(1, 5), new Inside(7, 3), new Inside(60, 5))) {
+      assertThat(firstDifference(plain, outside(seed, other, _ -> {}))).as("%s", other).isEmpty();
+    }
+  }
+
+  @Test
+  void oneBitThatDependsOnTheSplitIsSeen() {
+    Consumer<Simulation> leak =
+        sim ->
+            Interception.place(
+                sim.cluster(),
+                ALICE,
+                sim.ledger("alice-custodian"),
+                frame ->
+                    frame instanceof LinkFrame.Sync(Tree tree, long nonce)
+                        ? new LinkFrame.Sync(
+                            tree, nonce ^ (sim.health("alice").accounts() > 2 ? 1 : 0))
+                        : frame);
+
+    assertThat(
+            firstDifference(outside(1, new Inside(1, 1), leak), outside(1, new Inside(7, 3), leak)))
+        .hasValueSatisfying(line -> assertThat(line).contains("packet", "alice-custodian"));
+  }
+
+  private static Optional<String> firstDifference(List<String> one, List<String> other) {
+    int at = Arrays.mismatch(one.toArray(), other.toArray());
+    return at < 0
+        ? Optional.empty()
+        : Optional.of(at < other.size() ? other.get(at) : "it ends early");
+  }
+
+  /** Every packet, log line, file and figure at every machine but Alice's. */
+  private static List<String> outside(long seed, Inside inside, Consumer<Simulation> leak) {
+    Simulation sim = new Simulation(Scripts.aliceAndBob(), seed);
+    holdTimingEqual(sim);
+    leak.accept(sim);
+    List<Machine> strangers = new ArrayList<>(sim.cluster().machines());
+    strangers.removeAll(sim.group("alice"));
+    Recorder recorder = new Recorder(sim.world().timeline());
+    strangers.forEach(machine -> machine.watch(recorder));
+
+    act(sim, inside, new Dice(seed));
+    for (Machine machine : strangers) {
+      machine.drive().contents().forEach((name, text) -> recorder.add(machine, name + " " + text));
+    }
+    return recorder.lines;
+  }
+
+  /** Response time is a stated limit, so Alice's machines take none, and her wires never vary. */
+  private static void holdTimingEqual(Simulation sim) {
+    for (Machine from : sim.group("alice")) {
+      from.setSyncMicros(0);
+      sim.group("alice")
+          .forEach(to -> sim.world().wires().between(from.id(), to.id()).setLatency(500, 0));
+    }
+  }
+
+  private static void act(Simulation sim, Inside inside, Dice dice) {
+    sim.boot();
+    sim.open(Map.of(ALICE, inside.paths()));
+    sim.fund(
+        List.of(
+            Stake.of(ALICE, inside.spread(SHARES, 10_000_000)),
+            Stake.of(ALICE, inside.spread(CASH, 10_000_000))));
+    sim.fund("bob", SHARES, 1_000_000);
+    sim.fund("bob", CASH, 1_000_000);
+    List<Deal> deals = Stream.generate(() -> agree(sim, inside, dice)).limit(DEALS).toList();
+    for (Deal deal : deals) {
+      sim.clients().instruct(deal);
+      for (int reads = 0; reads < 3; reads++) {
+        sim.runFor(dice.between(5, 40));
+        sim.clients().read(ALICE, dice.pick(sim.group("alice")), null);
+      }
+      if (deals.indexOf(deal) % 4 == 1) {
+        Fault crash =
+            sim.faults()
+                .cutPower(sim.leader(dice.pick(List.of("alice", "alice-bank", "alice-custodian"))));
+        sim.runFor(3_000);
+        crash.heal();
+        sim.runFor(2_000);
+      }
+    }
+    sim.runFor(12_000);
+    assertThat(deals).allMatch(Deal::isSettled);
+    dealInside(sim, inside);
+    sim.finish();
+  }
+
+  private static Deal agree(Simulation sim, Inside inside, Dice dice) {
+    long quantity = dice.between(1_000, 5_000);
+    long amount = dice.between(1_000, 5_000);
+    Stake alice =
+        new Stake(
+            ALICE, inside.spread(SHARES, quantity), inside.spread(CASH, amount), inside.depth());
+    Stake bob =
+        stake(sim.ledger("bob"), Simulation.mainAccount(sim.ledger("bob")), quantity, amount);
+    Deadline deadline = sim.deadlineIn(60_000);
+    return dice.nextBoolean()
+        ? sim.clients().agree(alice, bob, deadline)
+        : sim.clients().agree(bob, alice, deadline);
+  }
+
+  private static void dealInside(Simulation sim, Inside inside) {
+    List<Party> parties = new ArrayList<>();
+    if (inside.accounts() > 1) {
+      AccountPath one = inside.paths().getFirst();
+      AccountPath other = inside.paths().getLast();
+      Deal trade =
+          sim.clients()
+              .agree(stake(ALICE, one, 5, 50), stake(ALICE, other, 5, 50), sim.deadlineIn(10_000));
+      Party move =
+          sim.clients().prepare(ALICE, new Order.Move(one, other, new Leg(CASH, new Amount(9))));
+      parties.addAll(List.of(trade.maker(), trade.taker(), move));
+    }
+    parties.forEach(sim.clients()::instruct);
+    sim.runFor(2_000);
+    assertThat(parties).allMatch(Party::isSettled);
+  }
+
+  private static Stake stake(LedgerName ledger, AccountPath account, long quantity, long amount) {
+    return new Stake(
+        ledger,
+        Split.of(SHARES, new Amount(quantity), account),
+        Split.of(CASH, new Amount(amount), account),
+        0);
+  }
+
+  private static final class Recorder implements Machine.Watcher {
+    private final Timeline timeline;
+    private final List<String> lines = new ArrayList<>();
+
+    Recorder(Timeline timeline) {
+      this.timeline = timeline;
+    }
+
+    @Override
+    public void received(Machine machine, HostId from, byte[] packet) {
+      add(machine, "packet from " + from + " " + HexFormat.of().formatHex(packet));
+    }
+
+    @Override
+    public void logged(Machine machine, String line) {
+      add(machine, "log " + line);
+    }
+
+    /** These three are all that a node's metrics and health are made from. */
+    @Override
+    public void turned(Machine machine, Host host) {
+      for (Replica replica : host.replicas()) {
+        add(
+            machine,
+            host.stats()
+                + " "
+                + replica.status()
+                + " "
+                + replica.inspect().health(timeline.wallMillis()));
+      }
+    }
+
+    void add(Machine machine, String what) {
+      lines.add(timeline.micros() + " " + machine + " " + what);
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package org.tidewater.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.simulator.fault.FaultKind;
+import org.tidewater.simulator.seed.Campaign;
+import org.tidewater.simulator.seed.SeedRun;
+import org.tidewater.simulator.seed.Tally;
+import org.tidewater.simulator.world.Violation.Promise;
+
+class SeedsTest {
+  @Test
+  void aQuickShareOfSeedsKeepsEveryPromiseUnderEveryKindOfFault() {
+    Campaign campaign = new Campaign(1, 100, 1, _ -> {}, new Campaign.Progress() {});
+    campaign.run(2);
+
+    assertThat(campaign.failures()).isEmpty();
+    Tally tally = campaign.tally();
+    assertThat(tally.seeds()).isEqualTo(100);
+    assertThat(
+            List.of(
+                tally.settlements(),
+                tally.refunds(),
+                tally.refundedAttempts(),
+                tally.reads(),
+                tally.seedsWithDeadlines()))
+        .allMatch(count -> count > 0);
+    assertThat(tally.faults()).containsOnlyKeys(FaultKind.values());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void aSeedReplaysExactlyWhetherOrNotItIsTraced(long seed) {
+    SeedRun first = new SeedRun(seed);
+    SeedRun second = new SeedRun(seed);
+    List<String> story = new ArrayList<>();
+    second.simulation().world().trace().tell(story::add);
+
+    assertThat(second.run()).isEqualTo(first.run());
+    assertThat(digest(second)).isEqualTo(digest(first)).isNotZero();
+    assertThat(story).anyMatch(line -> line.contains("FAULT"));
+  }
+
+  @Test
+  void aFailingSeedIsReportedAndStopsTheCampaign() {
+    Consumer<SeedRun> sabotage =
+        run ->
+            run.simulation()
+                .world()
+                .timeline()
+                .afterMillis(
+                    1,
+                    () -> {
+                      throw Promise.PRIVACY.broken("planted");
+                    });
+    Campaign campaign = new Campaign(7, 20, 2, sabotage, new Campaign.Progress() {});
+    campaign.run(1);
+
+    assertThat(campaign.failures()).extracting(Campaign.Failure::seed).containsExactly(7L, 8L);
+  }
+
+  private static long digest(SeedRun run) {
+    return run.simulation().world().trace().digest();
+  }
+}

@@ -1,0 +1,266 @@
+package org.tidewater.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.simulator.Scripts.ONE_ATTEMPT_MILLIS;
+import static org.tidewater.simulator.Scripts.PRICE;
+import static org.tidewater.simulator.Scripts.QUANTITY;
+import static org.tidewater.simulator.Scripts.awaitAttempt;
+import static org.tidewater.simulator.Scripts.clog;
+import static org.tidewater.simulator.Scripts.funded;
+import static org.tidewater.simulator.Scripts.runTo;
+import static org.tidewater.simulator.Scripts.sell;
+import static org.tidewater.simulator.Scripts.sellInOneAttempt;
+import static org.tidewater.simulator.Scripts.sent;
+import static org.tidewater.simulator.layout.Sketch.CASH;
+import static org.tidewater.simulator.layout.Sketch.SHARES;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Terms;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.simulator.cheat.Cheater;
+import org.tidewater.simulator.client.Deal;
+import org.tidewater.simulator.client.Reading;
+import org.tidewater.simulator.fault.Fault;
+import org.tidewater.simulator.fault.Faults;
+import org.tidewater.simulator.layout.Layout;
+import org.tidewater.simulator.layout.Sketch;
+import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.Operation;
+
+/** Faults that other settlement systems shipped. Each is named for the report that describes it. */
+class ShippedFaultsTest {
+  private static final String M = Sketch.DEPOSITORY;
+  private static final String C = Sketch.CENTRAL_BANK;
+
+  private final Simulation sim = funded();
+  private final Faults faults = sim.faults();
+
+  @Test
+  void bolts1233_aMiddleLedgerThatRestartsWithTheSecretStillClaims() {
+    Deal trade = sell(sim);
+    sim.runUntilSent("alice-bank", Message.Locked.class);
+    Fault parentUnreachable = faults.cut(sim.ledger("alice-bank"), sim.ledger(C));
+    sim.runUntilSent("alice-bank", Message.Claim.class);
+    faults.cut(sim.ledger("alice"), sim.ledger("alice-bank"));
+    Fault restart = faults.cutPower(sim.ledger("alice-bank"));
+    sim.runFor(1_000);
+    restart.heal();
+    parentUnreachable.heal();
+
+    sim.runUntil("Bob has his outcome", () -> trade.receiver().outcome().isPresent());
+    assertThat(trade.receiver().isSettled()).isTrue();
+    assertThat(sent(sim, C, Message.Ready.class, trade)).hasSize(1);
+    sim.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 10, 12})
+  void rustLightning2112_aCrashAsASettlementIsBookedStillSaysSettled(int operation) {
+    Deal trade = sell(sim);
+    sim.runUntilSent(sent ->
+        sent.to().equals(sim.ledger("bob"))
+            && sent.message() instanceof Message.Settled m
+            && m.tree() == Tree.SECURITIES);
+    crashWholeGroup("bob", operation);
+
+    sim.finish();
+    assertThat(trade.isSettled()).isTrue();
+    assertThat(sim.balance("bob", SHARES)).isEqualTo(QUANTITY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void eclair757_aCrashBetweenTheInboundAndOutboundLockPassesItOn(int operation) {
+    Deal trade = sell(sim);
+    Attempt attempt = awaitAttempt(sim);
+    sim.runUntilSent("alice", Message.Lock.class);
+    crashWholeGroup("alice-custodian", operation);
+
+    sim.runUntil("the trade is over", trade::isOver);
+    assertThat(trade.isSettled()).isTrue();
+    assertThat(sim.world().timeline().wallMillis()).isLessThan(attempt.cutoff().epochMillis());
+    sim.finish();
+  }
+
+  @Test
+  void lightning4649_healthyBranchesAreReleasedOnTimeWhenOneIsDead() {
+    Deal trade = sellInOneAttempt(sim);
+    Attempt attempt = awaitAttempt(sim);
+    sim.runUntilSent("bob", Message.Lock.class);
+    faults.cutPower(sim.ledger("alice-bank"));
+    runTo(sim, attempt.cutoff().epochMillis() - 1);
+    assertThat(List.of(M, C, "alice", "bob")).allMatch(name -> sim.health(name).locks() > 0);
+
+    runTo(sim, Ladder.DEFAULT.rungMillis(attempt.cutoff(), 1));
+    assertThat(List.of(M, C, "alice-custodian", "alice", "bob-custodian", "bob-bank", "bob"))
+        .allMatch(name -> sim.health(name).locks() == 0);
+    assertThat(trade.receiver().outcome()).contains(Status.EXPIRED);
+    sim.finish();
+  }
+
+  @Test
+  void eclair3357_unrelatedLocksUnderALiveHashAreNeverTakenForTheTrade() {
+    Simulation net = new Simulation(Layout.of(Sketch.ofInstitutions("alice", "bob", "mallory")), 1);
+    Cheater mallory = new Cheater(net, net.ledger("mallory"));
+    funded(net).fund("mallory", SHARES, QUANTITY);
+    net.fund("mallory", CASH, PRICE);
+    Deal trade = sell(net);
+    Attempt attempt = awaitAttempt(net);
+    Fault slowSeller = clog(net, "alice", "alice-custodian");
+
+    Deadline deadline = ((Order.Settle) trade.maker().order()).deadline();
+    Leg fewerShares = new Leg(SHARES, new Amount(QUANTITY - 1));
+    Leg fullPrice = new Leg(CASH, new Amount(PRICE));
+    mallory.send(
+        net.ledger("mallory-custodian"),
+        new Message.Lock(attempt, new Terms(Kind.TRADE, Scope.NETWORK, fewerShares, deadline)));
+    mallory.send(
+        net.ledger("mallory-bank"),
+        new Message.Lock(attempt, new Terms(Kind.TRANSFER, Scope.NETWORK, fullPrice, deadline)));
+    net.runFor(500);
+    assertThat(sent(net, M, Message.Refunded.class, trade)).hasSize(1);
+    assertThat(sent(net, C, Message.Refunded.class, trade)).hasSize(1);
+    slowSeller.heal();
+
+    net.finish();
+    assertThat(trade.isSettled()).isTrue();
+    assertThat(sent(net, C, Message.Ready.class, trade)).hasSize(1);
+    assertThat(net.balance("mallory", CASH)).isEqualTo(PRICE);
+  }
+
+  @Test
+  void lnd7683_aRefundDelayedPastItsRungStopsNothingElse() {
+    sim.fund("bob-custodian", SHARES, 7);
+    Deal trade = sellInOneAttempt(sim);
+    Attempt attempt = awaitAttempt(sim);
+    clog(sim, "bob", "bob-bank");
+    sim.runUntilSent(M, Message.Locked.class);
+    clog(sim, "alice-custodian", "alice");
+    runTo(sim, Ladder.DEFAULT.rungMillis(attempt.cutoff(), Ladder.MAX_ROUTE) + 1);
+
+    assertThat(sim.health("alice").overdueLocks()).isEqualTo(1);
+    assertThat(sim.health("alice-custodian").locks()).isZero();
+    Deal unrelated = sim.transfer("bob-custodian", "alice-custodian", SHARES, 7);
+    sim.runUntil("an unrelated transfer settles", unrelated::isSettled);
+    assertThat(trade.deliverer().outcome()).isEmpty();
+    sim.finish();
+    assertThat(trade.deliverer().outcome()).contains(Status.EXPIRED);
+  }
+
+  @Test
+  void lnd7683_nothingIsRefundedPastItsRungWhileAClaimCanSucceed() {
+    Deal trade = sellInOneAttempt(sim);
+    sim.runUntilSent("alice-bank", Message.Claim.class);
+    faults.cut(sim.ledger(M), sim.ledger(C));
+    sim.runFor(3 * ONE_ATTEMPT_MILLIS);
+
+    assertThat(sent(sim, C, Message.Decided.class, trade)).hasSize(1);
+    assertThat(sim.health(M).overdueLocks()).isEqualTo(2);
+    sim.finish();
+    assertThat(trade.isSettled()).isTrue();
+  }
+
+  @Test
+  void panurus1538_replicasWhoseClocksDifferAtTheCutoffGiveOneVerdict() {
+    Set<Boolean> verdicts = new HashSet<>();
+    for (int lateMillis = -2_500; lateMillis <= 1_500; lateMillis += 500) {
+      Simulation net = funded();
+      net.faults().shiftClock(net.leader(C), 1_000);
+      net.faults().shiftClock(net.followers(C).getFirst(), -1_000);
+      Deal trade = sellInOneAttempt(net);
+      Attempt attempt = awaitAttempt(net);
+      net.runUntilSent("alice", Message.Claim.class);
+      Fault held = clog(net, "alice-bank", C);
+      runTo(net, attempt.cutoff().epochMillis() + lateMillis);
+      held.heal();
+      net.runFor(4);
+      net.faults().kill(net.leader(C));
+      net.runFor(ONE_ATTEMPT_MILLIS);
+
+      net.finish();
+      assertThat(trade.deliverer().outcome()).isEqualTo(trade.receiver().outcome());
+      verdicts.add(trade.isSettled());
+    }
+    assertThat(verdicts).containsExactlyInAnyOrder(true, false);
+  }
+
+  @Test
+  void etcd20418_aPausedLeaderNeverReturnsTheOldBalance() {
+    Machine deposed = sim.leader("bob");
+    Fault pause = faults.pause(deposed);
+    Fault partition = faults.isolate(deposed);
+    Deal trade = sell(sim);
+    sim.runUntil("its successor has settled", trade::isSettled);
+
+    Reading whileAlone = sim.clients().read(sim.ledger("bob"), deposed, null);
+    pause.heal();
+    sim.runFor(500);
+    assertThat(whileAlone.page()).isEmpty();
+    partition.heal();
+    sim.runUntil("the read is answered", () -> whileAlone.answer().isPresent());
+    assertThat(whileAlone.holding(Simulation.mainAccount(sim.ledger("bob")), SHARES).balance())
+        .isEqualTo(new Amount(QUANTITY));
+    sim.finish();
+  }
+
+  @Test
+  void corda4104_aLateReplyFromASilentCounterpartySpendsNothing() {
+    Fault silence = clog(sim, "bob", "bob-bank");
+    Deal trade = sellInOneAttempt(sim);
+    sim.runUntilSent("bob", Message.Lock.class);
+    sim.runUntil("Alice has her outcome", () -> trade.deliverer().outcome().isPresent());
+    assertThat(sim.health("alice").locks()).isZero();
+
+    silence.heal();
+    sim.finish();
+    assertThat(trade.receiver().outcome()).contains(Status.EXPIRED);
+    assertThat(sim.balance("alice", SHARES)).isEqualTo(QUANTITY);
+    assertThat(sim.balance("bob", CASH)).isEqualTo(PRICE);
+  }
+
+  @Test
+  void mojaloop2119_aRetryWhileTheFirstRequestIsAliveMakesOneInstruction() {
+    sim.fund("alice", SHARES, QUANTITY);
+    Deal trade = sim.agreeTrade("alice", "bob", QUANTITY, PRICE, sim.deadlineIn(20_000));
+    Fault uncommitted = faults.clog(List.of(sim.leader("alice")), sim.followers("alice"));
+    sim.clients().instruct(trade.maker(), 1);
+    sim.runFor(400);
+    assertThat(trade.maker().isAccepted()).isFalse();
+    assertThat(
+            sim.cluster().replicas(sim.ledger("alice")).stream()
+                .mapToInt(r -> r.status().backlog())
+                .sum())
+        .isGreaterThan(1);
+
+    uncommitted.heal();
+    sim.clients().instruct(trade.taker());
+    sim.finish();
+    assertThat(trade.isSettled()).isTrue();
+    assertThat(sent(sim, "alice", Message.Expect.class, trade)).hasSize(1);
+    assertThat(sim.balance("alice", SHARES)).isEqualTo(QUANTITY);
+  }
+
+  /** Cuts the power to every replica at the leader's n-th operation, and restarts them. */
+  private void crashWholeGroup(String ledger, int operation) {
+    Machine leader = sim.leader(ledger);
+    Fault crash = faults.crashAt(leader, operation, Operation.ANY, sim.group(ledger), true);
+    sim.runUntil(ledger + " has crashed", () -> !leader.isUp());
+    sim.runFor(200);
+    crash.heal();
+  }
+}
