@@ -23,9 +23,12 @@ public enum Recipe {
   DEALER(200, 20, "a dealer with one second of cash"),
   RESALE(200, 20, "shares promised to an absent buyer, then resold"),
   LATE_BUYERS(200, 20, "shares turned over while their buyer is late"),
-  BACKLOG(500, 20, "chains, all instructed at once"),
+  BACKLOG(500, 20, "chains and dealers' trades, all instructed at once"),
   MASS_EXPIRY(1_000, 20, "most trades expire at one cut-off"),
   STARVATION(400, 20, "a large sale among a stream of small ones"),
+  TRICKLE(200, 20, "a large sale, while small ones take each purchase as it comes"),
+  THIN_MARKET(200, 20, "random trades among accounts that are often short"),
+  OVERSOLD(200, 20, "one account sells far more than it buys"),
   GRIDLOCK(200, 20, "rings in which each party waits for the next one's cash");
 
   private final int rate;
@@ -78,6 +81,9 @@ public enum Recipe {
       case BACKLOG -> new Scarcity(load, random).backlog();
       case MASS_EXPIRY -> new Scarcity(load, random).massExpiry();
       case STARVATION -> new Scarcity(load, random).starvation();
+      case TRICKLE -> new Scarcity(load, random).trickle();
+      case THIN_MARKET -> new Scarcity(load, random).thinMarket();
+      case OVERSOLD -> new Scarcity(load, random).oversold();
       case GRIDLOCK -> new Scarcity(load, random).gridlock();
     };
   }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.tidewater.harness.generate.Draft.Lot;
 import org.tidewater.harness.generate.Draft.Timing;
 import org.tidewater.harness.topology.LedgerKind;
@@ -40,43 +41,80 @@ final class Scarcity {
 
   /** One lot passes through five hands, instructed in any order within a second. */
   Workload chains() {
-    return every(CHAIN_LENGTH, at -> chain(() -> timing(at + random.nextInt(1_000))));
+    return every(CHAIN_LENGTH, at -> chain(() -> tight(at + random.nextInt(1_000))));
   }
 
-  /** The chains of a whole run, all instructed at time zero and last link first. */
+  /**
+   * A whole run instructed at time zero: chains with their last link first, and dealers that have
+   * cash for a twentieth of their purchases.
+   */
   Workload backlog() {
-    Timing atOnce = new Timing(0, 0, load.millis() + DEADLINE_MILLIS);
-    return every(CHAIN_LENGTH, _ -> chain(() -> atOnce));
+    Timing atOnce = new Timing(0, 0, DEADLINE_MILLIS);
+    List<Account> dealers = List.of(newAccount(), newAccount(), newAccount());
+    return every(
+        2 * CHAIN_LENGTH + 10,
+        _ -> {
+          chain(() -> atOnce);
+          chain(() -> atOnce);
+          for (int pair = 0; pair < 5; pair++) {
+            Account dealer = pick(dealers);
+            Lot lot = newLot();
+            draft.hold(new Position(dealer, Instruments.CURRENCY), lot.amount() / 20);
+            draft.fundBuyer(draft.trade(dealer, newAccount(), lot, atOnce));
+            draft.fundSeller(draft.trade(newAccount(), dealer, lot, atOnce));
+          }
+        });
   }
 
-  /** A dealer sells each purchase on within a second, and has cash for one second of buying. */
+  /**
+   * A dealer has cash for one second of buying, and sells each purchase on a second later on
+   * average. One of its trades in five is with a party that is short or never comes.
+   */
   Workload dealer() {
     Account dealer = newAccount();
-    long secondOfCash = Math.max(2, load.rate() / 2) * PRICE_CENTS * (MAX_QUANTITY + 1) / 2;
-    draft.hold(new Position(dealer, Instruments.CURRENCY), secondOfCash);
     return every(
-        2,
+        5,
         at -> {
-          Lot lot = newLot();
-          draft.fundSeller(draft.trade(newAccount(), dealer, lot, timing(at)));
-          Timing later = timing(at + random.nextInt(1_000));
-          draft.fundBuyer(draft.trade(dealer, newAccount(), lot, later));
+          for (int pair = 0; pair < 2; pair++) {
+            Lot lot = unevenLot();
+            draft.hold(new Position(dealer, Instruments.CURRENCY), lot.amount() / load.seconds());
+            draft.fundSeller(draft.trade(newAccount(), dealer, lot, tight(at)));
+            Timing later = tight(at + random.nextInt(2_000));
+            draft.fundBuyer(draft.trade(dealer, newAccount(), lot, later));
+          }
+          if (random.nextBoolean()) {
+            draft.trade(newAccount(), dealer, unevenLot(), tight(at));
+          } else {
+            draft.trade(dealer, newAccount(), unevenLot(), tight(at).withoutBuyer());
+          }
         });
   }
 
-  /** The seller's only shares are promised to a buyer who never comes, and then sold again. */
+  /**
+   * The seller's only shares are promised to three buyers who never come, and then sold again. Half
+   * the sellers are still waiting for those shares when they promise them.
+   */
   Workload resale() {
     return every(
-        2,
+        10,
         at -> {
-          Account seller = newAccount();
           Lot lot = newLot();
-          draft.fundSeller(draft.trade(seller, newAccount(), lot, timing(at).withoutBuyer()));
-          // The second deadline is the earlier one, so waiting out the first trade is too late.
-          long resoldAt = at + 200 + random.nextInt(800);
-          Timing resold = new Timing(resoldAt, resoldAt, resoldAt + SHORT_DEADLINE_MILLIS);
-          draft.fundBuyer(draft.trade(seller, newAccount(), lot, resold));
+          Account holder = newAccount();
+          draft.hold(new Position(holder, lot.isin()), lot.quantity());
+          promiseAndResell(holder, lot, at);
+          Account awaiting = newAccount();
+          draft.fundedTrade(newAccount(), awaiting, lot, tight(at + random.nextInt(1_000)));
+          promiseAndResell(awaiting, lot, at);
+          draft.fundedTrade(newAccount(), newAccount(), newLot(), tight(at));
         });
+  }
+
+  private void promiseAndResell(Account seller, Lot lot, long at) {
+    for (int promise = 0; promise < 3; promise++) {
+      draft.trade(seller, newAccount(), lot, timing(at).withoutBuyer());
+    }
+    // The last deadline is the earliest, so waiting out the promises is too late.
+    draft.fundBuyer(draft.trade(seller, newAccount(), lot, tight(at + 200 + random.nextInt(800))));
   }
 
   /** While a buyer takes 8 to 14 seconds, its seller sells the same shares and buys them back. */
@@ -135,6 +173,69 @@ final class Scarcity {
         });
   }
 
+  /**
+   * A desk starts empty, and sells small lots as fast as it buys them. A large sale waits from
+   * the start, and only gets its shares if the small ones stand aside.
+   */
+  Workload trickle() {
+    Lot small = new Lot(instruments.getFirst(), 10, 10 * PRICE_CENTS);
+    Lot large = new Lot(small.isin(), 10 * small.quantity(), 10 * small.amount());
+    Account desk = newAccount();
+    draft.fundBuyer(draft.trade(desk, newAccount(), large, tight(0)));
+    return every(
+        2,
+        at -> {
+          draft.fundBuyer(draft.trade(desk, newAccount(), small, timing(at)));
+          draft.fundedTrade(newAccount(), desk, small, timing(at));
+        });
+  }
+
+  /**
+   * Forty accounts with thin holdings trade at random with each other, so both sides are often
+   * short and many trades can never settle. One buyer in twenty never comes.
+   */
+  Workload thinMarket() {
+    List<Account> traders = Stream.generate(this::newAccount).limit(40).toList();
+    List<Asset> traded = instruments.subList(0, 4);
+    for (Account trader : traders) {
+      draft.hold(new Position(trader, Instruments.CURRENCY), MAX_QUANTITY * PRICE_CENTS);
+      traded.forEach(isin -> draft.hold(new Position(trader, isin), random.nextInt(MAX_QUANTITY)));
+    }
+    return every(
+        1,
+        at -> {
+          Account seller = pick(traders);
+          Account buyer = pick(traders.stream().filter(other -> !other.equals(seller)).toList());
+          Lot size = unevenLot();
+          Timing timing = new Timing(at, at + random.nextInt(500), at + DEADLINE_MILLIS);
+          draft.trade(
+              seller,
+              buyer,
+              new Lot(pick(traded), size.quantity(), size.amount()),
+              random.nextInt(20) == 0 ? timing.withoutBuyer() : timing);
+        });
+  }
+
+  /** One account sells half as much again as it buys, so the choice of sales decides the count. */
+  Workload oversold() {
+    Account desk = newAccount();
+    Supplier<Lot> lots =
+        () -> {
+          Lot size = unevenLot();
+          return new Lot(instruments.getFirst(), size.quantity(), size.amount());
+        };
+    return every(
+        5,
+        at -> {
+          for (int sale = 0; sale < 3; sale++) {
+            Timing timing = timing(at + random.nextInt(100));
+            draft.fundBuyer(draft.trade(desk, newAccount(), lots.get(), timing));
+          }
+          draft.fundedTrade(newAccount(), desk, lots.get(), timing(at));
+          draft.fundedTrade(newAccount(), desk, lots.get(), timing(at + random.nextInt(100)));
+        });
+  }
+
   /** Rings of three, where each pays with what the next pays it, among as many funded trades. */
   Workload gridlock() {
     return every(
@@ -180,6 +281,21 @@ final class Scarcity {
 
   private static Timing timing(long atMillis) {
     return new Timing(atMillis, atMillis, atMillis + DEADLINE_MILLIS);
+  }
+
+  /** Two seconds more than the ideal settler asks for. */
+  private static Timing tight(long atMillis) {
+    return new Timing(atMillis, atMillis, atMillis + SHORT_DEADLINE_MILLIS);
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  /** Sizes are spread evenly over three orders of magnitude. */
+  private Lot unevenLot() {
+    long quantity = (long) StrictMath.pow(MAX_QUANTITY, random.nextDouble());
+    return new Lot(pick(instruments), quantity, quantity * PRICE_CENTS);
   }
 
   private Account newAccount() {
