@@ -68,10 +68,14 @@ final class Scarcity {
 
   /**
    * A dealer has cash for one second of buying, and sells each purchase on a second later on
-   * average. One of its trades in five is with a party that is short or never comes.
+   * average. One of its trades in five is with a party that is short or never comes, and one
+   * purchase costs about four times all its cash.
    */
   Workload dealer() {
     Account dealer = newAccount();
+    long tooMany = (long) load.rate() * MAX_QUANTITY / 4;
+    Lot hopeless = new Lot(instruments.getFirst(), tooMany, tooMany * PRICE_CENTS);
+    draft.fundSeller(draft.trade(newAccount(), dealer, hopeless, timing(0)));
     return every(
         5,
         at -> {
@@ -174,8 +178,8 @@ final class Scarcity {
   }
 
   /**
-   * A desk starts empty, and sells small lots as fast as it buys them. A large sale waits from
-   * the start, and only gets its shares if the small ones stand aside.
+   * A desk starts empty, and sells small lots as fast as it buys them. A large sale waits from the
+   * start, and only gets its shares if the small ones stand aside.
    */
   Workload trickle() {
     Lot small = new Lot(instruments.getFirst(), 10, 10 * PRICE_CENTS);

@@ -26,12 +26,15 @@ class RecipeTest {
     "tiny, 94, 98",
     "small, 94, 98",
     "chains, 100, 100",
-    "dealer, 100, 100",
-    "resale, 50, 50",
+    "dealer, 78, 81",
+    "resale, 40, 40",
     "late-buyers, 100, 100",
     "backlog, 100, 100",
     "mass-expiry, 25, 25",
     "starvation, 100, 100",
+    "trickle, 99, 100",
+    "thin-market, 70, 94",
+    "oversold, 85, 99",
     "gridlock, 50, 50"
   })
   void survivesItsFilesAndHasTheIdealShareItIsMeantTo(

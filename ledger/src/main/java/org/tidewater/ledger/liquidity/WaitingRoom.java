@@ -4,8 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Stake;
@@ -15,7 +16,10 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
-/** Every line of short instructions, which it knows by their numbers. */
+/**
+ * Every line of short instructions, which it knows by their numbers. An account with no line costs
+ * nothing here, so instructions that are all funded behave the same under any internal split.
+ */
 public final class WaitingRoom {
   private record Place(Line line, Waiter waiter) {}
 
@@ -23,83 +27,118 @@ public final class WaitingRoom {
   private final LongConsumer onWoken;
   private final Map<Spot, Line> lines = new LinkedHashMap<>();
   private final Map<Long, Place> places = new LinkedHashMap<>();
-  private final Agenda<Spot> lapses = new Agenda<>();
+  private final Agenda<Spot> timers = new Agenda<>();
 
   public WaitingRoom(Context context, LongConsumer onWoken) {
     this.context = context;
     this.onWoken = onWoken;
   }
 
-  /** Puts an instruction in line for the share that it cannot pay. */
-  public void join(long number, int priority, Asset asset, Stake.Share shortfall) {
-    leave(number);
-    Account account = shortfall.account();
-    Line line =
-        lines.computeIfAbsent(new Spot(account.path(), asset), spot -> new Line(spot, account));
-    Waiter waiter = new Waiter(priority, shortfall.units(), number);
-    line.waiting.add(waiter);
-    places.put(number, new Place(line, waiter));
+  /** Whether an instruction may lock its stake now: it is funded, and it is nobody else's turn. */
+  public boolean letsLock(long number, int priority, Stake stake) {
+    return obstacle(number, priority, stake, Line::letsLock) == null;
   }
 
-  /** Gives up an instruction's place or earmark, if it has one. */
+  /** Puts an instruction in line for the first share that it must wait for, if there is one. */
+  public boolean waitIfShort(long number, int priority, Stake stake) {
+    Stake.Share share = obstacle(number, priority, stake, Line::letsStart);
+    if (share == null) {
+      return false;
+    }
+    leave(number);
+    Line line =
+        lines.computeIfAbsent(
+            new Spot(share.account().path(), stake.asset()),
+            spot -> new Line(spot, share.account(), context));
+    Waiter waiter = new Waiter(priority, share.units(), number);
+    line.join(waiter);
+    places.put(number, new Place(line, waiter));
+    return true;
+  }
+
+  private Stake.@Nullable Share obstacle(
+      long number, int priority, Stake stake, BiPredicate<Line, Waiter> lets) {
+    for (Stake.Share share : stake.shares()) {
+      Line line = find(share.account(), stake.asset());
+      if (line == null
+          ? share.account().available(stake.asset()) < share.units()
+          : !lets.test(line, new Waiter(priority, share.units(), number))) {
+        return share;
+      }
+    }
+    return null;
+  }
+
+  /** An instruction has locked its stake, and so passed whoever waits on the same accounts. */
+  public void locked(long number, int priority, Stake stake) {
+    for (Stake.Share share : stake.shares()) {
+      Line line = find(share.account(), stake.asset());
+      if (line != null) {
+        line.passedBy(new Waiter(priority, share.units(), number));
+        context.later(() -> {
+          line.offerTurn();
+          review(line);
+        });
+      }
+    }
+    leave(number);
+  }
+
+  /** Gives up an instruction's place, earmark or turn, if it has one. */
   public void leave(long number) {
     Place place = places.remove(number);
     if (place != null) {
-      place.line().remove(place.waiter());
-      reviewLater(place.line().spot);
+      place.line().leave(place.waiter());
+      reviewLater(place.line());
     }
   }
 
   public boolean isWaiting(long number) {
     Place place = places.get(number);
-    return place != null && place.line().waiting.contains(place.waiter());
+    return place != null && !place.line().isWoken(place.waiter());
   }
 
   /** An account has more of an asset available. */
   public void freed(Account account, Asset asset) {
-    if (!lines.isEmpty()) {
-      reviewLater(new Spot(account.path(), asset));
+    Line line = find(account, asset);
+    if (line != null) {
+      reviewLater(line);
     }
   }
 
-  private void reviewLater(Spot spot) {
-    if (lines.containsKey(spot)) {
-      context.later(() -> review(spot));
-    }
+  private @Nullable Line find(Account account, Asset asset) {
+    return lines.isEmpty() ? null : lines.get(new Spot(account.path(), asset));
   }
 
-  private void review(Spot spot) {
-    Line line = lines.get(spot);
-    if (line == null) {
-      return;
-    }
+  private void reviewLater(Line line) {
+    context.later(() -> review(line));
+  }
+
+  private void review(Line line) {
     for (Waiter waiter : line.wake()) {
       context.later(() -> onWoken.accept(waiter.number()));
     }
-    // Long enough for a woken trade to reach its lock, if its counterparty is there.
-    long lapseMillis =
-        Math.min(line.lapseMillis, context.nowMillis() + 2 * context.ladder().hopMillis());
-    line.lapseMillis =
-        lapses.move(spot, line.lapseMillis, line.woken.isEmpty() ? Agenda.NEVER : lapseMillis);
+    line.timerMillis = timers.move(line.spot, line.timerMillis, line.nextTimerMillis());
     if (line.isEmpty()) {
-      lines.remove(spot);
+      lines.remove(line.spot, line);
     }
   }
 
   public void runTimers() {
-    lapses.fire(
+    timers.fire(
         context.nowMillis(),
         spot -> {
           Line line = requireNonNull(lines.get(spot));
-          line.woken.forEach(waiter -> places.remove(waiter.number()));
-          line.lapse();
-          line.lapseMillis = lapses.move(spot, line.lapseMillis, Agenda.NEVER);
-          review(spot);
+          for (Waiter lapsed : line.runTimers()) {
+            places.remove(lapsed.number());
+            line.leave(lapsed);
+          }
+          review(line);
         });
   }
 
   public long nextTimerMillis() {
-    return lapses.nextMillis();
+    return timers.nextMillis();
   }
 
   public void write(ByteWriter out) {
@@ -107,11 +146,10 @@ public final class WaitingRoom {
   }
 
   public void restore(ByteReader in, Book book) {
-    for (Line line : in.readList(from -> Line.read(from, book))) {
+    for (Line line : in.readList(from -> Line.read(from, book, context))) {
       lines.put(line.spot, line);
-      lapses.move(line.spot, Agenda.NEVER, line.lapseMillis);
-      Stream.concat(line.waiting.stream(), line.woken.stream())
-          .forEach(waiter -> places.put(waiter.number(), new Place(line, waiter)));
+      line.timerMillis = timers.move(line.spot, Agenda.NEVER, line.nextTimerMillis());
+      line.members().forEach(waiter -> places.put(waiter.number(), new Place(line, waiter)));
     }
   }
 }

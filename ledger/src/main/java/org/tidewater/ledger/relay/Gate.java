@@ -8,12 +8,19 @@ import org.tidewater.protocol.value.Terms;
 
 /** Decides whether new work may go up. Only EXPECT and LOCK are ever turned away (rule 7). */
 final class Gate {
+  private static final int HEADROOM_DIVISOR = 20;
+
   private final Context context;
   private final @Nullable Link parent;
+  private final int locksPerChild;
 
-  Gate(Context context, @Nullable Link parent) {
+  Gate(Context context, @Nullable Link parent, int depth) {
     this.context = context;
     this.parent = parent;
+    // Each level allows a little less than the one above. Otherwise one stalled child could use up
+    // this ledger's own allowance at its parent, and stop its siblings.
+    int atRoot = context.limits().locksPerChild();
+    this.locksPerChild = atRoot - atRoot / HEADROOM_DIVISOR * (depth - 1);
   }
 
   /** False where this ledger decides: at a root, or at the top of an internal trade. */
@@ -33,16 +40,23 @@ final class Gate {
         && context.ladder().admits(context.nowMillis(), attempt.cutoff(), terms.deadline());
   }
 
+  boolean isParentCongested() {
+    return parent != null && parent.isCongested(context.limits());
+  }
+
+  boolean hasJustFilled(Child child) {
+    return child.locks == locksPerChild;
+  }
+
   /** Whether nothing more should be locked for this child, which is slow or holds its limit. */
   private boolean isCongested(Child child) {
-    return child.link.isCongested(context.limits())
-        || child.locks >= context.limits().locksPerChild();
+    return child.link.isCongested(context.limits()) || child.locks >= locksPerChild;
   }
 
   private boolean admitsWork(Holder holder, Terms terms) {
     return !context.isFrozen()
         && context.config().permits(terms.scope())
         && !(holder instanceof Child child && isCongested(child))
-        && !(parent != null && goesToParent(terms) && parent.isCongested(context.limits()));
+        && !(goesToParent(terms) && isParentCongested());
   }
 }

@@ -60,7 +60,7 @@ public final class Relay {
     this.depth = branch.depth();
     this.parent = branch.parent() == null ? null : links.get(branch.parent());
     this.venue = venue;
-    this.gate = new Gate(context, parent);
+    this.gate = new Gate(context, parent, depth);
     this.records = new Records(gate::goesToParent);
     for (LedgerName child : branch.children()) {
       children.put(child, new Child(links.get(child), book.omnibusOf(child)));
@@ -226,7 +226,7 @@ public final class Relay {
 
   private void addLock(Attempt attempt, Direction direction, Passed record) {
     records.add(attempt.hash(), direction, record);
-    if (record.holder instanceof Child child && child.locks == context.limits().locksPerChild()) {
+    if (record.holder instanceof Child child && gate.hasJustFilled(child)) {
       withdrawAll(child.link.neighbour());
     }
   }
@@ -260,6 +260,11 @@ public final class Relay {
 
   public @Nullable Link parent() {
     return parent;
+  }
+
+  /** Whether new work for the parent would only be refused here. */
+  public boolean isParentCongested() {
+    return gate.isParentCongested();
   }
 
   /** Rule 11: with nothing open at the parent, no settlement can be on its way here. */

@@ -37,6 +37,7 @@ public final class Parties {
   private final Archive archive;
   private final Function<Tree, Relay> relays;
   private final WaitingRoom room;
+  private final Stranded stranded;
   private final Agenda<Long> timers = new Agenda<>();
   private final Map<Long, Party> byNumber = new LinkedHashMap<>();
   private final Map<Name, Party> unfinished = new LinkedHashMap<>();
@@ -49,6 +50,7 @@ public final class Parties {
     this.archive = archive;
     this.relays = relays;
     this.room = new WaitingRoom(context, this::advance);
+    this.stranded = new Stranded(tree -> relay(tree).isParentCongested());
   }
 
   void start(
@@ -87,6 +89,7 @@ public final class Parties {
     unfinished.remove(new Name(brief.client(), brief.reference()));
     parts.remove(new Part(brief.hash(), brief.order().holdsSecret()));
     room.leave(brief.number());
+    stranded.remove(brief.number());
     archive.add(
         brief.client(), brief.reference(), brief.order(), brief.hash(), outcome, cancelRequested);
   }
@@ -111,6 +114,10 @@ public final class Parties {
     return timers;
   }
 
+  Stranded stranded() {
+    return stranded;
+  }
+
   public WaitingRoom room() {
     return room;
   }
@@ -126,10 +133,13 @@ public final class Parties {
   public void runTimers() {
     timers.fire(context.nowMillis(), this::advance);
     room.runTimers();
+    stranded.resume(this::advance);
   }
 
   public long nextTimerMillis() {
-    return Math.min(timers.nextMillis(), room.nextTimerMillis());
+    return stranded.canResume()
+        ? context.nowMillis()
+        : Math.min(timers.nextMillis(), room.nextTimerMillis());
   }
 
   public void write(ByteWriter out) {
@@ -143,6 +153,7 @@ public final class Parties {
       party.write(out.writeNullable(brief.secret(), Secret::write));
     }
     room.write(out);
+    stranded.write(out);
   }
 
   public void restore(ByteReader in) {
@@ -161,5 +172,6 @@ public final class Parties {
       add(party);
     }
     room.restore(in, book);
+    stranded.restore(in);
   }
 }

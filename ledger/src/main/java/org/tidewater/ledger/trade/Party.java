@@ -33,7 +33,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 final class Party implements Holder.Owner {
   private static final long FIRST_BACKOFF_MILLIS = 4;
-  private static final int MAX_DOUBLINGS = 8;
+  private static final int MAX_DOUBLINGS = 10;
   private static final int MAX_COUNTED_FAILURES = 200;
 
   /** What never changes about a party. */
@@ -77,7 +77,7 @@ final class Party implements Holder.Owner {
 
   /** Does whatever comes next, if no attempt is live. It is safe to call at any time. */
   void advance() {
-    long expiryMillis = context.ladder().expiryMillis(brief.order().deadline());
+    long expiryMillis = expiryMillis();
     if (paying != null || receiving != null) {
       setTimer(Agenda.NEVER);
     } else if (finished
@@ -87,7 +87,7 @@ final class Party implements Holder.Owner {
         || context.nowMillis() >= expiryMillis) {
       setTimer(Agenda.NEVER);
       end();
-    } else if (expecting || waitIfShort()) {
+    } else if (expecting || waitIfShort() || waitIfStranded(gives) || waitIfStranded(gets)) {
       setTimer(expiryMillis);
     } else if (context.nowMillis() < restUntilMillis) {
       setTimer(Math.min(restUntilMillis, expiryMillis));
@@ -98,12 +98,21 @@ final class Party implements Holder.Owner {
   }
 
   private boolean waitIfShort() {
-    Stake.Share shortfall = gives == null ? null : gives.shortfall();
-    if (gives == null || shortfall == null) {
+    if (gives == null || !parties.room().waitIfShort(number(), priority(), gives)) {
       return false;
     }
     restUntilMillis = 0;
-    parties.room().join(number(), brief.order().priority(), gives.asset(), shortfall);
+    return true;
+  }
+
+  private boolean waitIfStranded(@Nullable Stake stake) {
+    if (stake == null
+        || brief.order().scope().stepsUp() == 0
+        || !parties.relay(stake.asset().tree()).isParentCongested()) {
+      return false;
+    }
+    parties.room().leave(number());
+    parties.stranded().add(stake.asset().tree(), number());
     return true;
   }
 
@@ -193,13 +202,13 @@ final class Party implements Holder.Owner {
   private boolean canLock(Cutoff cutoff) {
     return isWilling()
         && gives != null
-        && gives.isFunded()
+        && parties.room().letsLock(number(), priority(), gives)
         && context.ladder().admits(context.nowMillis(), cutoff, brief.order().deadline());
   }
 
   private void lock(Cutoff cutoff) {
     paying = cutoff;
-    parties.room().leave(number());
+    parties.room().locked(number(), priority(), requireNonNull(gives));
     send(
         new Message.Lock(
             new Attempt(brief.hash(), cutoff), terms(requireNonNull(brief.order().gives()))));
@@ -214,8 +223,12 @@ final class Party implements Holder.Owner {
   /** Counts a failed attempt when its last record ends. */
   private void backOff() {
     if (!expecting && paying == null && receiving == null) {
+      long leftMillis = expiryMillis() - context.nowMillis();
+      long restMillis = FIRST_BACKOFF_MILLIS << Math.min(failures, MAX_DOUBLINGS);
+      // A long rest must not use up the last chance.
       restUntilMillis =
-          context.nowMillis() + (FIRST_BACKOFF_MILLIS << Math.min(failures, MAX_DOUBLINGS));
+          context.nowMillis()
+              + Math.min(restMillis, Math.max(context.ladder().hopMillis(), leftMillis / 2));
       failures = Math.min(failures + 1, MAX_COUNTED_FAILURES);
     }
   }
@@ -274,6 +287,14 @@ final class Party implements Holder.Owner {
   @Override
   public long number() {
     return brief.number();
+  }
+
+  private long expiryMillis() {
+    return context.ladder().expiryMillis(brief.order().deadline());
+  }
+
+  private int priority() {
+    return brief.order().priority();
   }
 
   Brief brief() {
