@@ -25,6 +25,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -109,7 +110,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     unsent.forEach(FullHttpRequest::release);
     var _ = requireNonNull(channel).close();
     for (Exchange lost = waiting.poll(); lost != null; lost = waiting.poll()) {
-      lost.onLost(cause, secured);
+      lost.onLost(explained(cause), secured);
     }
   }
 
@@ -118,7 +119,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     heardNanos = System.nanoTime();
     Exchange exchange = waiting.peek();
     if (exchange == null || part.decoderResult().isFailure()) {
-      close(new IOException("the reply is not valid HTTP"));
+      close(new IOException("the reply is cut short, or is not HTTP"));
       return;
     }
     if (part instanceof HttpResponse head) {
@@ -171,6 +172,18 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
                 unsent.clear();
               }
             });
+  }
+
+  private static Throwable explained(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateException) {
+        return new IOException(
+            "its certificate is not one that ca_file vouches for at this address: "
+                + cause.getMessage(),
+            failure);
+      }
+    }
+    return failure;
   }
 
   private void watch() {

@@ -7,7 +7,6 @@ import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.EnumNamingStrategies;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.CoercionAction;
@@ -64,7 +63,7 @@ public final class Json {
   private static JsonMapper.Builder dialect(JsonFactory factory) {
     return JsonMapper.builder(factory)
         .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-        .enumNamingStrategy(EnumNamingStrategies.SNAKE_CASE)
+        .enumNamingStrategy((_, _, name) -> name.toLowerCase(Locale.ROOT))
         .disable(MapperFeature.SORT_PROPERTIES_ALPHABETICALLY)
         .changeDefaultVisibility(visible -> visible.withIsGetterVisibility(Visibility.NONE))
         .changeDefaultPropertyInclusion(

@@ -17,6 +17,7 @@ final class NumberSpelling {
   /** Such as 1,234: a thousand and more, or one and a bit. */
   private static final Pattern AMBIGUOUS = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
 
+  private static final Pattern EXPONENT = Pattern.compile("\\d[eE][-+]?\\d");
   private static final int GROUP_DIGITS = 3;
   private static final int MAX_LENGTH = 60;
 
@@ -39,11 +40,15 @@ final class NumberSpelling {
   String plain(String text, int scale, char separator) {
     List<DecimalMark> fitting =
         chosen == null ? fitting(text) : fitting(text).stream().filter(chosen::equals).toList();
+    if (EXPONENT.matcher(text).find()) {
+      throw new IllegalArgumentException(
+          "a spreadsheet drops digits when it writes an exponent; format the column as plain numbers");
+    }
     if (fitting.isEmpty()) {
       throw new IllegalArgumentException(
           "expected a number such as "
               + (chosen == DecimalMark.COMMA ? "1250,50" : "1250.50")
-              + ", with no sign, symbol or exponent");
+              + ", with no sign or symbol");
     }
     boolean twoReadings = fitting.size() > 1 && AMBIGUOUS.matcher(text).matches();
     return (twoReadings ? settle(text, scale, separator) : fitting.getFirst())

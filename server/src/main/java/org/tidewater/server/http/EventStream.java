@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Json;
 import org.tidewater.ledger.command.Instruction;
@@ -28,6 +29,7 @@ final class EventStream {
   private final Caller caller;
   private @Nullable HttpConnection connection;
   private long last;
+  private boolean scheduled;
   private int missedHeartbeats;
 
   EventStream(Caller caller, long after) {
@@ -63,8 +65,22 @@ final class EventStream {
     }
   }
 
+  /** After a pause, so that a long backlog cannot keep the loop from its turns. */
   void pumpLater() {
-    requireNonNull(connection).channel().eventLoop().execute(this::pump);
+    if (!scheduled) {
+      scheduled = true;
+      var _ =
+          requireNonNull(connection)
+              .channel()
+              .eventLoop()
+              .schedule(
+                  () -> {
+                    scheduled = false;
+                    pump();
+                  },
+                  1,
+                  TimeUnit.MILLISECONDS);
+    }
   }
 
   /** A replica that is cut off goes quiet and then hangs up, so that its client follows another. */

@@ -1,0 +1,170 @@
+package org.tidewater.cli.sheet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.cli.sheet.InstructionFile.Conventions;
+import org.tidewater.harness.csv.CsvException;
+
+class InstructionFileTest {
+  private static final Conventions DEFAULTS = new Conventions(null, null, ZoneOffset.UTC);
+  private static final String HEADER =
+      "reference,side,isin,quantity,amount,currency,deadline,securities_account,cash_account,ticket";
+  private static final String TIME = "2030-01-31T17:00:00Z";
+
+  @TempDir Path folder;
+
+  @Test
+  void aSpreadsheetsFileReadsAsACleanOneDoes() throws IOException {
+    String clean = HEADER + "\nT-1,deliver,US0378331005,1500,281250.75,USD," + TIME + ",f/a,f/a,\n";
+    String saved =
+        """
+        \uFEFFTrades to settle;;
+
+        ISIN;Side;Reference;Amount;Currency;Quantity;Deadline;Securities Account;Note
+        us0378331005;SELL;T-1;281.250,75;usd;1.500;31.01.2030 17:00;f/a;urgent
+        ;;;;;;;;
+        """
+            .replace("\n", "\r\n");
+
+    assertThat(read(saved, DEFAULTS)).isEqualTo(read(clean, DEFAULTS));
+    assertThat(String.join(",", read(clean, DEFAULTS).getFirst().keySet())).isEqualTo(HEADER);
+    assertThat(String.join(",", read(clean, DEFAULTS).getFirst().values()))
+        .isEqualTo(clean.lines().toList().getLast());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          , | 1,500     | 1,250.5      | 1500    | 1250.50
+          , | 1500.000  | 12,34,567.00 | 1500    | 1234567.00
+          , | 1.500     | 1.250,50     | 1500    | 1250.50
+          ; | 1 500     | 1 250,5      | 1500    | 1250.50
+          ; | 1'500     | 1'250.50     | 1500    | 1250.50
+          ; | 1.500.000 | 1.250        | 1500000 | 1250.00
+          ; | 1,500     | 0.5          | 1500    | 0.50
+          """)
+  void readsNumbers(
+      String separator, String quantity, String amount, String plainQuantity, String plainAmount)
+      throws IOException {
+    assertThat(read(file(separator, quantity, amount, TIME), DEFAULTS).getFirst())
+        .containsEntry("quantity", plainQuantity)
+        .containsEntry("amount", plainAmount);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ; | 1.000 | 10       | quantity: '1.000': this could be thousands or decimals
+          ; | 1,000 | 10,50    | quantity: '1,000': this could be thousands or decimals
+          ; | 1     | 1.234    | amount: '1.234': this could be thousands or decimals
+          , | 1     | 1.234    | amount: USD has 2 decimals
+          , | 1     | 1,23,4   | amount: '1,23,4': expected a number
+          , | 1     | -5       | amount: '-5': expected a number
+          , | 1     | 1.23E+11 | drops digits
+          """)
+  void refusesNumbersThatCouldBeMisread(
+      String separator, String quantity, String amount, String reason) {
+    assertThatThrownBy(() -> read(file(separator, quantity, amount, TIME), DEFAULTS))
+        .hasMessageContaining(reason);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2030-01-31 17:00",
+        "2030-01-31T18:00:00.000+01:00",
+        "2030/1/31 12:00:00 -0500",
+        "31/01/2030 17:00 UTC",
+        "1/31/30 5:00 PM",
+        "31-Jan-2030 17:00",
+        "January 31, 2030 at 5:00 pm"
+      })
+  void readsTimes(String deadline) throws IOException {
+    assertThat(read(file(",", "1", "1", deadline), DEFAULTS).getFirst())
+        .containsEntry("deadline", TIME);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "01/02/2030 17:00,--date-order",
+    "2030-01-31,date and time",
+    "2030-02-30 17:00,no such date",
+    "1/31/2030 17:00 PM,no such date"
+  })
+  void refusesTimesThatCouldBeMisread(String deadline, String reason) {
+    assertThatThrownBy(() -> read(file(",", "1", "1", deadline), DEFAULTS))
+        .hasMessageContaining("row 2, deadline")
+        .hasMessageContaining(reason);
+  }
+
+  @Test
+  void optionsSettleWhatTheFileLeavesOpen() throws IOException {
+    Conventions berlin =
+        new Conventions(DecimalMark.COMMA, DateOrder.DMY, ZoneId.of("Europe/Berlin"));
+
+    assertThat(read(file(";", "1.000", "10", "01/02/2030 17:00"), berlin).getFirst())
+        .containsEntry("quantity", "1000")
+        .containsEntry("deadline", "2030-02-01T16:00:00Z");
+    assertThatThrownBy(() -> read(file(";", "1", "1", "2030-10-27 02:30"), berlin))
+        .hasMessageContaining("clocks change");
+  }
+
+  @Test
+  void reportsEveryBadRow() {
+    String text =
+        HEADER
+            + "\n"
+            + """
+            A,deliver,US0378331005,1,1,USD,TIME,a,,
+            A,deliver,US0378331005,2,2,USD,TIME,a,,
+            B,deliver,US0378331006,1,1,USD,TIME,a,,
+            C,receive,US0378331005,1,1,USD,TIME,a,,tw1.damaged
+            D,deliver,US0378331005,1,,USD,TIME,a,,
+            """
+                .replace("TIME", TIME);
+
+    assertThatThrownBy(() -> read(text, DEFAULTS))
+        .isInstanceOfSatisfying(
+            CsvException.class,
+            refusal ->
+                assertThat(
+                        refusal.problems().stream()
+                            .map(problem -> problem.row() + " " + problem.field()))
+                    .containsExactly("3 reference", "4 isin", "5 ticket", "6 amount"));
+  }
+
+  private static String file(String separator, String quantity, String amount, String deadline) {
+    return HEADER.replace(",", separator)
+        + "\n"
+        + Stream.of("T-1", "deliver", "US0378331005", quantity, amount, "USD", deadline, "a")
+            .map(field -> '"' + field + '"')
+            .collect(Collectors.joining(separator));
+  }
+
+  private List<Map<String, String>> read(String text, Conventions conventions) throws IOException {
+    return InstructionFile.read(Files.writeString(folder.resolve("trades.csv"), text), conventions)
+        .stream()
+        .map(InstructionFile.Row::columns)
+        .toList();
+  }
+}

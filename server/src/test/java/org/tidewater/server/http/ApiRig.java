@@ -1,0 +1,158 @@
+package org.tidewater.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManagerFactory;
+import org.tidewater.api.client.ClientProfile;
+import org.tidewater.api.client.Connector;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.server.config.Address;
+import org.tidewater.server.http.Credential.Rights;
+import org.tidewater.server.loop.EventLoop;
+import org.tidewater.server.loop.SystemClock;
+import org.tidewater.server.pki.Authority;
+import org.tidewater.server.pki.Identity;
+
+/** Three API ports over real TLS on loopback. Each serves the ledgers "csd" and "reserve". */
+final class ApiRig implements AutoCloseable {
+  static final String ISIN = "US0378331005";
+  static final String OPERATOR = "operator-token";
+  static final String DESK = "desk-token";
+  static final String RESERVE = "reserve-token";
+
+  private static final LedgerName CSD = new LedgerName("csd");
+  private static final LedgerName CASH_ROOT = new LedgerName("reserve");
+  private static final List<Credential> CREDENTIALS =
+      List.of(
+          new Credential(CSD, new ClientId("operator"), Rights.OPERATOR, Credential.hash(OPERATOR)),
+          new Credential(CSD, new ClientId("desk"), Rights.CLIENT, Credential.hash(DESK)),
+          new Credential(
+              CASH_ROOT, new ClientId("operator"), Rights.OPERATOR, Credential.hash(RESERVE)));
+
+  final List<ScriptedReplica> replicas = new ArrayList<>();
+  final List<EventLoop> loops = new ArrayList<>();
+  final Connector connector = new Connector(1);
+  final Ledger csd;
+
+  private final List<Address> addresses = new ArrayList<>();
+  private final List<Throwable> escaped = new CopyOnWriteArrayList<>();
+  private final Path caFile;
+  private final SSLContext trust;
+  private final HttpClient http;
+
+  ApiRig(Path folder, Limits limits) throws IOException, GeneralSecurityException {
+    Authority authority = new Authority("test");
+    caFile = Files.writeString(folder.resolve("ca.pem"), authority.identity().certificatePem());
+    trust = trusting(authority);
+    http = HttpClient.newBuilder().sslContext(trust).version(HttpClient.Version.HTTP_1_1).build();
+    Identity identity = authority.issue(List.of("127.0.0.1"));
+    SslContext tls = SslContextBuilder.forServer(identity.key(), identity.certificate()).build();
+    Branch root = new Branch(null, 1, List.of(new LedgerName("child")));
+    csd =
+        new Ledger(
+            new LedgerConfig(CSD, Role.DEPOSITORY, root, null, CASH_ROOT, Ladder.DEFAULT, limits));
+    Ledger reserve =
+        new Ledger(
+            new LedgerConfig(
+                CASH_ROOT, Role.CENTRAL_BANK, null, root, CSD, Ladder.DEFAULT, limits));
+    for (int place = 0; place < 3; place++) {
+      replicas.add(new ScriptedReplica(csd, place));
+      serve(tls, List.of(replicas.getLast(), new ScriptedReplica(reserve, place)));
+    }
+  }
+
+  ClientProfile profile() {
+    return new ClientProfile(
+        "csd", addresses.stream().map(Address::toString).toList(), caFile, OPERATOR);
+  }
+
+  /** A path is under the ledger "csd" unless it starts with a slash. */
+  HttpResponse<String> send(String token, String method, String path, String body)
+      throws IOException, InterruptedException {
+    URI uri =
+        URI.create(
+            "https://"
+                + addresses.getFirst()
+                + (path.startsWith("/") ? "" : "/v1/ledgers/csd/")
+                + path);
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(uri).method(method, HttpRequest.BodyPublishers.ofString(body));
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  /** A connection on which the text has been sent. */
+  SSLSocket open(String text) throws IOException {
+    SSLSocket socket =
+        (SSLSocket) trust.getSocketFactory().createSocket("127.0.0.1", addresses.getFirst().port());
+    socket.getOutputStream().write(text.getBytes(UTF_8));
+    return socket;
+  }
+
+  @Override
+  public void close() {
+    connector.close();
+    http.shutdownNow();
+    loops.forEach(EventLoop::close);
+    assertThat(escaped).as("exceptions that would have halted a replica").isEmpty();
+  }
+
+  private void serve(SslContext tls, List<ScriptedReplica> hosted) throws IOException {
+    SystemClock clock = new SystemClock();
+    EventLoop loop = new EventLoop("api-test", clock, escaped::add);
+    HttpApi api =
+        new HttpApi(
+            List.copyOf(hosted), CREDENTIALS, ledger -> "up{ledger=\"" + ledger + "\"} 1\n");
+    loop.drive(() -> {
+      hosted.forEach(ScriptedReplica::turn);
+      return clock.monotonicMillis() + 5;
+    });
+    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      addresses.add(Address.loopback(free.getLocalPort()));
+    }
+    loop.listen(
+        addresses.getLast(),
+        channel -> api.configure(channel.pipeline().addLast(tls.newHandler(channel.alloc()))));
+    loops.add(loop);
+  }
+
+  private static SSLContext trusting(Authority authority)
+      throws GeneralSecurityException, IOException {
+    KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+    store.load(null, null);
+    store.setCertificateEntry("ca", authority.identity().certificate());
+    TrustManagerFactory managers = TrustManagerFactory.getInstance("PKIX");
+    managers.init(store);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, managers.getTrustManagers(), null);
+    return context;
+  }
+}

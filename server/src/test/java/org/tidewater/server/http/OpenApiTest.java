@@ -1,0 +1,198 @@
+package org.tidewater.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.networknt.schema.InputFormat;
+import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.SpecificationVersion;
+import java.lang.reflect.RecordComponent;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.BalancePage;
+import org.tidewater.api.json.Batch;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionState;
+import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.json.LedgerStatus;
+import org.tidewater.api.json.MoveRequest;
+import org.tidewater.api.json.OpenAccount;
+import org.tidewater.api.json.Outcome;
+import org.tidewater.api.json.Receipt;
+import org.tidewater.api.json.SupplyRequest;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.protocol.value.Asset;
+import tools.jackson.databind.JsonNode;
+
+/** Keeps the served OpenAPI document true. */
+@Timeout(120)
+class OpenApiTest {
+  private static final String PREFIX = "/v1/ledgers/{ledger}/";
+
+  private static ApiRig rig;
+  private static JsonNode document;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws Exception {
+    rig = new ApiRig(folder, Limits.DEFAULT);
+    document = Json.MAPPER.readTree(rig.send(null, "GET", Router.OPENAPI_PATH, "").body());
+  }
+
+  @AfterAll
+  static void stop() {
+    rig.close();
+  }
+
+  @Test
+  void listsExactlyTheEndpoints() {
+    assertThat(document.get("paths").valueStream().mapToInt(JsonNode::size).sum())
+        .isEqualTo(Endpoint.values().length + 1);
+    for (Endpoint endpoint : Endpoint.values()) {
+      JsonNode operation = operation(endpoint);
+      assertThat(operation.at("/tags/0").asString())
+          .isEqualTo(endpoint.isForOperators() ? "operator" : "client");
+      assertThat(
+              operation
+                  .get("parameters")
+                  .valueStream()
+                  .filter(parameter -> parameter.path("in").asString("").equals("query"))
+                  .map(parameter -> parameter.get("name").asString()))
+          .containsExactlyElementsOf(endpoint.parameters());
+    }
+  }
+
+  @Test
+  void listsExactlyTheFieldsAndConstants() {
+    Map<String, Class<?>> types =
+        new HashMap<>(
+            Map.of(
+                "Error",
+                ApiError.class,
+                "OutcomePage",
+                Outcome.Page.class,
+                "AccountBalances",
+                BalancePage.Account.class));
+    Stream.of(
+            InstructionRequest.class,
+            InstructionRequest.Share.class,
+            MoveRequest.class,
+            SupplyRequest.class,
+            Receipt.class,
+            InstructionState.class,
+            Outcome.class,
+            BalancePage.class,
+            BalancePage.Holding.class,
+            BalancePage.Positions.class,
+            LedgerStatus.class,
+            LedgerStatus.Work.class)
+        .forEach(type -> types.put(type.getSimpleName(), type));
+    JsonNode schemas = document.at("/components/schemas");
+    types.forEach((name, type) ->
+        assertThat(schemas.get(name).get("properties").propertyNames())
+            .as(name)
+            .containsExactlyElementsOf(
+                Arrays.stream(type.getRecordComponents())
+                    .map(RecordComponent::getName)
+                    .map(field -> field.replaceAll("([A-Z])", "_$1").toLowerCase(Locale.ROOT))
+                    .toList()));
+    assertThat(schemas.at("/Error/properties/code/enum"))
+        .isEqualTo(Json.MAPPER.valueToTree(EnumSet.complementOf(EnumSet.of(ErrorCode.OTHER))));
+    assertThat(schemas.at("/InstructionStatus/enum"))
+        .isEqualTo(Json.MAPPER.valueToTree(InstructionStatus.values()));
+    assertThat(schemas.at("/LedgerStatus/properties/role/enum"))
+        .isEqualTo(Json.MAPPER.valueToTree(LedgerStatus.Phase.values()));
+  }
+
+  @Test
+  void describesRealRequestsAndReplies() throws Exception {
+    Asset shares = Asset.of(ApiRig.ISIN);
+    InstructionRequest block =
+        InstructionRequest.receive("block", Instant.now().plusSeconds(600))
+            .block(shares, Map.of("f/a", 1L, "f/b", 2L))
+            .priority(3)
+            .build();
+    write(Endpoint.OPEN, Endpoint.OPEN_BATCH, new OpenAccount("f/a"), new OpenAccount("f/b"));
+    write(
+        Endpoint.ISSUE,
+        Endpoint.ISSUE_BATCH,
+        SupplyRequest.of("i", "f/a", shares, 9),
+        SupplyRequest.of("i", "f/a", shares, 8));
+    write(
+        Endpoint.MOVE,
+        Endpoint.MOVE_BATCH,
+        MoveRequest.of("m", "f/a", "f/b", shares, 2),
+        MoveRequest.of("n", "f/a", "x", shares, 2));
+    write(
+        Endpoint.REDEEM,
+        Endpoint.REDEEM_BATCH,
+        SupplyRequest.of("r", "f/a", shares, 1),
+        SupplyRequest.of("s", "f/a", shares, 1));
+    write(Endpoint.INSTRUCT, Endpoint.INSTRUCT_BATCH, block, block);
+    for (String reference : List.of("i", "m", "r", "block")) {
+      call(Endpoint.LOOK_UP, "instructions/" + reference, null);
+    }
+    call(Endpoint.CANCEL, "instructions/block/cancel", null);
+    call(Endpoint.BALANCES, "balances?levels=5", null);
+    call(Endpoint.BALANCES, "balances?levels=5&limit=1&consistency=as_it_stands", null);
+    call(Endpoint.STATUS, "status?hash=true", null);
+    for (Endpoint endpoint :
+        List.of(Endpoint.EVENTS, Endpoint.HEALTH, Endpoint.CLEAR_ALARMS, Endpoint.VOUCH)) {
+      call(endpoint, endpoint.path(), null);
+    }
+    JsonNode error = document.at("/components/responses/Error");
+    assertThat(faults(error, rig.send(null, "GET", "status", "").body())).isEmpty();
+    assertThat(faults(error, "{\"error\":{\"code\":\"new\"}}")).isNotEmpty();
+  }
+
+  private static void write(Endpoint single, Endpoint batch, Object first, Object second)
+      throws Exception {
+    call(single, single.path(), first);
+    call(batch, batch.path(), new Batch<>(List.of(first, second)));
+  }
+
+  private static void call(Endpoint endpoint, String path, Object request) throws Exception {
+    String body = request == null ? "" : Json.MAPPER.writeValueAsString(request);
+    HttpResponse<String> response = rig.send(ApiRig.OPERATOR, endpoint.method(), path, body);
+    assertThat(response.statusCode()).as(response.body()).isIn(200, 201);
+    assertThat(
+            faults(operation(endpoint).at("/responses/" + response.statusCode()), response.body()))
+        .isEmpty();
+    if (request != null) {
+      assertThat(faults(operation(endpoint).get("requestBody"), body)).isEmpty();
+    }
+  }
+
+  private static JsonNode operation(Endpoint endpoint) {
+    return document
+        .get("paths")
+        .required(PREFIX + endpoint.path())
+        .required(endpoint.method().toLowerCase(Locale.ROOT));
+  }
+
+  private static List<?> faults(JsonNode message, String json) {
+    JsonNode schema =
+        message
+            .requiredAt("/content/application~1json/schema")
+            .deepCopy()
+            .asObject()
+            .set("components", document.get("components"));
+    return SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12)
+        .getSchema(schema)
+        .validate(json, InputFormat.JSON);
+  }
+}

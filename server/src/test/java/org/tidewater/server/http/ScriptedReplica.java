@@ -1,0 +1,139 @@
+package org.tidewater.server.http;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.answer.ReplicaStatus;
+
+/**
+ * A real ledger with no consensus, which fails as a test tells it to. Replicas of one ledger share
+ * it.
+ */
+final class ScriptedReplica implements Replica {
+  /** The next calls fail in these ways. An unknown outcome is a write that did take effect. */
+  final Queue<Failure> failures = new ConcurrentLinkedQueue<>();
+
+  final AtomicInteger submissions = new AtomicInteger();
+
+  /** While false, it answers nothing and shows no events, like a replica that is cut off. */
+  volatile boolean connected = true;
+
+  /** While true, it has a leader but holds its answers back. */
+  volatile boolean slow;
+
+  volatile int leader;
+
+  private final Ledger ledger;
+  private final int place;
+  private final Queue<Runnable> calls = new ArrayDeque<>();
+  private final List<Runnable> listeners = new ArrayList<>();
+  private long seenOutcomes;
+
+  ScriptedReplica(Ledger ledger, int place) {
+    this.ledger = ledger;
+    this.place = place;
+  }
+
+  void turn() {
+    while (connected && !slow && !calls.isEmpty()) {
+      calls.remove().run();
+    }
+    long outcomes = locked(Ledger::outcomeCount);
+    if (connected && outcomes != seenOutcomes) {
+      seenOutcomes = outcomes;
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  @Override
+  public void submit(
+      List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done) {
+    submissions.incrementAndGet();
+    call(
+        books ->
+            requests.stream()
+                .map(request -> books.apply(System.currentTimeMillis(), request))
+                .toList(),
+        done);
+  }
+
+  @Override
+  public <T> void readFresh(Set<Tree> trees, Function<Ledger, T> query, Consumer<Answer<T>> done) {
+    call(query, done);
+  }
+
+  @Override
+  public <T> Answer<T> readAsItStands(Function<Ledger, T> query) {
+    return new Answer.Ok<>(locked(query));
+  }
+
+  @Override
+  public LedgerName name() {
+    return ledger.config().name();
+  }
+
+  @Override
+  public void onEvents(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public ReplicaStatus status() {
+    ReplicaStatus.Phase phase =
+        connected && leader == place ? ReplicaStatus.Phase.LEADER : ReplicaStatus.Phase.FOLLOWER;
+    return new ReplicaStatus(
+        name(),
+        place,
+        phase,
+        connected ? OptionalInt.of(leader) : OptionalInt.empty(),
+        1,
+        0,
+        0,
+        calls.size());
+  }
+
+  @Override
+  public Ledger inspect() {
+    return ledger;
+  }
+
+  @Override
+  public String stateHash() {
+    return locked(books -> HexFormat.of().formatHex(books.snapshot().get(1)));
+  }
+
+  @Override
+  public void vouchForDisk() {
+    connected = true;
+  }
+
+  private <T> void call(Function<Ledger, T> work, Consumer<Answer<T>> done) {
+    calls.add(() -> {
+      Failure failure = failures.poll();
+      T value = failure == null || failure == Failure.UNKNOWN_OUTCOME ? locked(work) : null;
+      done.accept(failure == null ? new Answer.Ok<>(value) : new Answer.Failed<>(failure));
+    });
+  }
+
+  private <T> T locked(Function<Ledger, T> work) {
+    synchronized (ledger) {
+      return work.apply(ledger);
+    }
+  }
+}
