@@ -1,0 +1,167 @@
+package org.tidewater.harness.check;
+
+import java.math.BigDecimal;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.harness.history.Entry.Fault;
+import org.tidewater.protocol.value.Tree;
+
+/** Instructions end in time, and settle when nothing stands in their way. */
+final class DeadlineChecks {
+  /** A funded trade instructed this long before its deadline is promised to settle. */
+  private static final long NOTICE = 10 * Facts.SECOND;
+
+  /** The same, while leaders are failing over. */
+  private static final long NOTICE_UNDER_FAULTS = 15 * Facts.SECOND;
+
+  private record Purse(String ledger, String account, String asset) {}
+
+  private final Facts facts;
+  private final Verdict verdict;
+  private final List<Fault> faults;
+  private final List<Fault> outages;
+  private final Map<Purse, Long> amplyFundedFrom = new HashMap<>();
+
+  DeadlineChecks(Facts facts, Verdict verdict) {
+    this.facts = facts;
+    this.verdict = verdict;
+    faults = facts.history().all(Fault.class);
+    outages =
+        faults.stream().filter(fault -> 2 * fault.replicas().size() > facts.replicas()).toList();
+    findAmpleFunds();
+  }
+
+  /** Whether a ledger may say that a deadline is too near, or that it has passed unmet. */
+  static boolean isNear(long moment, long deadline) {
+    return deadline - moment < NOTICE;
+  }
+
+  void run() {
+    for (Operation party : facts.operations()) {
+      if (party.instruction() != null && party.acknowledged() != Facts.NEVER) {
+        toldInTime(party);
+        endedForCause(party);
+        Operation other = party.counterparty();
+        if (other != null && party.presentedTicket() != null) {
+          settledIfFunded(party, other);
+        }
+      }
+    }
+  }
+
+  /** Only an outage on the party's own path excuses it. One on the other party's does not. */
+  private void toldInTime(Operation party) {
+    long deadline = party.deadline();
+    long told = party.streamed();
+    if (!touches(outages, path(party), deadline - NOTICE, Math.min(told, deadline))) {
+      verdict.check(
+          Rule.TOLD_BY_DEADLINE,
+          told <= deadline,
+          "%s reached its client at %d, after its deadline %d",
+          party,
+          told,
+          deadline);
+    }
+  }
+
+  private void endedForCause(Operation party) {
+    Operation.Sighting outcome = party.outcome();
+    if (outcome != null && !party.isSettled()) {
+      verdict.check(
+          Rule.ENDS_FOR_CAUSE,
+          outcome.status() == InstructionStatus.CANCELLED
+              ? party.wasAskedToCancel()
+              : isNear(outcome.at(), party.deadline()),
+          "%s with no cause; its deadline is %d",
+          party,
+          party.deadline());
+    }
+  }
+
+  private void settledIfFunded(Operation party, Operation other) {
+    long from = Math.max(party.acknowledged(), other.acknowledged());
+    long deadline = party.deadline();
+    long until = Math.min(deadline, Math.max(party.told(), other.told()));
+    Set<String> paths = path(party);
+    paths.addAll(path(other));
+    boolean due =
+        Stream.of(party, other).allMatch(each -> !each.wasAskedToCancel() && isFunded(each, from))
+            && deadline - from
+                >= (touches(faults, paths, from, until) ? NOTICE_UNDER_FAULTS : NOTICE)
+            && !touches(outages, paths, from, until);
+    if (due) {
+      verdict.check(
+          Rule.FUNDED_SETTLES,
+          party.isSettled(),
+          "%s and %s were both funded and instructed by %d, for %d",
+          party,
+          other,
+          from,
+          deadline);
+    }
+  }
+
+  private boolean isFunded(Operation party, long moment) {
+    return party.postings().stream()
+        .filter(posting -> posting.change().signum() < 0)
+        .allMatch(
+            debit -> amplyFundedFrom.getOrDefault(purse(party, debit), Facts.NEVER) <= moment);
+  }
+
+  /** Finds when each account had been credited more than the whole run ever asks of it. */
+  private void findAmpleFunds() {
+    Map<Purse, BigDecimal> wanting = new HashMap<>();
+    for (Operation operation : facts.operations()) {
+      for (Posting posting : operation.postings()) {
+        wanting.merge(
+            purse(operation, posting), posting.change().min(BigDecimal.ZERO), BigDecimal::add);
+      }
+    }
+    List<Operation> settled =
+        facts.operations().stream()
+            .filter(Operation::isSettled)
+            .sorted(Comparator.comparingLong(Operation::told))
+            .toList();
+    for (Operation operation : settled) {
+      for (Posting posting : operation.postings()) {
+        Purse purse = purse(operation, posting);
+        BigDecimal credit = posting.change().max(BigDecimal.ZERO);
+        if (wanting.merge(purse, credit, BigDecimal::add).signum() >= 0) {
+          amplyFundedFrom.putIfAbsent(purse, operation.told());
+        }
+      }
+    }
+  }
+
+  /** The ledgers from a party to the one whose clock decides. */
+  private Set<String> path(Operation party) {
+    Shape shape = facts.shape();
+    Set<String> path = new HashSet<>();
+    for (Posting posting : party.postings()) {
+      path.addAll(shape.route(party.ledger(), posting.tree(), party.internal()));
+      if (posting.tree() == Tree.SECURITIES && party.internal() == null) {
+        shape.ledgers().stream().filter(shape::isRoot).forEach(path::add);
+      }
+    }
+    return path;
+  }
+
+  private static boolean touches(List<Fault> faults, Set<String> ledgers, long from, long until) {
+    return faults.stream()
+        .anyMatch(fault ->
+            ledgers.contains(fault.ledger())
+                && fault.began() <= until
+                && Objects.requireNonNullElse(fault.recovered(), Facts.NEVER) >= from);
+  }
+
+  private static Purse purse(Operation operation, Posting posting) {
+    return new Purse(operation.ledger(), posting.account(), posting.asset());
+  }
+}

@@ -1,0 +1,66 @@
+package org.tidewater.harness.exercise;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.Receipt;
+import org.tidewater.harness.history.Entry.Request;
+import org.tidewater.harness.history.Entry.Submitted;
+import org.tidewater.harness.history.Order;
+
+/** Sends orders as a careful client does: again and again, to any replica, until answered. */
+final class Clerk {
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(200);
+
+  private Clerk() {}
+
+  /** Instructs both parties. Returns the ticket, unless the first was refused or never answered. */
+  static Optional<String> instruct(Deal deal, SplittableRandom random)
+      throws IOException, InterruptedException {
+    Optional<String> ticket = instruct(deal, deal.first(), null, random).map(Receipt::ticket);
+    if (ticket.isPresent()) {
+      instruct(deal, deal.second(), ticket.get(), random);
+    }
+    return ticket;
+  }
+
+  static Optional<Receipt> instruct(
+      Deal deal, Deal.Side side, @Nullable String ticket, SplittableRandom random)
+      throws IOException, InterruptedException {
+    return submit(side.desk(), deal.order(side, ticket, 0), deal.deadline(), random);
+  }
+
+  /** One order in ten goes to every replica at once, so that copies race each other. */
+  static Optional<Receipt> submit(Desk desk, Order order, Instant until, SplittableRandom random)
+      throws IOException, InterruptedException {
+    try (Crew copies = new Crew()) {
+      if (random.nextInt(10) == 0) {
+        desk.replicas().forEach(replica -> copies.start(() -> desk.submit(replica, order)));
+      }
+      Submitted last = insist(until, () -> desk.submit(desk.anywhere(random), order));
+      copies.finish();
+      return Optional.ofNullable(last.receipt());
+    }
+  }
+
+  interface Attempt<R> {
+    R make() throws InterruptedException;
+  }
+
+  /** Repeats a request while its error says to, and returns the last. */
+  static <R extends Request> R insist(Instant until, Attempt<R> attempt)
+      throws InterruptedException {
+    while (true) {
+      R request = attempt.make();
+      ApiError error = request.call().error();
+      if (error == null || !error.retry() || Instant.now().isAfter(until)) {
+        return request;
+      }
+      Thread.sleep(BETWEEN_TRIES);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package org.tidewater.harness.exercise;
+
+import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.Outcome;
+import org.tidewater.harness.history.Order;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Scope;
+
+/**
+ * A trade or a transfer, before it is instructed.
+ *
+ * @param seller delivers the securities, or the cash if there are none
+ */
+record Deal(Side seller, Side buyer, Instant deadline) {
+  /**
+   * One party's half.
+   *
+   * @param legs each asset's units by account
+   */
+  record Side(
+      Desk desk, String reference, Map<Asset, Map<String, Long>> legs, @Nullable Integer internal) {
+    static Side of(Desk desk, Desk other, Topology topology, Map<Asset, Map<String, Long>> legs) {
+      Scope scope = topology.scope(desk.name(), other.name());
+      return new Side(desk, desk.newReference(), legs, scope.isInternal() ? scope.stepsUp() : null);
+    }
+
+    CompletableFuture<Outcome> outcome() {
+      return desk.outcome(reference);
+    }
+  }
+
+  /** The party that instructs first and is given the ticket. */
+  Side first() {
+    return seller.legs().size() == 2 ? seller : buyer;
+  }
+
+  Side second() {
+    return first().equals(seller) ? buyer : seller;
+  }
+
+  /** A delay to the deadline makes other content under the same reference. */
+  Order order(Side side, @Nullable String ticket, int delaySeconds) {
+    Instant due = deadline.plusSeconds(delaySeconds);
+    InstructionRequest.Builder request =
+        side.equals(seller)
+            ? InstructionRequest.deliver(side.reference(), due)
+            : InstructionRequest.receive(side.reference(), due);
+    side.legs()
+        .forEach((asset, shares) -> {
+          if (shares.size() == 1) {
+            shares.forEach((account, units) -> request.leg(asset, units, account));
+          } else {
+            request.block(asset, shares);
+          }
+        });
+    return new Order.Instruct(request.internal(side.internal()).ticket(ticket).build());
+  }
+}

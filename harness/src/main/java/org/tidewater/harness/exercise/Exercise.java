@@ -1,0 +1,126 @@
+package org.tidewater.harness.exercise;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.tidewater.api.client.ClientProfile;
+import org.tidewater.api.client.Connector;
+import org.tidewater.harness.history.Recorder;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
+
+/** Drives a running network through its public API, and records a history of it. */
+public final class Exercise implements AutoCloseable {
+  /** Each witness reads along both routes, which costs about as much as this many other deals. */
+  private static final int DEALS_A_WITNESS = 8;
+
+  private interface Routine {
+    void next(SplittableRandom random) throws IOException, InterruptedException;
+  }
+
+  private final Connector connector = new Connector(2);
+  private final Crew traders = new Crew();
+  private final Crew readers = new Crew();
+  private final Recorder recorder;
+  private final SplittableRandom random;
+  private final int dealsPerSecond;
+  private final Floor floor;
+  private final Trading trading;
+  private final List<Witness> witnesses;
+  private volatile boolean reading = true;
+
+  public Exercise(
+      Topology topology,
+      Function<LedgerName, ClientProfile> profiles,
+      Recorder recorder,
+      long seed,
+      int dealsPerSecond) {
+    this.recorder = recorder;
+    this.dealsPerSecond = dealsPerSecond;
+    random = new SplittableRandom(seed);
+    Map<LedgerName, Desk> desks = new LinkedHashMap<>();
+    for (LedgerName name : topology.names()) {
+      desks.put(name, new Desk(profiles.apply(name), Accounts.draw(random), connector, recorder));
+    }
+    floor = new Floor(topology, desks);
+    trading = new Trading(floor);
+    witnesses = Witness.upTo(Math.ceilDiv(dealsPerSecond, DEALS_A_WITNESS), floor);
+  }
+
+  /** Opens and funds the accounts. */
+  public void open() throws IOException, InterruptedException {
+    List<Asset> assets = witnesses.stream().flatMap(each -> each.assets().stream()).toList();
+    new Opening(floor, assets).run(random);
+  }
+
+  /** Starts new work for so long, on time whatever becomes of earlier work. Readers carry on. */
+  public void trade(Duration length) throws InterruptedException {
+    Instant start = Instant.now();
+    Instant end = start.plus(length);
+    for (Desk desk : floor.desks().values()) {
+      for (int replica : desk.replicas()) {
+        repeat(readers, () -> reading, new Reader(floor, desk, replica)::next);
+      }
+    }
+    witnesses.forEach(each -> repeat(traders, () -> Instant.now().isBefore(end), each::next));
+    for (Instant due = start; due.isBefore(end); ) {
+      Thread.sleep(Duration.between(Instant.now(), due));
+      SplittableRandom own = random.split();
+      traders.start(() -> trading.next(own));
+      due = due.plusNanos((long) (1e9 * random.nextExponential() / dealsPerSecond));
+    }
+  }
+
+  /** Whether each replica gives a fresh answer, which takes a leader that it has caught up with. */
+  public boolean everyReplicaAnswers(LedgerName ledger) throws InterruptedException {
+    Desk desk = floor.desk(ledger);
+    for (int replica : desk.replicas()) {
+      if (desk.list(replica, desk.newestEvent(), 1).page() == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Once every fault is undone: waits for all work to end, and records the final state. */
+  public void drain() throws IOException, InterruptedException {
+    traders.finish();
+    reading = false;
+    readers.finish();
+    new Closing(floor, recorder).run();
+  }
+
+  /** The word that is in all of a ledger's account names and references. */
+  public String marker(LedgerName ledger) {
+    return floor.desk(ledger).accounts().marker();
+  }
+
+  /** The hashes of internal deals, by the ledger that decides them. */
+  public Map<LedgerName, List<HashLock>> internalHashes() {
+    return trading.internalHashes();
+  }
+
+  @Override
+  public void close() {
+    traders.close();
+    readers.close();
+    connector.close();
+  }
+
+  private void repeat(Crew crew, BooleanSupplier wanted, Routine routine) {
+    SplittableRandom own = random.split();
+    crew.start(() -> {
+      while (wanted.getAsBoolean()) {
+        routine.next(own);
+      }
+    });
+  }
+}

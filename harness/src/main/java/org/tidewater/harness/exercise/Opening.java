@@ -1,0 +1,86 @@
+package org.tidewater.harness.exercise;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.Outcome;
+import org.tidewater.api.json.SupplyRequest;
+import org.tidewater.harness.history.Order;
+import org.tidewater.protocol.value.Asset;
+
+/** Opens and funds every account, by issues and transfers that are part of the history. */
+record Opening(Floor floor, List<Asset> witnessAssets) {
+  private static final long AMPLE = 1_000_000_000_000L;
+  private static final long TIME_ALLOWED_MILLIS = 90_000;
+
+  void run(SplittableRandom random) throws IOException, InterruptedException {
+    Instant end = Floor.inMillis(TIME_ALLOWED_MILLIS);
+    Crew.forEach(floor.desks().values(), desk -> () -> open(desk, end));
+    try (Crew crew = new Crew()) {
+      for (Asset asset : Stream.concat(Floor.ASSETS.stream(), witnessAssets.stream()).toList()) {
+        SplittableRandom own = random.split();
+        crew.start(() -> fund(asset, end, own));
+      }
+      crew.finish();
+    }
+  }
+
+  private static void open(Desk desk, Instant end) throws IOException, InterruptedException {
+    for (String account : desk.accounts().leaves()) {
+      ApiError error = Clerk.insist(end, () -> desk.open(account)).call().error();
+      if (error != null) {
+        throw new IOException("cannot open an account at " + desk.name() + ": " + error);
+      }
+    }
+  }
+
+  private void fund(Asset asset, Instant end, SplittableRandom random)
+      throws IOException, InterruptedException {
+    Desk root = floor.root(asset);
+    for (String account : root.accounts().ample()) {
+      SupplyRequest issue = SupplyRequest.of(root.newReference(), account, asset, 1_000 * AMPLE);
+      Clerk.submit(root, new Order.Issue(issue), end, random);
+    }
+    List<Deal> transfers = new ArrayList<>();
+    for (Desk holder :
+        witnessAssets.contains(asset) ? floor.institutions() : floor.holders(asset)) {
+      if (!holder.equals(root)) {
+        Map<String, Long> shares = shares(holder.accounts(), asset);
+        long total = shares.values().stream().reduce(0L, Long::sum);
+        Map<String, Long> source = Map.of(root.accounts().ample().getFirst(), total);
+        transfers.add(
+            floor.deal(
+                root, holder, desk -> Map.of(asset, desk.equals(root) ? source : shares), end));
+        Clerk.instruct(transfers.getLast(), random);
+      }
+    }
+    for (Deal transfer : transfers) {
+      Deal.Side buyer = transfer.buyer();
+      long leftMillis = Duration.between(Instant.now(), end).toMillis();
+      Outcome outcome =
+          buyer.outcome().copy().completeOnTimeout(null, leftMillis, TimeUnit.MILLISECONDS).join();
+      if (outcome == null || outcome.status() != InstructionStatus.SETTLED) {
+        throw new IOException(
+            "funding " + buyer.desk().name() + " with " + asset + " did not settle");
+      }
+    }
+  }
+
+  private Map<String, Long> shares(Accounts accounts, Asset asset) {
+    if (witnessAssets.contains(asset)) {
+      return Map.of(accounts.witness(), AMPLE);
+    }
+    Map<String, Long> shares = new TreeMap<>(Map.of(accounts.thin(), (long) Floor.LARGEST));
+    accounts.ample().forEach(account -> shares.put(account, AMPLE));
+    return shares;
+  }
+}

@@ -1,0 +1,154 @@
+package org.tidewater.harness.exercise;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.MoveRequest;
+import org.tidewater.api.json.Receipt;
+import org.tidewater.api.json.SupplyRequest;
+import org.tidewater.harness.history.Order;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Ticket;
+import org.tidewater.protocol.value.Tree;
+
+/** The mix of work: each call to {@link #next} draws one piece and sees it through. */
+final class Trading {
+  private static final long PATIENCE_MILLIS = 20_000;
+
+  private final Floor floor;
+  private final Map<LedgerName, Queue<HashLock>> internalHashes = new ConcurrentHashMap<>();
+
+  Trading(Floor floor) {
+    this.floor = floor;
+  }
+
+  /** The hashes of internal deals, by the ledger that decides them. */
+  Map<LedgerName, List<HashLock>> internalHashes() {
+    Map<LedgerName, List<HashLock>> hashes = new TreeMap<>();
+    internalHashes.forEach((ledger, own) -> hashes.put(ledger, List.copyOf(own)));
+    return hashes;
+  }
+
+  void next(SplittableRandom random) throws IOException, InterruptedException {
+    int kind = random.nextInt(100);
+    Asset asset = Floor.pick(Floor.ASSETS, random);
+    if (kind < 72) {
+      List<Asset> legs = List.of(Floor.pick(Floor.SECURITIES, random), Floor.CASH);
+      play(draw(floor.institutions(), legs, random), random);
+    } else if (kind < 90) {
+      play(draw(floor.holders(asset), List.of(asset), random), random);
+    } else if (kind < 97) {
+      move(asset, random);
+    } else {
+      changeSupply(asset, random);
+    }
+  }
+
+  private Deal draw(List<Desk> desks, List<Asset> assets, SplittableRandom random) {
+    Desk seller = Floor.pick(desks, random);
+    // Only an institution can deal with itself.
+    boolean alone = floor.institutions().contains(seller) && random.nextInt(3) == 0;
+    Desk buyer =
+        Floor.pick(desks.stream().filter(desk -> alone || !desk.equals(seller)).toList(), random);
+    Map<Asset, Long> sizes = new TreeMap<>();
+    assets.forEach(asset -> sizes.put(asset, random.nextLong(10, Floor.LARGEST)));
+    // A few deadlines are too near, or only just far enough.
+    long millis =
+        random.nextInt(20) == 0 ? random.nextLong(5_000, 9_000) : random.nextLong(10_500, 19_000);
+    return floor.deal(seller, buyer, desk -> split(desk, sizes, random), Floor.inMillis(millis));
+  }
+
+  private static Map<Asset, Map<String, Long>> split(
+      Desk desk, Map<Asset, Long> sizes, SplittableRandom random) {
+    Map<Asset, Map<String, Long>> legs = new TreeMap<>();
+    int parts = random.nextInt(8) == 0 ? 4 : 1;
+    sizes.forEach((asset, units) -> {
+      Map<String, Long> shares = new TreeMap<>();
+      for (int part = 0; part < parts; part++) {
+        shares.merge(account(desk, random), (units + part) / parts, Long::sum);
+      }
+      legs.put(asset, shares);
+    });
+    return legs;
+  }
+
+  private static String account(Desk desk, SplittableRandom random) {
+    Accounts accounts = desk.accounts();
+    return random.nextInt(8) == 0 ? accounts.thin() : Floor.pick(accounts.ample(), random);
+  }
+
+  private void play(Deal deal, SplittableRandom random) throws IOException, InterruptedException {
+    Deal.Side first = deal.first();
+    String ticket = Clerk.instruct(deal, first, null, random).map(Receipt::ticket).orElse(null);
+    if (ticket == null) {
+      return;
+    }
+    noteIfInternal(first, ticket);
+    int punctuality = random.nextInt(20);
+    boolean secondAnswered = false;
+    if (punctuality > 0) {
+      Thread.sleep(punctuality == 1 ? random.nextLong(8_000) : 0);
+      secondAnswered = Clerk.instruct(deal, deal.second(), ticket, random).isPresent();
+    }
+    boolean ofSecond = secondAnswered && random.nextBoolean();
+    followUp(deal, ofSecond ? deal.second() : first, ofSecond ? ticket : null, random);
+  }
+
+  /** Cancels, resends or contradicts an acknowledged order: mid-flight, or seconds later. */
+  private static void followUp(
+      Deal deal, Deal.Side side, @Nullable String ticket, SplittableRandom random)
+      throws InterruptedException {
+    int kind = random.nextInt(20);
+    if (kind >= 6) {
+      return;
+    }
+    Thread.sleep(random.nextLong(random.nextInt(3) == 0 ? 10_000 : 30));
+    Desk desk = side.desk();
+    Clerk.insist(
+        deal.deadline(),
+        () ->
+            switch (kind) {
+              case 0, 1 -> desk.query(desk.anywhere(random), side.reference(), true);
+              case 2 -> desk.submit(desk.anywhere(random), deal.order(side, ticket, 1));
+              default -> desk.submit(desk.anywhere(random), deal.order(side, ticket, 0));
+            });
+  }
+
+  private void noteIfInternal(Deal.Side side, String ticket) {
+    Integer stepsUp = side.internal();
+    if (stepsUp != null) {
+      LedgerName decider = floor.topology().route(side.desk().name(), Tree.CASH).get(stepsUp);
+      internalHashes
+          .computeIfAbsent(decider, _ -> new ConcurrentLinkedQueue<>())
+          .add(Ticket.parse(ticket).hash());
+    }
+  }
+
+  private void move(Asset asset, SplittableRandom random) throws IOException, InterruptedException {
+    Desk desk = Floor.pick(floor.holders(asset), random);
+    String from = account(desk, random);
+    String to =
+        Floor.pick(desk.accounts().ample().stream().filter(a -> !a.equals(from)).toList(), random);
+    MoveRequest move =
+        MoveRequest.of(desk.newReference(), from, to, asset, random.nextLong(1, Floor.LARGEST));
+    Clerk.submit(desk, new Order.Move(move), Floor.inMillis(PATIENCE_MILLIS), random);
+  }
+
+  private void changeSupply(Asset asset, SplittableRandom random)
+      throws IOException, InterruptedException {
+    Desk root = floor.root(asset);
+    SupplyRequest request =
+        SupplyRequest.of(
+            root.newReference(), account(root, random), asset, random.nextLong(1, Floor.LARGEST));
+    Order order = random.nextBoolean() ? new Order.Issue(request) : new Order.Redeem(request);
+    Clerk.submit(root, order, Floor.inMillis(PATIENCE_MILLIS), random);
+  }
+}

@@ -1,0 +1,99 @@
+package org.tidewater.harness.exercise;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tidewater.api.client.BalanceRequest;
+import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.Outcome;
+import org.tidewater.harness.generate.Instruments;
+import org.tidewater.harness.history.History;
+import org.tidewater.protocol.value.Asset;
+
+/**
+ * Makes one deal at a time in two assets of its own, so each balance has exactly one right value.
+ * The moment either party is told, it reads at both parties and at all their ancestors.
+ */
+record Witness(Floor floor, Asset security, Asset currency) {
+  private static final List<String> CURRENCIES = List.of("EUR", "JPY", "KWD", "GBP", "CHF", "CAD");
+  private static final long DEADLINE_MILLIS = 12_000;
+  private static final Duration PAUSE = Duration.ofMillis(400);
+
+  static List<Witness> upTo(int count, Floor floor) {
+    return IntStream.range(0, Math.min(count, CURRENCIES.size()))
+        .mapToObj(i -> new Witness(floor, Instruments.isin(100 + i), Asset.of(CURRENCIES.get(i))))
+        .toList();
+  }
+
+  List<Asset> assets() {
+    return List.of(security, currency);
+  }
+
+  void next(SplittableRandom random) throws IOException, InterruptedException {
+    Deal deal = draw(random);
+    if (Clerk.instruct(deal, random).isPresent()) {
+      CompletableFuture<Outcome> seller = deal.seller().outcome();
+      CompletableFuture<Outcome> buyer = deal.buyer().outcome();
+      long leftMillis = Duration.between(Instant.now(), deal.deadline()).toMillis();
+      Object told =
+          CompletableFuture.anyOf(seller, buyer)
+              .completeOnTimeout(null, leftMillis, TimeUnit.MILLISECONDS)
+              .join();
+      boolean settled =
+          told instanceof Outcome first && first.status() == InstructionStatus.SETTLED;
+      // A party that is cut off must keep refusing to answer until it has booked the settlement.
+      while (settled) {
+        readAlongRoutes(deal, random);
+        if ((seller.isDone() && buyer.isDone()) || Instant.now().isAfter(deal.deadline())) {
+          break;
+        }
+        Thread.sleep(PAUSE);
+      }
+    }
+    Thread.sleep(PAUSE);
+  }
+
+  private Deal draw(SplittableRandom random) {
+    List<Desk> desks = new ArrayList<>(floor.institutions());
+    Collections.shuffle(desks, random);
+    List<Asset> assets = random.nextInt(4) == 0 ? List.of(Floor.pick(assets(), random)) : assets();
+    long units = random.nextLong(1, Floor.LARGEST);
+    return floor.deal(
+        desks.get(0),
+        desks.get(1),
+        desk ->
+            assets.stream()
+                .collect(
+                    Collectors.toMap(
+                        asset -> asset, _ -> Map.of(desk.accounts().witness(), units))),
+        Floor.inMillis(DEADLINE_MILLIS));
+  }
+
+  private void readAlongRoutes(Deal deal, SplittableRandom random)
+      throws IOException, InterruptedException {
+    try (Crew readers = new Crew()) {
+      for (Asset asset : deal.seller().legs().keySet()) {
+        BalanceRequest request = History.WHOLE_LEDGER.withAsset(asset.code());
+        Stream.of(deal.seller(), deal.buyer())
+            .flatMap(side -> floor.topology().route(side.desk().name(), asset.tree()).stream())
+            .distinct()
+            .map(floor::desk)
+            .forEach(desk -> {
+              int replica = Floor.pick(desk.replicas(), random);
+              readers.start(() -> desk.read(replica, request));
+            });
+      }
+      readers.finish();
+    }
+  }
+}
