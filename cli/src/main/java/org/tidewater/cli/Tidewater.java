@@ -10,6 +10,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.tidewater.cli.bench.BenchCommand;
 import org.tidewater.cli.bench.WorkloadCommand;
+import org.tidewater.cli.chaos.ChaosCommand;
+import org.tidewater.cli.chaos.CheckCommand;
 import org.tidewater.cli.client.BalancesCommand;
 import org.tidewater.cli.client.CancelCommand;
 import org.tidewater.cli.client.ClearAlarmsCommand;
@@ -50,6 +52,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       WorkloadCommand.class,
       BenchCommand.class,
       SimulateCommand.class,
+      ChaosCommand.class,
+      CheckCommand.class,
       ProvisionCommand.class,
       NodeCommand.class,
       OpenCommand.class,

@@ -1,0 +1,29 @@
+package org.tidewater.cli.chaos;
+
+/** All that is done to a network. */
+enum FaultKind {
+  KILL,
+  /** Killed and started again at once. */
+  RESTART,
+  PAUSE,
+  ISOLATE_REPLICA,
+  /** One replica can send but not receive, or the reverse. */
+  ONE_WAY,
+  WIPE_DISK,
+  ROLL_BACK_DISK,
+
+  KILL_MAJORITY,
+  PAUSE_LEDGER,
+  ISOLATE_LEDGER,
+  /** A ledger loses a parent, in one direction or both. */
+  CUT_PARENT_LINK,
+  CUT_ROOTS_LINK,
+  /** Every replica is killed at once, and one comes back with an earlier copy of its disk. */
+  POWER_CUT_OLD_DISK,
+  POWER_CUT_EMPTY_DISK;
+
+  /** Whether it takes a ledger, or one of its links, out of service. */
+  boolean isOutage() {
+    return compareTo(KILL_MAJORITY) >= 0;
+  }
+}

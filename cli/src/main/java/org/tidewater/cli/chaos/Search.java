@@ -1,0 +1,153 @@
+package org.tidewater.cli.chaos;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.tidewater.api.client.ClientProfile;
+import org.tidewater.cli.rig.LocalNetwork;
+import org.tidewater.cli.rig.NodeProcess;
+import org.tidewater.harness.exercise.Crew;
+import org.tidewater.harness.exercise.Exercise;
+import org.tidewater.harness.history.Entry.Clue;
+import org.tidewater.harness.history.Entry.Searched;
+import org.tidewater.harness.history.Entry.Source;
+import org.tidewater.harness.history.Recorder;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * Looks through all that each operator holds for every ledger's marker, name and internal hashes.
+ */
+record Search(
+    Topology topology, LocalNetwork network, Exercise exercise, Attic attic, Recorder recorder) {
+  private record Trace(Clue clue, LedgerName owner) {}
+
+  /** Takes the metrics, and then stops the network so that its files stand still. */
+  void run() throws IOException, InterruptedException {
+    Map<NodeProcess, byte[]> metrics = new HashMap<>();
+    for (NodeProcess process : network.processes()) {
+      if (process.state() == NodeProcess.State.RUNNING) {
+        metrics.put(process, metrics(network.profile(process.ledgers().getFirst()), process));
+      }
+    }
+    network.stop();
+    Map<Trace, String> words = new LinkedHashMap<>();
+    for (LedgerName owner : topology.names()) {
+      words.put(new Trace(Clue.MARKER, owner), exercise.marker(owner));
+      words.put(new Trace(Clue.NAME, owner), owner.value());
+    }
+    Map<Long, Trace> hashes = new HashMap<>();
+    exercise
+        .internalHashes()
+        .forEach((owner, own) ->
+            own.forEach(hash -> hashes.put(prefix(hash), new Trace(Clue.INTERNAL_HASH, owner))));
+    Crew.forEach(topology.names(), ledger -> () -> search(ledger, metrics, words, hashes));
+  }
+
+  private void search(
+      LedgerName ledger,
+      Map<NodeProcess, byte[]> metrics,
+      Map<Trace, String> words,
+      Map<Long, Trace> hashes)
+      throws IOException {
+    for (Source source : Source.values()) {
+      Set<Trace> found = new HashSet<>();
+      Consumer<byte[]> look = bytes -> find(bytes, words, hashes, found);
+      for (NodeProcess process : network.processesOf(ledger)) {
+        switch (source) {
+          case FILES -> {
+            for (Path file : files(process)) {
+              look.accept(Files.readAllBytes(file));
+            }
+          }
+          case LOGS -> look.accept(Files.readAllBytes(process.log()));
+          case METRICS -> look.accept(metrics.getOrDefault(process, new byte[0]));
+        }
+      }
+      Stream.concat(words.keySet().stream(), hashes.values().stream().distinct())
+          .map(trace ->
+              new Searched(
+                  ledger.value(),
+                  source,
+                  trace.clue(),
+                  trace.owner().value(),
+                  found.contains(trace)))
+          .forEach(recorder::add);
+    }
+  }
+
+  private static void find(
+      byte[] bytes, Map<Trace, String> words, Map<Long, Trace> hashes, Set<Trace> found) {
+    String text = new String(bytes, ISO_8859_1);
+    words.keySet().stream().filter(trace -> text.contains(words.get(trace))).forEach(found::add);
+    long window = 0;
+    for (byte next : bytes) {
+      window = window << Byte.SIZE | Byte.toUnsignedLong(next);
+      Trace trace = hashes.get(window);
+      if (trace != null) {
+        found.add(trace);
+      }
+    }
+  }
+
+  /** Its keys and configuration, its disk, and each copy that was taken of that. */
+  private List<Path> files(NodeProcess process) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Path folder :
+        Stream.concat(Stream.of(process.home()), attic.copies(process).stream()).toList()) {
+      try (Stream<Path> tree = Files.walk(folder)) {
+        tree.filter(Files::isRegularFile).forEach(files::add);
+      }
+    }
+    files.remove(process.log());
+    return files;
+  }
+
+  private static byte[] metrics(ClientProfile profile, NodeProcess process)
+      throws IOException, InterruptedException {
+    String address = profile.addresses().get(process.plan().replica());
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create("https://" + address + "/v1/ledgers/" + profile.ledger() + "/metrics"))
+            .header("Authorization", "Bearer " + profile.token())
+            .timeout(Duration.ofSeconds(20))
+            .build();
+    try (HttpClient client =
+        HttpClient.newBuilder()
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .sslContext(Doors.tls(profile, null))
+            .build()) {
+      HttpResponse<byte[]> reply = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+      if (reply.statusCode() != 200 || reply.body().length == 0) {
+        throw new IOException(process + " gave no metrics: status " + reply.statusCode());
+      }
+      return reply.body();
+    }
+  }
+
+  /** The first eight bytes of a hash as it is stored and sent. */
+  private static long prefix(HashLock hash) {
+    ByteWriter out = new ByteWriter();
+    hash.write(out);
+    return ByteBuffer.wrap(out.toArray()).getLong();
+  }
+}

@@ -1,0 +1,43 @@
+package org.tidewater.cli.chaos;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.tidewater.cli.layout.LoopPlan;
+import org.tidewater.cli.layout.ProcessPlan;
+import org.tidewater.cli.layout.Routing;
+import org.tidewater.server.config.Address;
+
+/** Puts a {@link Wire} between each pair of processes, in each direction. */
+final class Switchboard implements Routing, Closeable {
+  private record Route(String from, String to, Wire wire) {}
+
+  private final List<Route> routes = new ArrayList<>();
+
+  @Override
+  public Address dial(ProcessPlan from, ProcessPlan to, LoopPlan loop) throws IOException {
+    Wire wire = new Wire(loop.peer());
+    routes.add(new Route(from.name(), to.name(), wire));
+    return wire.address();
+  }
+
+  /** Cuts the wires between the chosen pairs of processes, and returns what mends them. */
+  Runnable cut(BiPredicate<String, String> chosen, boolean reset) {
+    List<Wire> wires =
+        routes.stream()
+            .filter(each -> chosen.test(each.from(), each.to()))
+            .map(Route::wire)
+            .toList();
+    wires.forEach(wire -> wire.cut(reset));
+    return () -> wires.forEach(Wire::mend);
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Route route : routes) {
+      route.wire().close();
+    }
+  }
+}
