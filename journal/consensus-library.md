@@ -66,3 +66,7 @@ therefore waits and packs: the number of entries is bounded by the round trip, w
   failover took 1,091 ms.
 - **Commit news only on the next append.** With the watermark arriving at a steady trickle, the depository's followers were
   one entry behind for ever, and "all replicas have applied the same" was never true. The news now goes alone after 40 ms.
+- **Timeouts that counted a host's own stall.** In an overloaded run of the full network with no fault injected, about 330
+  leaders stepped down within five seconds, soon after the first snapshots. What stalled the loops was not established. But a
+  loop that wakes from a stall runs its timers before it has heard anything, so one shared stall makes every leader
+  conclude that it has lost its majority. The library's clock now skips such gaps, and recycling segments moved off the loop.

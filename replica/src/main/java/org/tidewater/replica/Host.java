@@ -29,6 +29,9 @@ import org.tidewater.replica.wire.PacketCodec;
  * out messages and answers.
  */
 public final class Host implements AutoCloseable {
+  /** Turns of twice this length cost a host its leaderships. */
+  private static final int SLOW_TURN_MILLIS = 500;
+
   private final Loop loop;
   private final List<HostedReplica> replicas = new ArrayList<>();
   private final Map<LedgerName, HostedReplica> byName = new HashMap<>();
@@ -120,14 +123,26 @@ public final class Host implements AutoCloseable {
       }
       long now = loop.nowMillis();
       loop.agenda().visit(now, number -> replicas.get(number).step(now));
+      long syncStart = loop.nowMillis();
       loop.store().sync();
+      long syncEnd = loop.nowMillis();
       loop.outgoing().release(this::send);
       runCallbacks();
-      boolean busy = loop.store().maintain() || !packetsToSelf.isEmpty();
-      return busy ? now : loop.agenda().nextDueMillis(now);
+      long upkeepStart = loop.nowMillis();
+      loop.store().maintain();
+      warnIfSlow(now, syncEnd - syncStart, upkeepStart);
+      return packetsToSelf.isEmpty() ? loop.agenda().nextDueMillis(now) : now;
     } catch (IOException | RuntimeException e) {
       halt(e);
       return Long.MAX_VALUE;
+    }
+  }
+
+  private void warnIfSlow(long startMillis, long syncMillis, long upkeepStartMillis) {
+    long end = loop.nowMillis();
+    if (end - startMillis >= SLOW_TURN_MILLIS) {
+      String parts = syncMillis + " to sync and " + (end - upkeepStartMillis) + " to compact";
+      loop.ports().observer().warn("a turn took " + (end - startMillis) + " ms, with " + parts);
     }
   }
 

@@ -33,7 +33,9 @@ class ConsensusTest {
 
   @Test
   void aPausedLeaderNeverServesTheOldBooks() {
-    leader.suspendDuring(() -> Orders.write(rig, first, "later", 1));
+    leader.paused = true;
+    Orders.write(rig, first, "later", 1);
+    leader.paused = false;
     rig.drop = frame -> frame.touches(leader);
 
     assertThat(leader.status().isLeader()).isTrue();
@@ -72,6 +74,17 @@ class ConsensusTest {
 
     assertThat(rig.nowMillis - killed).isBetween(750L, 1_250L);
     assertThat(((Result.Accepted) result).created()).isTrue();
+  }
+
+  @Test
+  void aStallOfTheWholeGroupCausesNoElection() {
+    int term = leader.status().term();
+    rig.group(Rig.CSD).forEach(machine -> machine.paused = true);
+    rig.run(5_000);
+    rig.group(Rig.CSD).forEach(machine -> machine.paused = false);
+    rig.run(2_000);
+    assertThat(leader.status().isLeader()).isTrue();
+    assertThat(leader.status().term()).isEqualTo(term);
   }
 
   @Test

@@ -29,7 +29,6 @@ final class Machine implements Clock, Observer {
   private final Rig rig;
   private final ArrayDeque<Runnable> background = new ArrayDeque<>();
   private long dueMillis;
-  private long suspendedMillis;
 
   Machine(Rig rig, HostConfig config) {
     this.rig = rig;
@@ -67,15 +66,6 @@ final class Machine implements Clock, Observer {
     start();
   }
 
-  /** Stops the whole machine, clock and all, so that it does not notice how long it was away. */
-  void suspendDuring(Runnable meanwhile) {
-    long start = rig.nowMillis;
-    paused = true;
-    meanwhile.run();
-    paused = false;
-    suspendedMillis += rig.nowMillis - start;
-  }
-
   boolean isRunning() {
     return host != null && !paused && haltedBy == null;
   }
@@ -110,7 +100,7 @@ final class Machine implements Clock, Observer {
 
   @Override
   public long monotonicMillis() {
-    return rig.nowMillis - suspendedMillis;
+    return rig.nowMillis;
   }
 
   @Override

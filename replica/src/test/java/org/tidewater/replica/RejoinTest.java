@@ -71,7 +71,9 @@ class RejoinTest {
 
   @Test
   void aWipedReplicaDoesNotConfirmADeposedLeader() {
-    leader.suspendDuring(() -> Orders.write(rig, first, "later", 1));
+    leader.paused = true;
+    Orders.write(rig, first, "later", 1);
+    leader.paused = false;
     Machine successor = rig.leader(Rig.CSD);
     Machine wiped = successor.equals(first) ? second : first;
     rig.drop = frame -> frame.touches(successor) && !frame.is(Frame.Hello.class);

@@ -22,6 +22,13 @@ final class LibraryTime implements RaftNodeExecutor, InstantSource {
   /** The library takes a time of zero to mean "never", so its clock starts well past that. */
   private static final long ORIGIN_MILLIS = 1_000_000;
 
+  /**
+   * The clock is read at every heartbeat, so a longer gap means that this host was stalled and
+   * could neither send nor hear. Peers are not blamed for that time, or one stall of a shared disk
+   * would unseat every leader at once. Nothing rests on a lease, so this costs no safety.
+   */
+  private static final int LONGEST_STEP_MILLIS = HEARTBEAT_MILLIS + 50;
+
   private record Timer(long dueMillis, long order, Runnable task) {}
 
   private final Clock clock;
@@ -31,6 +38,8 @@ final class LibraryTime implements RaftNodeExecutor, InstantSource {
       new PriorityQueue<>(
           Comparator.comparingLong(Timer::dueMillis).thenComparingLong(Timer::order));
   private long scheduled;
+  private long readMillis;
+  private long awakeMillis;
 
   LibraryTime(Clock clock, int self, int size) {
     this.clock = clock;
@@ -39,7 +48,14 @@ final class LibraryTime implements RaftNodeExecutor, InstantSource {
 
   @Override
   public long millis() {
-    return ORIGIN_MILLIS + clock.monotonicMillis() * SPEED;
+    observe();
+    return ORIGIN_MILLIS + awakeMillis * SPEED;
+  }
+
+  private void observe() {
+    long now = clock.monotonicMillis();
+    awakeMillis += Math.min(now - readMillis, LONGEST_STEP_MILLIS);
+    readMillis = now;
   }
 
   @Override
@@ -80,7 +96,9 @@ final class LibraryTime implements RaftNodeExecutor, InstantSource {
   }
 
   void runTimers(long nowMillis) {
+    observe();
     while (nextDueMillis() <= nowMillis) {
+
       timers.remove().task().run();
       runSubmitted();
     }

@@ -24,11 +24,13 @@ final class Chores {
     background.execute(chore::work, () -> finished.add(chore));
   }
 
-  /** Follows up each chore that has finished, and throws if one failed. */
-  void collect() throws IOException {
+  /** Follows up each chore that has finished, and returns whether there was one. */
+  boolean collect() throws IOException {
+    boolean any = !finished.isEmpty();
     while (!finished.isEmpty()) {
       finished.remove().finish();
     }
+    return any;
   }
 
   private static final class Chore<T> {

@@ -3,6 +3,7 @@ package org.tidewater.replica.store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.tidewater.replica.port.Disk;
 
 /**
@@ -19,6 +20,7 @@ final class Spares {
   private final ArrayDeque<String> ready = new ArrayDeque<>();
   private long nextNumber;
   private boolean preparing;
+  private boolean retiring;
 
   Spares(Disk disk, Chores chores, int segmentBytes) throws IOException {
     this.disk = disk;
@@ -41,10 +43,28 @@ final class Spares {
     return ready.remove();
   }
 
-  void recycle(String file) throws IOException {
+  /** Keeps a used segment as a spare, or deletes it. It happens in the background. */
+  void retire(String file, boolean keep) {
+    retiring = true;
     String name = nextName();
-    disk.rename(file, name);
-    ready.add(name);
+    chores.run(
+        () -> {
+          if (keep) {
+            disk.rename(file, name);
+          } else {
+            disk.delete(file);
+          }
+          return keep ? List.of(name) : List.<String>of();
+        },
+        kept -> {
+          retiring = false;
+          ready.addAll(kept);
+        });
+  }
+
+  /** Segments go one at a time, so that a crash leaves no gap among those that remain. */
+  boolean isRetiring() {
+    return retiring;
   }
 
   /** Makes one in the background, unless one is ready or on its way. */

@@ -33,7 +33,6 @@ public final class Store implements Closeable {
 
   private long budgetBytes;
   private boolean reviewDue = true;
-  private long reviewedSnapshots;
 
   /** Recovers. Damage is reported and survived, but a disk meant for another reader is refused. */
   public Store(HostConfig config, Ports ports) throws IOException {
@@ -91,7 +90,7 @@ public final class Store implements Closeable {
 
   /** Follows up finished background work. It opens a turn. */
   public void collect() throws IOException {
-    chores.collect();
+    reviewDue |= chores.collect();
   }
 
   /** Makes everything that was saved durable. */
@@ -102,19 +101,15 @@ public final class Store implements Closeable {
   /**
    * Takes one step of upkeep. It must follow {@link #sync} with nothing saved in between, because
    * it may drop records that only those just synced replace.
-   *
-   * @return whether another step is due at once
    */
-  public boolean maintain() throws IOException {
+  public void maintain() throws IOException {
     if (wal.shouldRoll()) {
       roll();
-      return true;
     }
-    if (reviewDue || reviewedSnapshots != snapshots.written()) {
-      reviewedSnapshots = snapshots.written();
-      reviewDue = compact();
+    if (reviewDue) {
+      reviewDue = false;
+      compact();
     }
-    return reviewDue;
   }
 
   /** Every segment starts with every vote, so no segment is kept for a vote's sake. */
@@ -124,10 +119,10 @@ public final class Store implements Closeable {
     reviewDue = true;
   }
 
-  private boolean compact() throws IOException {
+  private void compact() {
     long oldest = wal.oldestSegment();
     if (oldest == wal.segment()) {
-      return false;
+      return;
     }
     long snapshotBytes = 0;
     ReplicaStore holder = null;
@@ -141,12 +136,9 @@ public final class Store implements Closeable {
     budgetBytes = Math.max(tuning.logBytes(), snapshotBytes);
     if (holder == null) {
       wal.releaseOldest(budgetBytes);
-      return true;
-    }
-    if (snapshots.isIdle() && wal.earlierBytes() > budgetBytes * budgetShare) {
+    } else if (snapshots.isIdle() && wal.earlierBytes() > budgetBytes * budgetShare) {
       holder.compact();
     }
-    return false;
   }
 
   /** Whether new work should be refused until compaction has caught up. */

@@ -149,15 +149,18 @@ final class WriteAheadLog implements Closeable {
     return earlierBytes;
   }
 
-  /** Gives up the oldest segment, as a spare if the log is likely to grow into it again. */
-  void releaseOldest(long budgetBytes) throws IOException {
+  /**
+   * Gives up the oldest segment, as a spare if the log is likely to grow into it again. Does
+   * nothing while the last one is still going.
+   */
+  void releaseOldest(long budgetBytes) {
+    if (spares.isRetiring()) {
+      return;
+    }
     Map.Entry<Long, Long> oldest = earlier.pollFirstEntry();
     earlierBytes -= oldest.getValue();
-    if (earlierBytes + (spares.count() - 2L) * segmentBytes <= budgetBytes) {
-      spares.recycle(name(oldest.getKey()));
-    } else {
-      disk.delete(name(oldest.getKey()));
-    }
+    boolean keep = earlierBytes + (spares.count() - 2L) * segmentBytes <= budgetBytes;
+    spares.retire(name(oldest.getKey()), keep);
   }
 
   long syncs() {
