@@ -29,6 +29,7 @@ import org.tidewater.cli.network.NodeCommand;
 import org.tidewater.cli.network.ProvisionCommand;
 import org.tidewater.cli.network.StatusCommand;
 import org.tidewater.cli.network.UpCommand;
+import org.tidewater.cli.scenario.ScenarioCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -51,6 +52,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DownCommand.class,
       WorkloadCommand.class,
       BenchCommand.class,
+      ScenarioCommand.class,
       SimulateCommand.class,
       ChaosCommand.class,
       CheckCommand.class,

@@ -122,7 +122,7 @@ public final class Bench {
       return new Summary(
           Audit.of(opening, answers, books),
           figures,
-          answers.refusals(),
+          answers,
           replayed.cpu().until(figures.lastMillis()),
           local == null ? "a running network, started elsewhere" : local.plan().describe(),
           replayed.faults());

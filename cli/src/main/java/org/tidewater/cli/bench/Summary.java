@@ -4,15 +4,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import org.tidewater.harness.audit.Check;
 import org.tidewater.harness.audit.Figures;
+import org.tidewater.harness.replay.Answers;
 
 /** The result of one run, as {@code bench} prints it. */
 public final class Summary {
   private final List<Check> checks;
   private final Figures figures;
-  private final Map<String, Integer> refusals;
+  private final Answers answers;
   private final CpuMeter.Use cpu;
   private final String packing;
   private final String faults;
@@ -20,13 +20,13 @@ public final class Summary {
   Summary(
       List<Check> checks,
       Figures figures,
-      Map<String, Integer> refusals,
+      Answers answers,
       CpuMeter.Use cpu,
       String packing,
       String faults) {
     this.checks = checks;
     this.figures = figures;
-    this.refusals = refusals;
+    this.answers = answers;
     this.cpu = cpu;
     this.packing = packing;
     this.faults = faults;
@@ -40,13 +40,17 @@ public final class Summary {
     return figures;
   }
 
+  public Answers answers() {
+    return answers;
+  }
+
   public List<String> lines() {
     List<String> lines = new ArrayList<>();
     checks.forEach(check -> lines.add(check.toString()));
     lines.add("Packing:  " + packing);
     lines.add("Faults:   " + faults);
-    if (!refusals.isEmpty()) {
-      lines.add("Refused:  " + refusals);
+    if (!answers.refusals().isEmpty()) {
+      lines.add("Refused:  " + answers.refusals());
     }
     lines.add(
         String.format(
