@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Currency;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -97,9 +98,10 @@ public final class WarmUp {
     int rate = Math.max(FIRST_RATE, target / 16);
     Instant end = Instant.now().plus(duration);
     while (Instant.now().isBefore(end)) {
-      long worstMillis = round(rate);
-      progress.accept(String.format(Locale.ROOT, "  %,d/s: worst wait %,d ms", rate, worstMillis));
-      if (worstMillis < KEEPING_UP_MILLIS) {
+      long medianMillis = round(rate);
+      progress.accept(
+          String.format(Locale.ROOT, "  %,d/s: median wait %,d ms", rate, medianMillis));
+      if (medianMillis < KEEPING_UP_MILLIS) {
         rate = Math.min(target, 2 * rate);
       }
     }
@@ -111,7 +113,7 @@ public final class WarmUp {
     return Math.clamp(models.size() * 1_000L / Math.max(5_000, spanMillis), FIRST_RATE, MAX_RATE);
   }
 
-  /** Returns the worst wait. */
+  /** Returns the median wait. */
   private long round(int rate) throws InterruptedException {
     int count = rate * (ROUND_MILLIS / 1_000);
     List<Trade> trades = new ArrayList<>();
@@ -119,17 +121,18 @@ public final class WarmUp {
       trades.add(draw((long) index * ROUND_MILLIS / count));
     }
     Answers answers = new Replay(workload.topology(), trades, clients).run(_ -> {});
-    long worstMillis = 0;
+    long[] waits = new long[count];
     for (int index = 0; index < count; index++) {
       Trade trade = trades.get(index);
       if (answers.isSettled(index)) {
         trade.book(balances);
-        worstMillis = Math.max(worstMillis, answers.finalMillis(index) - trade.buyerAtMillis());
+        waits[index] = answers.finalMillis(index) - trade.buyerAtMillis();
       } else if (answers.answer(index, Party.SELLER) == Answer.NONE) {
         throw new IllegalStateException(trade.seller().ledger() + " gave no outcome in warm-up");
       }
     }
-    return worstMillis;
+    Arrays.sort(waits);
+    return waits[count / 2];
   }
 
   private Trade draw(long atMillis) {
