@@ -23,6 +23,7 @@ import org.tidewater.cli.client.MoveCommand;
 import org.tidewater.cli.client.OpenCommand;
 import org.tidewater.cli.client.RedeemCommand;
 import org.tidewater.cli.client.TransferCommand;
+import org.tidewater.cli.client.VouchCommand;
 import org.tidewater.cli.demo.DemoCommand;
 import org.tidewater.cli.network.DownCommand;
 import org.tidewater.cli.network.NodeCommand;
@@ -68,7 +69,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       BalancesCommand.class,
       IssueCommand.class,
       RedeemCommand.class,
-      ClearAlarmsCommand.class
+      ClearAlarmsCommand.class,
+      VouchCommand.class
     })
 public final class Tidewater {
   @Option(

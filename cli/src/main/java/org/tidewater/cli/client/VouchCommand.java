@@ -1,0 +1,39 @@
+package org.tidewater.cli.client;
+
+import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.LedgerStatus;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "vouch",
+    description =
+        "As an operator: lets a restarted replica vote, although a peer that it waits for is gone.")
+public final class VouchCommand extends LedgerCommand {
+  @Option(
+      names = "--disk-is-current",
+      description = "Your word that this is the very disk that the replica last wrote to.")
+  private boolean confirmed;
+
+  @Override
+  boolean run(LedgerClient client) {
+    if (!commandLine().getParseResult().hasMatchedOption("--replica")) {
+      throw misuse("name the replica with --replica");
+    }
+    LedgerStatus status = client.status(false).join();
+    String replica = "replica " + status.replica() + " of " + status.ledger();
+    if (status.isCaughtUp()) {
+      print(status, replica + " has caught up, and needs nobody to vouch for it");
+      return true;
+    }
+    if (!confirmed) {
+      throw misuse(
+          "if the disk of "
+              + replica
+              + " was wiped, restored or rolled back, vouching for it can lose settled trades."
+              + " If it was not, add --disk-is-current");
+    }
+    print(client.vouchForDisk().join(), "vouched for the disk of " + replica);
+    return true;
+  }
+}
