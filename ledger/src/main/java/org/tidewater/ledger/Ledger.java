@@ -134,9 +134,13 @@ public final class Ledger {
     return links;
   }
 
-  /** Whom a fresh read, or a child's SYNC, must ask first; null if the books here are fresh. */
-  public @Nullable LedgerName syncTarget(Tree tree) {
-    return trees.syncTarget(tree);
+  /**
+   * Whom a fresh read must ask first; null if the books here are fresh.
+   *
+   * @param asker the neighbour whose SYNC this is, or null for a read here
+   */
+  public @Nullable LedgerName syncTarget(Tree tree, @Nullable LedgerName asker) {
+    return trees.syncTarget(tree, asker);
   }
 
   public Balances balances(BalanceQuery query) {

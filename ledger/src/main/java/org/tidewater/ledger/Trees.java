@@ -91,11 +91,11 @@ final class Trees {
         .anyMatch(link -> link != null && link.neighbour().equals(neighbour));
   }
 
-  @Nullable LedgerName syncTarget(Tree tree) {
+  @Nullable LedgerName syncTarget(Tree tree, @Nullable LedgerName asker) {
     Relay relay = relays.get(tree);
     Link parent = relay == null ? null : relay.parent();
     if (relay != null && parent != null) {
-      return relay.hasRecordsWithParent() ? parent.neighbour() : null;
+      return relay.hasRecordsWithParent(asker) ? parent.neighbour() : null;
     }
     return venues.get(tree) instanceof SecuritiesVenue root && root.awaitsDecision()
         ? context.config().otherRoot()

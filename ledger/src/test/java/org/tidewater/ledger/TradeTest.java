@@ -150,7 +150,8 @@ class TradeTest {
     net.pass(120_000);
     assertThat(buyer.now().isOverdue(net.nowMillis)).isTrue();
     assertThat(net.health("M").overdueLocks()).isEqualTo(2);
-    assertThat(net.ledgers.get("M").syncTarget(Tree.SECURITIES)).isEqualTo(new LedgerName("C"));
+    assertThat(net.ledgers.get("M").syncTarget(Tree.SECURITIES, null))
+        .isEqualTo(new LedgerName("C"));
 
     net.release();
     assertThat(List.of(seller.status(), buyer.status())).containsOnly(Status.SETTLED);
@@ -237,14 +238,53 @@ class TradeTest {
             TestNetwork.answer(
                 net.sell("alpha", 7, 300, Scope.internal(0)).ticket(), Scope.internal(1), 0));
     net.run();
-    assertThat(net.ledgers.get("fund2").syncTarget(Tree.CASH)).isEqualTo(new LedgerName("alpha"));
-    assertThat(net.ledgers.get("alpha").syncTarget(Tree.CASH)).isNull();
+    assertThat(net.ledgers.get("fund2").syncTarget(Tree.CASH, null))
+        .isEqualTo(new LedgerName("alpha"));
+    assertThat(net.ledgers.get("alpha").syncTarget(Tree.CASH, null)).isNull();
 
     net.release();
     assertThat(List.of(betweenFunds.status(), withOwner.status())).containsOnly(Status.SETTLED);
     assertThat(net.balance("fund2", SHARE)).isEqualTo(12);
     assertThat(net.hops)
         .allMatch(hop -> hop.from().startsWith("fund") || hop.to().startsWith("fund"));
+  }
+
+  @Test
+  void aFundsReadDuringAnInternalTradeSendsNoSyncOutsideEvenIfItsOwnerIsBusy() {
+    Ledger owner = net.ledgers.get("alpha");
+    net.fund("fund1", SHARE, 5);
+    net.sell("alpha", 1, 1);
+    net.sell("fund1", 5, 200, Scope.internal(1));
+    net.run();
+    assertThat(owner.syncTarget(Tree.CASH, null)).isEqualTo(new LedgerName("bank1"));
+    assertThat(owner.syncTarget(Tree.CASH, new LedgerName("fund1"))).isNull();
+
+    net.sell("fund1", 5, 200);
+    net.run();
+    assertThat(owner.syncTarget(Tree.CASH, new LedgerName("fund1")))
+        .isEqualTo(new LedgerName("bank1"));
+  }
+
+  @Test
+  void retriesNearTheDeadlineNeverShareACutOff() {
+    net.hold(hop -> hop.message() instanceof Message.Watermark);
+    net.pass(3_000);
+    net.buy(
+        "beta",
+        net.instruct(
+            "alpha",
+            new Order.Settle(
+                Side.DELIVER,
+                TestNetwork.split(SHARE, 1),
+                TestNetwork.split(EURO, 1),
+                net.in(10_000),
+                Scope.NETWORK,
+                0,
+                null)));
+    net.pass(1_000);
+    assertThat(net.hops.stream().filter(hop -> hop.toString().equals("C>bank1 Ready")))
+        .hasSizeGreaterThan(3)
+        .doesNotHaveDuplicates();
   }
 
   @Test

@@ -16,6 +16,9 @@ final class Child implements Holder {
   final Set<HashLock> expects = new LinkedHashSet<>();
   int locks;
 
+  /** How many of its records were passed on to this ledger's parent. */
+  int withParent;
+
   Child(Link link, Account omnibus) {
     this.link = link;
     this.omnibus = omnibus;

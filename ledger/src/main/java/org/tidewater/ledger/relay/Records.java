@@ -71,9 +71,11 @@ final class Records {
   }
 
   private void count(HashLock hash, Passed record, int change) {
-    withParent += goesToParent.test(record.terms) ? change : 0;
+    int changeAbove = goesToParent.test(record.terms) ? change : 0;
+    withParent += changeAbove;
     expects += record.cutoff == null ? change : 0;
     if (record.holder instanceof Child child) {
+      child.withParent += changeAbove;
       if (record.cutoff != null) {
         child.locks += change;
       } else if (change > 0) {

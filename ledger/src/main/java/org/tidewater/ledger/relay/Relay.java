@@ -267,9 +267,13 @@ public final class Relay {
     return gate.isParentCongested();
   }
 
-  /** Rule 11: with nothing open at the parent, no settlement can be on its way here. */
-  public boolean hasRecordsWithParent() {
-    return records.anyWithParent();
+  /**
+   * Rule 11: with nothing open at the parent, no settlement can be on its way here. For a child's
+   * SYNC only that child's records count, so an internal trade causes no SYNC outside.
+   */
+  public boolean hasRecordsWithParent(@Nullable LedgerName asker) {
+    Child child = asker == null ? null : children.get(asker);
+    return child == null ? records.anyWithParent() : child.withParent > 0;
   }
 
   public long rungMillis(Cutoff cutoff) {

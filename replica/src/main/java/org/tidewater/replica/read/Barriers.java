@@ -9,8 +9,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.liquidity.Waiter;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.consensus.RaftGroup;
@@ -47,7 +49,7 @@ public final class Barriers {
 
   /** Runs {@code fresh} when the books here are, or never. */
   public void read(Set<Tree> trees, Runnable fresh) {
-    await(trees, readQuota, fresh);
+    await(trees, null, readQuota, fresh);
   }
 
   public void receive(LinkEnd from, int replica, LinkFrame.Sync sync) {
@@ -57,6 +59,7 @@ public final class Barriers {
     if (branch == null || !asker.equals(branch.parent())) {
       await(
           EnumSet.of(sync.tree()),
+          asker,
           syncQuotas.computeIfAbsent(asker, _ -> new Waiter.Quota(MAX_SYNCS_OF_A_CHILD)),
           () -> from.reply(replica, new LinkFrame.Synced(sync.nonce(), from.link().sent())));
     }
@@ -66,9 +69,10 @@ public final class Barriers {
     rounds.values().forEach(tree -> tree.receive(from, answer));
   }
 
-  private void await(Set<Tree> trees, Waiter.Quota quota, Runnable reply) {
+  private void await(
+      Set<Tree> trees, @Nullable LedgerName asker, Waiter.Quota quota, Runnable reply) {
     if (!quota.isSpent()) {
-      arrived.add(new Waiter(trees, quota, reply));
+      arrived.add(new Waiter(trees, asker, quota, reply));
     }
   }
 
@@ -94,7 +98,7 @@ public final class Barriers {
   private void askAbove(Waiter waiter) {
     for (Tree tree : Tree.values()) {
       boolean relevant = waiter.covers(tree) && ledger.config().branch(tree) != null;
-      LedgerName target = relevant ? ledger.syncTarget(tree) : null;
+      LedgerName target = relevant ? ledger.syncTarget(tree, waiter.asker()) : null;
       if (target != null) {
         rounds
             .computeIfAbsent(

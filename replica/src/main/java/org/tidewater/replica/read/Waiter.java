@@ -1,6 +1,8 @@
 package org.tidewater.replica.read;
 
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 
 /** A read or a child's SYNC, waiting for this ledger to be fresh in some trees. */
@@ -19,6 +21,7 @@ final class Waiter {
   }
 
   private final Set<Tree> trees;
+  private final @Nullable LedgerName asker;
   private final Quota quota;
   private final Runnable reply;
 
@@ -27,11 +30,17 @@ final class Waiter {
 
   private boolean abandoned;
 
-  Waiter(Set<Tree> trees, Quota quota, Runnable reply) {
+  Waiter(Set<Tree> trees, @Nullable LedgerName asker, Quota quota, Runnable reply) {
     this.trees = trees;
+    this.asker = asker;
     this.quota = quota;
     this.reply = reply;
     quota.left--;
+  }
+
+  /** The neighbour whose SYNC this is, or null for a read. */
+  @Nullable LedgerName asker() {
+    return asker;
   }
 
   boolean covers(Tree tree) {
