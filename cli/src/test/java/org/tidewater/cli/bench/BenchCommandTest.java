@@ -7,9 +7,19 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.cli.Tidewater;
+import org.tidewater.harness.generate.Instruments;
+import org.tidewater.harness.generate.Networks;
+import org.tidewater.harness.workload.Account;
+import org.tidewater.harness.workload.Holding;
+import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Workload;
+import org.tidewater.harness.workload.WorkloadFiles;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
 
 class BenchCommandTest {
   @TempDir Path folder;
@@ -63,6 +73,28 @@ class BenchCommandTest {
     assertThat(out.resolve("omnibus.csv")).content().contains("csd,keeper,US0378331005,43");
     assertThat(out).isDirectoryNotContaining(Files::isDirectory);
     assertThat(ProcessHandle.current().descendants()).isEmpty();
+  }
+
+  @Test
+  void settlesAfterARootsLeaderIsKilled() throws IOException {
+    Account seller = new Account(new LedgerName("alder"), "desk");
+    Account buyer = new Account(new LedgerName("birch"), "desk");
+    Asset isin = Instruments.isin(1);
+    Asset cash = Instruments.CURRENCY;
+    WorkloadFiles.write(
+        new Workload(
+            Networks.tiny(),
+            List.of(new Holding(seller, isin, 1), new Holding(buyer, cash, 1)),
+            List.of(new Trade("late", 0, 5_000, seller, buyer, isin, 1, cash, 1, 120_000))),
+        folder);
+    String path = folder.toString();
+
+    int exit = run("bench", "--workload", path, "--out", path, "--faults", "1", "--warm-up", "0");
+
+    assertThat(exit).as(printed.toString()).isZero();
+    assertThat(printed.toString())
+        .containsPattern("killing .*, the leader of (meridian-csd|caldera-reserve)")
+        .contains("Settled:  1 of 1 trades");
   }
 
   @Test
