@@ -12,8 +12,12 @@ import picocli.CommandLine.Option;
 
 /** A command that starts one instruction under a reference. */
 abstract class InstructingCommand extends LedgerCommand {
+  /** Where shared options stand in the help. */
+  static final int AFTER_TERMS = 50;
+
   @Option(
       names = "--reference",
+      order = AFTER_TERMS,
       paramLabel = "TEXT",
       description =
           "Your name for it, which makes running the command again safe (default: a new one).")

@@ -30,6 +30,7 @@ abstract class SettlingCommand extends InstructingCommand {
 
   @Option(
       names = "--deadline",
+      order = AFTER_TERMS,
       paramLabel = "TIME",
       description =
           "Such as 2030-01-31T17:00:00Z, or from now: 30s, 10m, 2h, 1d (default: the ticket's, or 1h).")
@@ -37,24 +38,30 @@ abstract class SettlingCommand extends InstructingCommand {
 
   @Option(
       names = "--ticket",
+      order = AFTER_TERMS,
       paramLabel = "TICKET",
       description = "The other party's ticket, which a buyer or a payer needs.")
   @Nullable String ticket;
 
   @Option(
       names = "--priority",
+      order = AFTER_TERMS,
       paramLabel = "0-9",
       description = "When funds are short, higher goes first.")
   @Nullable Integer priority;
 
   @Option(
       names = "--internal",
+      order = AFTER_TERMS,
       paramLabel = "STEPS",
       description =
           "Inside one institution: how many ledgers up the lowest one over both parties is.")
   @Nullable Integer internal;
 
-  @Option(names = "--wait", description = "Waits for the outcome, and fails unless it is settled.")
+  @Option(
+      names = "--wait",
+      order = AFTER_TERMS,
+      description = "Waits for the outcome, and fails unless it is settled.")
   private boolean waits;
 
   /** Sends the instruction that has the given deadline. */

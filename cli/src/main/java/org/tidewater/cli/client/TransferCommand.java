@@ -8,6 +8,7 @@ import org.tidewater.api.text.AssetCodes;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.api.text.Times;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.server.translate.Fields;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,8 +38,9 @@ public final class TransferCommand extends SettlingCommand {
       throw misuse(
           "give --to as the receiver, or --from as the payer; between two accounts of one ledger, use move");
     }
-    Asset asset = AssetCodes.parse(quantity.asset);
-    long units = Decimals.parse(asset, quantity.amount).units();
+    Asset asset = Fields.required("asset", quantity.asset, AssetCodes::parse);
+    long units =
+        Fields.required("amount", quantity.amount, text -> Decimals.parse(asset, text)).units();
     return settle(
         client,
         deadline -> {

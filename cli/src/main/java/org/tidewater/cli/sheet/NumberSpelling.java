@@ -30,6 +30,9 @@ final class NumberSpelling {
 
   /** Notes the decimal mark, if this number can be read in only one way. */
   void observe(String text) {
+    if (isWhole(text)) {
+      return;
+    }
     List<DecimalMark> fitting = fitting(text);
     if (fitting.size() == 1) {
       seen.add(fitting.getFirst());
@@ -38,9 +41,12 @@ final class NumberSpelling {
 
   /** Plain digits with an optional point. {@code scale} is the asset's. */
   String plain(String text, int scale, char separator) {
+    if (isWhole(text)) {
+      return text;
+    }
     List<DecimalMark> fitting =
         chosen == null ? fitting(text) : fitting(text).stream().filter(chosen::equals).toList();
-    if (EXPONENT.matcher(text).find()) {
+    if (fitting.isEmpty() && EXPONENT.matcher(text).find()) {
       throw new IllegalArgumentException(
           "a spreadsheet drops digits when it writes an exponent; format the column as plain numbers");
     }
@@ -68,6 +74,10 @@ final class NumberSpelling {
     }
     throw new IllegalArgumentException(
         "this could be thousands or decimals; say which mark is decimal with --decimal-mark point or comma");
+  }
+
+  private static boolean isWhole(String text) {
+    return text.chars().allMatch(c -> c >= '0' && c <= '9');
   }
 
   private static List<DecimalMark> fitting(String text) {

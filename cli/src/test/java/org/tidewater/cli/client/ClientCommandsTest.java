@@ -1,0 +1,205 @@
+package org.tidewater.cli.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.api.client.ClientProfile;
+import org.tidewater.api.json.BalancePage;
+import org.tidewater.api.json.InstructionState;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Receipt;
+import org.tidewater.cli.Tidewater;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.protocol.value.LedgerName;
+
+/** Every client command, against real replicas in their own processes. */
+@Timeout(300)
+class ClientCommandsTest {
+  private static final String ISIN = "XS0000000017";
+  private static final String TERMS =
+      " --isin " + ISIN + " --quantity 100 --amount 2500.00 --currency USD";
+
+  private record Run(int exitCode, String out, String err) {}
+
+  @TempDir static Path folder;
+
+  @BeforeAll
+  static void start() throws IOException {
+    Path shape =
+        Files.writeString(
+            folder.resolve("ledgers.csv"),
+            """
+            name,kind,securities_parent,cash_parent
+            meridian,depository,,
+            caldera,central-bank,,
+            alder,institution,meridian,caldera
+            birch,institution,meridian,caldera
+            """);
+    succeed("up --network", shape.toString());
+  }
+
+  @AfterAll
+  static void stop() {
+    succeed("down");
+  }
+
+  @Test
+  void aTradeSettlesIntoABlock() {
+    succeed("open --ledger birch block/a block/b");
+    String sell =
+        "instruct --ledger alder --reference sale --side sell --account growth/equities" + TERMS;
+    String ticket = ticket(sell);
+    assertThat(succeed(sell)).contains("sent before", ticket);
+    String buy =
+        "instruct --ledger birch --side buy --allocate block/a=60 --allocate block/b=40 --cash-account growth/equities"
+            + " --wait --ticket "
+            + ticket;
+    assertThat(fail(buy + TERMS.replace("2500", "2400"))).contains("amount:", "ticket_mismatch");
+
+    assertThat(succeed(buy + TERMS)).endsWith("settled\n");
+
+    assertThat(succeed("balances --ledger birch block"))
+        .isEqualTo(
+            """
+            ACCOUNT           ASSET         BALANCE  LOCKED  AVAILABLE
+            block/a           XS0000000017       60       0         60
+            block/b           XS0000000017       40       0         40
+            (total of block)  XS0000000017      100       0        100
+            """);
+    assertThat(balance("alder", "growth", ISIN)).isEqualTo("9900");
+    assertThat(succeed("lookup --ledger alder sale"))
+        .startsWith("sale  settled")
+        .contains("2500.00");
+    assertThat(fail("cancel --ledger alder sale")).contains("not cancelled");
+  }
+
+  @Test
+  void cashIsIssuedPaidMovedAndRedeemed() {
+    succeed("open --ledger caldera mint");
+    succeed("open --ledger alder yen/in yen/out");
+    succeed("issue --ledger caldera --account mint --asset JPY --amount 1000");
+    String ticket = ticket("transfer --ledger alder --to yen/in --asset JPY --amount 700");
+
+    succeed(
+        "transfer --ledger caldera --from mint --asset JPY --amount 700 --wait --ticket", ticket);
+    assertThat(balance("alder", "yen/in", "JPY")).isEqualTo("700");
+    succeed("move --ledger alder --from yen/in --to yen/out --asset JPY --amount 200");
+    assertThat(fail("redeem --ledger caldera --account mint --asset JPY --amount 301"))
+        .contains("insufficient_balance");
+    succeed("redeem --ledger caldera --account mint --asset JPY --amount 250");
+
+    assertThat(balance("alder", "yen/out", "JPY")).isEqualTo("200");
+    assertThat(balance("caldera", "@alder", "JPY")).isEqualTo("700");
+    assertThat(balance("caldera", "mint", "JPY")).isEqualTo("50");
+  }
+
+  @Test
+  void aTradeInsideOneLedgerSettles() {
+    succeed("open --ledger birch inside");
+    String ticket =
+        ticket(
+            "instruct --ledger birch --internal 0 --side sell --account income/equities" + TERMS);
+
+    succeed(
+        "instruct --ledger birch --internal 0 --side buy --account inside --cash-account growth/equities --wait --ticket "
+            + ticket
+            + TERMS);
+
+    assertThat(balance("birch", "inside", ISIN)).isEqualTo("100");
+  }
+
+  @Test
+  void aFileIsSentAgainWithoutHarm() throws IOException {
+    String rows =
+        """
+        reference,side,isin,quantity,amount,currency,deadline,securities_account
+        too big,sell,XS0000000017,999999,1.00,USD,TIME,income/equities
+        nowhere,sell,XS0000000017,1,1.00,USD,TIME,closed
+        """
+            .replace("TIME", Instant.now().plusSeconds(3_600).toString());
+    Path bad = Files.writeString(folder.resolve("bad.csv"), rows.replace(",1,", ",1.5,"));
+    Path good = Files.writeString(folder.resolve("good.csv"), rows);
+    assertThat(fail("instruct --ledger alder", bad.toString())).contains("row 3, quantity");
+    assertThat(fail("lookup --ledger alder", "too big")).contains("unknown_reference");
+    assertThat(succeed("instruct --check", good.toString()))
+        .hasLineCount(2)
+        .startsWith("{\"reference\":\"too big\",\"side\":\"deliver\"");
+
+    assertThat(fail("instruct --ledger alder", good.toString()))
+        .contains("too big  short  ticket", "row 3, securities_account", "1 accepted, 1 refused");
+    assertThat(fail("instruct --ledger alder", good.toString()))
+        .contains("too big  short  (sent before)");
+
+    long event =
+        Json.MAPPER
+            .readValue(succeed("cancel --json --ledger alder", "too big"), InstructionState.class)
+            .event();
+    assertThat(succeed("follow --ledger alder --count 1 --after " + (event - 1)))
+        .endsWith("too big  cancelled\n");
+  }
+
+  @Test
+  void aProfileReachesItsOwnLedgerOnly() throws IOException {
+    NetworkFolder network = new NetworkFolder(folder.resolve("network"));
+    ClientProfile alder = network.readProfile(new LedgerName("alder"));
+    ClientProfile birch = network.readProfile(new LedgerName("birch"));
+    Path file = folder.resolve("profile.json");
+
+    alder.write(file);
+    assertThat(succeed("clear-alarms --replica 2 --profile", file.toString())).contains("no alarm");
+    new ClientProfile("birch", birch.addresses(), birch.caFile(), alder.token()).write(file);
+    assertThat(fail("balances --profile", file.toString())).contains("unauthenticated");
+    assertThat(fail("balances --ledger cedar")).contains("no ledger cedar");
+  }
+
+  private static String balance(String ledger, String account, String asset) {
+    String page = succeed("balances --json --ledger " + ledger + " --asset " + asset, account);
+    return Json.MAPPER.readValue(page, BalancePage.class).totals().getFirst().balance();
+  }
+
+  private static String ticket(String command) {
+    return Json.MAPPER.readValue(succeed(command + " --json"), Receipt.class).ticket();
+  }
+
+  private static String succeed(String command, String... more) {
+    Run run = run(command, more);
+    assertThat(run.exitCode).as("%s: %s", command, run).isZero();
+    return run.out;
+  }
+
+  private static String fail(String command, String... more) {
+    Run run = run(command, more);
+    assertThat(run.exitCode).as("%s: %s", command, run).isOne();
+    return run.out + run.err;
+  }
+
+  private static Run run(String command, String... more) {
+    String[] arguments =
+        Stream.of(
+                command.split(" ", -1),
+                more,
+                new String[] {"--dir", folder.resolve("network").toString()})
+            .flatMap(Arrays::stream)
+            .toArray(String[]::new);
+    StringWriter out = new StringWriter();
+    StringWriter err = new StringWriter();
+    int exitCode =
+        Tidewater.commandLine()
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(err))
+            .execute(arguments);
+    return new Run(exitCode, out.toString(), err.toString());
+  }
+}
