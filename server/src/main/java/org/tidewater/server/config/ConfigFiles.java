@@ -2,6 +2,7 @@ package org.tidewater.server.config;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -40,20 +41,14 @@ import tools.jackson.databind.ser.std.ToStringSerializer;
  */
 public final class ConfigFiles {
   private static final long MAX_BYTES = 64 << 20;
-  private static final Map<String, Record> NODE_DEFAULTS =
+  private static final Map<String, Record> DEFAULTS =
       Map.of("ladder", Ladder.DEFAULT, "limits", Limits.DEFAULT, "tuning", Tuning.DEFAULT);
   private static final JsonMapper JSON = mapper();
 
   private ConfigFiles() {}
 
-  /** Any part of the ladder, the limits and the tuning may be left out, and has its default. */
   public static NodeConfig readNode(Path file) throws IOException {
-    return read(file, NodeConfig.class, NodeConfig.VERSION, NODE_DEFAULTS);
-  }
-
-  public static <T extends Record> T read(Path file, Class<T> type, int version)
-      throws IOException {
-    return read(file, type, version, Map.of());
+    return read(file, NodeConfig.class, NodeConfig.VERSION);
   }
 
   public static String toJson(Record value) {
@@ -62,7 +57,8 @@ public final class ConfigFiles {
     return JSON.writeValueAsString(tree) + "\n";
   }
 
-  private static <T> T read(Path file, Class<T> type, int version, Map<String, Record> defaults)
+  /** Any part of a ladder, limits or tuning may be left out, and has its default. */
+  public static <T extends Record> T read(Path file, Class<T> type, int version)
       throws IOException {
     if (Files.isDirectory(file) || Files.size(file) > MAX_BYTES) {
       throw new ConfigException(file, "expected a JSON file of at most 64 MiB", null);
@@ -73,7 +69,12 @@ public final class ConfigFiles {
         throw new ConfigException(file, "version: this release reads version " + version, null);
       }
       dropNulls(root);
-      defaults.forEach((name, value) -> fillIn(root, name, JSON.valueToTree(value)));
+      for (RecordComponent component : type.getRecordComponents()) {
+        Record defaults = DEFAULTS.get(component.getName());
+        if (defaults != null) {
+          fillIn(root, component.getName(), JSON.valueToTree(defaults));
+        }
+      }
       return JSON.treeToValue(root, type);
     } catch (JacksonException e) {
       throw new ConfigException(file, describe(e), e);

@@ -1,7 +1,9 @@
 package org.tidewater.server.config;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
@@ -26,6 +28,11 @@ public record LedgerEntry(
     @Nullable LedgerName otherRoot,
     List<HostId> replicas,
     Map<LedgerName, List<HostId>> neighbours) {
+
+  public LedgerEntry {
+    replicas = List.copyOf(replicas);
+    neighbours = Collections.unmodifiableMap(new TreeMap<>(neighbours));
+  }
 
   ReplicaConfig toReplicaConfig(Ladder ladder, Limits limits) {
     LedgerConfig ledger = new LedgerConfig(name, role, securities, cash, otherRoot, ladder, limits);

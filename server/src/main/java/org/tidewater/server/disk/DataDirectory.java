@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -14,6 +15,8 @@ import org.tidewater.replica.port.HostId;
 
 /** A process's data: one folder for each host, under a lock that ends with the process. */
 public final class DataDirectory implements Closeable {
+  private static final String DRAFT = ".draft";
+
   private final Path path;
   private final FileChannel lockFile;
 
@@ -37,6 +40,20 @@ public final class DataDirectory implements Closeable {
     Path folder = path.resolve(host.value()).toAbsolutePath();
     createDurably(folder);
     return new FileDisk(folder);
+  }
+
+  /** Durably writes a file beside the hosts' folders, unless it is there already. */
+  public Path writeOnce(String name, String text) throws IOException {
+    if (!Files.exists(path.resolve(name))) {
+      Disk disk = new FileDisk(path);
+      disk.delete(DRAFT);
+      try (Disk.File draft = disk.open(DRAFT)) {
+        draft.write(0, StandardCharsets.UTF_8.encode(text));
+        draft.sync();
+      }
+      disk.rename(DRAFT, name);
+    }
+    return path.resolve(name);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.CredentialList;
+import org.tidewater.server.config.FixedSettings;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.disk.DataDirectory;
@@ -35,6 +36,8 @@ public final class Node implements AutoCloseable {
     Node node = new Node(DataDirectory.lock(folder.resolve(config.dataDirectory())));
     try {
       for (LoopConfig loop : config.loops()) {
+        FixedSettings fixed = FixedSettings.of(config, loop);
+        fixed.checkAgainst(node.data.writeOnce(loop.host() + ".json", ConfigFiles.toJson(fixed)));
         node.hosts.add(new RunningHost(config, loop, tls, node.data.disk(loop.host()), onHalt));
       }
       for (RunningHost host : node.hosts) {

@@ -15,10 +15,11 @@ import org.tidewater.replica.port.Disk;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.port.Ports;
-import org.tidewater.server.config.Address;
 import org.tidewater.server.config.CredentialList;
+import org.tidewater.server.config.FixedSettings;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
+import org.tidewater.server.config.OperatorConfig;
 import org.tidewater.server.http.HttpApi;
 import org.tidewater.server.loop.BackgroundThreads;
 import org.tidewater.server.loop.EventLoop;
@@ -26,6 +27,7 @@ import org.tidewater.server.loop.SystemClock;
 import org.tidewater.server.loop.SystemRandomness;
 import org.tidewater.server.metrics.AlarmLog;
 import org.tidewater.server.metrics.Metrics;
+import org.tidewater.server.peer.Peer;
 import org.tidewater.server.peer.PeerNetwork;
 import org.tidewater.server.tls.NodeTls;
 
@@ -51,13 +53,22 @@ final class RunningHost implements AutoCloseable {
     hostConfig = node.hostConfig(config);
     loop = new EventLoop(id.value(), clock, onHalt);
     background = new BackgroundThreads(id + "-background", loop.executor(), onHalt);
-    Map<HostId, Address> peers = new HashMap<>();
-    node.operators().values().forEach(operator -> peers.putAll(operator.hosts()));
-    peers.remove(id);
-    network = new PeerNetwork(id, peers, loop, tls);
+    network = new PeerNetwork(id, peers(node, config), loop, tls);
     Ports ports =
         new Ports(clock, network, disk, new SystemRandomness(), background, new Log(onHalt));
     recovery = loop.executor().submit(() -> Host.open(hostConfig, ports));
+  }
+
+  private static Map<HostId, Peer> peers(NodeConfig node, LoopConfig loop) {
+    FixedSettings fixed = FixedSettings.of(node, loop);
+    Map<HostId, Peer> peers = new HashMap<>();
+    for (OperatorConfig operator : node.operators().values()) {
+      operator
+          .hosts()
+          .forEach((host, address) -> peers.put(host, new Peer(address, fixed.digestFor(host))));
+    }
+    peers.remove(loop.host());
+    return peers;
   }
 
   /** Waits for recovery, and opens both ports. */

@@ -2,11 +2,10 @@ package org.tidewater.server.peer;
 
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.port.HostId;
 
 /** The first frame on a connection: which host dials, and which it means to reach. */
-record Hello(HostId from, HostId to) {
+record Hello(HostId from, HostId to, String settingsDigest) {
   private static final int VERSION = 1;
 
   byte[] encode() {
@@ -14,15 +13,13 @@ record Hello(HostId from, HostId to) {
     out.writeByte(VERSION);
     out.writeString(from.value());
     out.writeString(to.value());
+    out.writeString(settingsDigest);
     return out.toArray();
   }
 
   static Hello decode(byte[] frame) {
     ByteReader in = new ByteReader(frame);
-    int version = in.readByte();
-    if (version != VERSION) {
-      throw new MalformedException("peer protocol version " + version + " is not " + VERSION);
-    }
-    return new Hello(new HostId(in.readString()), new HostId(in.readString()));
+    in.expectVersion(VERSION, "peer protocol");
+    return new Hello(new HostId(in.readString()), new HostId(in.readString()), in.readString());
   }
 }

@@ -14,21 +14,20 @@ import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.port.HostId;
-import org.tidewater.server.tls.NodeTls;
 
 /** The receiving end of one connection. It passes nothing on until it knows who is speaking. */
 final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
   static final long HEARTBEAT_MILLIS = 1_000;
 
   private final PeerNetwork network;
-  private final NodeTls tls;
+
   private final BiConsumer<HostId, byte[]> receiver;
   private @Nullable HostId from;
   private boolean refused;
 
-  Inbound(PeerNetwork network, NodeTls tls, BiConsumer<HostId, byte[]> receiver) {
+  Inbound(PeerNetwork network, BiConsumer<HostId, byte[]> receiver) {
     this.network = network;
-    this.tls = tls;
+
     this.receiver = receiver;
   }
 
@@ -46,11 +45,12 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void identify(ChannelHandlerContext context, Hello hello) {
     SSLSession session = context.pipeline().get(SslHandler.class).engine().getSession();
-    if (!tls.speaksFor(session, hello.from()) || !network.admit(hello, context.channel())) {
-      // The names stay out of the log: they are a stranger's text, and may be a non-neighbour's.
-      refuse(context, "its operator may not connect those two hosts");
+    String objection = network.objection(hello, session);
+    if (objection != null) {
+      refuse(context, objection);
       return;
     }
+    network.admit(hello, context.channel());
     from = hello.from();
     IdleStateHandler timer = new IdleStateHandler(0, HEARTBEAT_MILLIS, 0, TimeUnit.MILLISECONDS);
     context.pipeline().addBefore(context.name(), null, timer);

@@ -6,8 +6,11 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.function.BiConsumer;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tidewater.replica.port.HostId;
@@ -27,18 +30,22 @@ public final class PeerNetwork implements Network {
   private final HostId self;
   private final EventLoop loop;
   private final NodeTls tls;
+  private final Map<HostId, Peer> peers;
   private final Map<HostId, Outbound> outbound = new HashMap<>();
   private final Map<HostId, Channel> inbound = new HashMap<>();
   private final SequencedSet<Channel> unidentified = new LinkedHashSet<>();
   private long refusedConnections;
 
   /** Talks to {@code peers} and to nobody else. */
-  public PeerNetwork(HostId self, Map<HostId, Address> peers, EventLoop loop, NodeTls tls) {
+  public PeerNetwork(HostId self, Map<HostId, Peer> peers, EventLoop loop, NodeTls tls) {
     this.self = self;
     this.loop = loop;
     this.tls = tls;
-    peers.forEach((host, address) ->
-        outbound.put(host, new Outbound(new Hello(self, host), address, loop, tls)));
+    this.peers = Map.copyOf(peers);
+    peers.forEach((host, peer) ->
+        outbound.put(
+            host,
+            new Outbound(new Hello(self, host, peer.settingsDigest()), peer.address(), loop, tls)));
   }
 
   /** Hands each packet to {@code receiver}, with the host that its connection proved to be. */
@@ -77,22 +84,29 @@ public final class PeerNetwork implements Network {
         .pipeline()
         .addLast(tls.accepting().newHandler(channel.alloc()))
         .addLast(new LengthFieldBasedFrameDecoder(header + MAX_PACKET_BYTES, 0, header, 0, header))
-        .addLast(new Inbound(this, tls, receiver));
+        .addLast(new Inbound(this, receiver));
   }
 
-  /** Takes an authenticated connection as the only one from its host, if that host is a peer. */
-  boolean admit(Hello hello, Channel channel) {
-    Outbound reverse = outbound.get(hello.from());
-    if (reverse == null || !hello.to().equals(self)) {
-      return false;
+  /** Why a connection that greets like this must be refused, or null if it need not be. */
+  @Nullable String objection(Hello hello, SSLSession session) {
+    Peer peer = peers.get(hello.from());
+    if (peer == null || !hello.to().equals(self) || !tls.speaksFor(session, hello.from())) {
+      // The names stay out of the log: they are a stranger's text, and may be a non-neighbour's.
+      return "its operator may not connect those two hosts";
     }
+    return hello.settingsDigest().equals(peer.settingsDigest())
+        ? null
+        : hello.from() + " is configured with another ladder, other limits or other ledgers";
+  }
+
+  /** Takes an authenticated connection as the only one from its host. */
+  void admit(Hello hello, Channel channel) {
     unidentified.remove(channel);
     Channel earlier = inbound.put(hello.from(), channel);
     if (earlier != null) {
       var _ = earlier.close();
     }
-    reverse.peerIsBack();
-    return true;
+    Objects.requireNonNull(outbound.get(hello.from())).peerIsBack();
   }
 
   boolean isCurrent(HostId from, Channel channel) {

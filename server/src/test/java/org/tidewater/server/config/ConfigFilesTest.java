@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.replica.port.HostId;
 
 class ConfigFilesTest {
   @TempDir Path folder;
@@ -70,6 +71,27 @@ class ConfigFilesTest {
 
     assertThatThrownBy(() -> read(text.replace(loop, loop + "," + second)))
         .hasMessageContaining("harbor: two of its replicas would share this process");
+  }
+
+  @Test
+  void limitsAreFixedForADiskAndBetweenReplicasButAreNoNeighboursBusiness() throws IOException {
+    FixedSettings first = fixed(Examples.CUSTODIAN);
+    FixedSettings changed =
+        fixed(
+            Examples.CUSTODIAN.replace("\"ladder\"", "\"limits\": {\"accounts\": 9}, \"ladder\""));
+    Path recorded = Files.writeString(folder.resolve("harbor-0.json"), ConfigFiles.toJson(first));
+    HostId replica = new HostId("harbor-1");
+    HostId neighbour = new HostId("alder-1");
+
+    first.checkAgainst(recorded);
+    assertThatThrownBy(() -> changed.checkAgainst(recorded)).hasMessageContaining("limits: ");
+    assertThat(changed.digestFor(replica)).isNotEqualTo(first.digestFor(replica));
+    assertThat(changed.digestFor(neighbour)).isEqualTo(first.digestFor(neighbour));
+  }
+
+  private FixedSettings fixed(String text) throws IOException {
+    NodeConfig config = read(text);
+    return FixedSettings.of(config, config.loops().getFirst());
   }
 
   private NodeConfig read(String text) throws IOException {

@@ -46,6 +46,7 @@ import org.tidewater.server.tls.NodeTls;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PeerNetworkTest {
   private static final List<String> LOOPBACK = List.of("127.0.0.1");
+  private static final String SETTINGS = "digest";
   private static final Authority HARBOR = new Authority("harbor");
   private static final Authority MERIDIAN = new Authority("meridian");
   private static final Authority ALDER = new Authority("alder");
@@ -54,6 +55,7 @@ class PeerNetworkTest {
   private final BlockingQueue<String> received = new LinkedBlockingQueue<>();
   private final List<EventLoop> loops = new ArrayList<>();
   private final List<Principal> authoritiesNamed = new ArrayList<>();
+  private String diallersSettings = SETTINGS;
   private NodeTls tls;
   private Address port;
   private Address unused;
@@ -103,6 +105,13 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aReplicaWithOtherSettingsIsRefused() throws Exception {
+    diallersSettings = "another digest";
+
+    assertRefused(HARBOR.issue(LOOPBACK), "harbor-1", "harbor-0");
+  }
+
+  @Test
   void aConnectionMeantForAnotherHostIsRefused() throws Exception {
     assertRefused(ALDER.issue(LOOPBACK), "alder-1", "harbor-2");
   }
@@ -136,7 +145,9 @@ class PeerNetworkTest {
 
     Sender(String to) {
       this.to = new HostId(to);
-      network = new PeerNetwork(new HostId("harbor-1"), Map.of(this.to, port), loop, tls);
+      network =
+          new PeerNetwork(
+              new HostId("harbor-1"), Map.of(this.to, new Peer(port, SETTINGS)), loop, tls);
     }
 
     void send(int bytes) {
@@ -154,11 +165,12 @@ class PeerNetworkTest {
   }
 
   private void startHost(String name) throws IOException {
-    Map<HostId, Address> peers =
+    Peer silent = new Peer(unused, SETTINGS);
+    Map<HostId, Peer> peers =
         Map.of(
-            new HostId("harbor-1"), unused,
-            new HostId("alder-1"), unused,
-            new HostId("meridian-0"), unused);
+            new HostId("harbor-1"), silent,
+            new HostId("alder-1"), silent,
+            new HostId("meridian-0"), silent);
     new PeerNetwork(new HostId(name), peers, newLoop(), tls)
         .listen(port, (from, packet) -> received.add(from + " sent " + packet.length + " bytes"));
   }
@@ -180,7 +192,7 @@ class PeerNetworkTest {
     try (Socket socket = context.getSocketFactory().createSocket(port.host(), port.port())) {
       try {
         DataOutputStream out = new DataOutputStream(socket.getOutputStream());
-        byte[] hello = new Hello(new HostId(from), new HostId(to)).encode();
+        byte[] hello = new Hello(new HostId(from), new HostId(to), diallersSettings).encode();
         for (byte[] frame : List.of(hello, "claim".getBytes(UTF_8))) {
           out.writeInt(frame.length);
           out.write(frame);
