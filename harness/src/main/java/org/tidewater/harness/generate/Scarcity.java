@@ -95,22 +95,29 @@ final class Scarcity {
   }
 
   /**
-   * The seller's only shares are promised to three buyers who never come, and then sold again. Half
-   * the sellers are still waiting for those shares when they promise them.
+   * The seller's only shares are promised to three buyers who never come, and then sold again. A
+   * third of the sellers hold the shares, a third are still waiting for them, and the last third
+   * are all one busy desk, which waits too.
    */
   Workload resale() {
+    Account desk = newAccount();
+    Lot deskLot = newLot();
     return every(
-        10,
+        15,
         at -> {
           Lot lot = newLot();
           Account holder = newAccount();
           draft.hold(new Position(holder, lot.isin()), lot.quantity());
           promiseAndResell(holder, lot, at);
-          Account awaiting = newAccount();
-          draft.fundedTrade(newAccount(), awaiting, lot, tight(at + random.nextInt(1_000)));
-          promiseAndResell(awaiting, lot, at);
+          buyPromiseAndResell(newAccount(), lot, at);
+          buyPromiseAndResell(desk, deskLot, at);
           draft.fundedTrade(newAccount(), newAccount(), newLot(), tight(at));
         });
+  }
+
+  private void buyPromiseAndResell(Account seller, Lot lot, long at) {
+    draft.fundedTrade(newAccount(), seller, lot, tight(at + random.nextInt(1_000)));
+    promiseAndResell(seller, lot, at);
   }
 
   private void promiseAndResell(Account seller, Lot lot, long at) {
