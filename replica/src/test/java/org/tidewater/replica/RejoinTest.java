@@ -119,6 +119,24 @@ class RejoinTest {
   }
 
   @Test
+  void aReplicaThatHearsNothingAfterInstallingACopyStillRunsItsTimers() {
+    first.paused = true;
+    Orders.write(rig, leader, "kept", 300);
+    first.paused = false;
+    first.backgroundHeld = true;
+    rig.run(1_000);
+    rig.drop = frame -> frame.touches(first);
+    rig.run(5_000);
+    first.backgroundHeld = false;
+    rig.run(1_000);
+    long installed = rig.nowMillis;
+    rig.run(1_000);
+
+    assertThat(Orders.has(first.replica().inspect(), "kept299")).isTrue();
+    assertThat(rig.sentSince(installed)).anyMatch(frame -> frame.from().equals(first));
+  }
+
+  @Test
   void withAPeerGoneARestartedReplicaWaitsForAnOperator() {
     Orders.write(rig, leader, "kept", 1);
     second.cutPower();

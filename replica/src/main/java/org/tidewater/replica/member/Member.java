@@ -165,7 +165,9 @@ public final class Member {
 
   /** Ends it, and returns when the next is due. */
   public long endTurn(long nowMillis) {
-    long due = stage == Stage.RUNNING ? raft.flush(nowMillis) : Long.MAX_VALUE;
+    // An install ends outside this replica's turn, so it keeps looking in until its node runs
+    // again.
+    long due = stage == Stage.RUNNING ? raft.flush(nowMillis) : nowMillis + PROBE_MILLIS;
     if (!rejoin.isVoting()) {
       if (nowMillis >= nextProbeMillis) {
         nextProbeMillis = nowMillis + PROBE_MILLIS;
