@@ -1,5 +1,7 @@
 package org.tidewater.api.client;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -7,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Batch;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.ItemResult;
@@ -26,13 +29,16 @@ final class BatchCall<T> {
   private final CompletableFuture<List<ItemResult<T>>> done = new CompletableFuture<>();
   private final long startedNanos = System.nanoTime();
   private final List<Integer> overloaded = new ArrayList<>();
+  private boolean answered;
 
   BatchCall(Session session, String path, List<?> items, ObjectReader reader) {
     this.session = session;
     this.path = path;
     this.items = List.copyOf(items);
     this.reader = reader;
-    ItemResult<T> unsent = new ItemResult<>(null, null);
+    ItemResult<T> unsent =
+        ItemResult.failed(
+            ApiError.of(ErrorCode.UNAVAILABLE, null, "not sent, because an earlier batch failed"));
     this.results = new ArrayList<>(Collections.nCopies(items.size(), unsent));
   }
 
@@ -64,16 +70,39 @@ final class BatchCall<T> {
               send(places, to);
             })
             .exceptionally(failure -> {
-              done.completeExceptionally(failure);
+              abandon(places.subList(from, to), failure);
               return null;
             });
   }
 
   private void keep(int place, ItemResult<T> result, Call<?> call) {
+    answered = true;
     ApiError error = result.error();
-    results.set(place, error == null ? result : ItemResult.failed(call.qualified(error)));
+    if (error == null) {
+      results.set(place, result);
+    } else {
+      refuse(place, call.qualified(error));
+    }
     if (error != null && error.code() == ErrorCode.OVERLOADED) {
       overloaded.add(place);
+    }
+  }
+
+  /** An item that is in doubt stays so, for the copy that went unanswered may yet arrive. */
+  private void refuse(int place, ApiError error) {
+    if (requireNonNull(results.get(place).error()).code() != ErrorCode.UNKNOWN_OUTCOME) {
+      results.set(place, ItemResult.failed(error));
+    }
+  }
+
+  /** Once some items have results, failing the whole call would hide what they changed. */
+  private void abandon(List<Integer> places, Throwable failure) {
+    ApiError error = ApiException.errorOf(failure);
+    if (answered && error != null) {
+      places.forEach(place -> refuse(place, error));
+      done.complete(Collections.unmodifiableList(results));
+    } else {
+      done.completeExceptionally(failure);
     }
   }
 

@@ -7,7 +7,7 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.replica.Replica;
 
 /** Who sent a request, and to which ledger. */
-record Caller(ServedLedger ledger, Credential credential) {
+record Caller(ServedLedger ledger, Credential credential, Quota quota) {
   Replica replica() {
     return ledger.replica();
   }

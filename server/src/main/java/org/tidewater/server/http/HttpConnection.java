@@ -20,8 +20,6 @@ import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
-import org.tidewater.api.json.ApiException;
-import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Wire;
 
 /** One connection's replies: in order, within a budget, and with heartbeats while they wait. */
@@ -74,12 +72,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     known = true;
     int weight = request.endpoint().isBulky() ? BULKY_WEIGHT : 1;
     // Reading stops at the budget, so only what had already arrived can reach twice that.
-    if (load + weight > 2 * BUDGET) {
-      throw new ApiException(
-          ErrorCode.OVERLOADED, null, "too many requests are waiting on this connection");
+    if (load + weight > 2 * BUDGET || request.caller().quota().isFull()) {
+      throw Quota.exceeded();
     }
     addLoad(weight - reply.weight());
-    reply.admit(request.caller().ledger(), weight);
+    reply.admit(request.caller(), weight);
   }
 
   /** Refuses a request after which the connection's bytes can no longer be trusted. */
@@ -107,10 +104,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     while (!waiting.isEmpty() && waiting.getFirst().response() != null) {
       Reply reply = waiting.removeFirst();
       ChannelFuture written =
-          send(requireNonNull(reply.response())).addListener(_ -> addLoad(-reply.weight()));
+          send(requireNonNull(reply.response()))
+              .addListener(_ -> {
+                reply.release();
+                addLoad(-reply.weight());
+              });
       if (reply.stream() != null) {
         ending = true;
-        waiting.clear();
+        dropWaiting();
         stream = reply.stream();
         stream.start(this);
       } else if (!reply.keepsAlive()) {
@@ -136,12 +137,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     idleCheck.cancel(false);
+    dropWaiting();
   }
 
   /** A failed handshake or a reset is the client's affair, and not worth a log line. */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     close();
+  }
+
+  private void dropWaiting() {
+    waiting.forEach(Reply::release);
+    waiting.clear();
   }
 
   private void addLoad(int change) {

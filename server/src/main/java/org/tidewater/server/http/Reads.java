@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.Done;
@@ -97,14 +98,7 @@ final class Reads {
   }
 
   static void balances(Request request, Reply reply) {
-    BalanceQuery query =
-        new BalanceQuery(
-            request.parameter("account", AccountPath::new),
-            request.choice("tree", Tree.values()),
-            request.parameter("asset", AssetCodes::parse),
-            (int) request.number("levels", 0, AccountPath.MAX_SEGMENTS, 1),
-            request.parameter("cursor", AccountPath::new),
-            request.pageSize());
+    BalanceQuery query = balanceQuery(request);
     Set<Tree> trees = EnumSet.allOf(Tree.class);
     trees.removeIf(tree -> !query.touches(tree));
     if (trees.isEmpty()) {
@@ -113,9 +107,11 @@ final class Reads {
     Consistency consistency =
         Objects.requireNonNullElse(
             request.choice("consistency", Consistency.values()), Consistency.FRESH);
-    Consumer<Answer<Balances>> done =
+    Function<Ledger, Optional<Balances>> read =
+        ledger -> request.caller().quota().spend(() -> ledger.balances(query));
+    Consumer<Answer<Optional<Balances>>> done =
         reply.onAnswer(balances -> {
-          switch (balances) {
+          switch (balances.orElseThrow(Quota::exceeded)) {
             case Balances.Page page -> reply.ok(LedgerViews.balances(page, consistency));
             case Balances.Refused(Refusal reason) ->
                 reply.fail(
@@ -124,8 +120,8 @@ final class Reads {
         });
     Replica replica = request.caller().replica();
     switch (consistency) {
-      case FRESH -> replica.readFresh(trees, ledger -> ledger.balances(query), done);
-      case AS_IT_STANDS -> done.accept(replica.readAsItStands(ledger -> ledger.balances(query)));
+      case FRESH -> replica.readFresh(trees, read, done);
+      case AS_IT_STANDS -> done.accept(replica.readAsItStands(read));
     }
   }
 
@@ -154,14 +150,25 @@ final class Reads {
     }
   }
 
+  private static BalanceQuery balanceQuery(Request request) {
+    return new BalanceQuery(
+        request.parameter("account", AccountPath::new),
+        request.choice("tree", Tree.values()),
+        request.parameter("asset", AssetCodes::parse),
+        (int) request.number("levels", 0, AccountPath.MAX_SEGMENTS, 1),
+        request.parameter("cursor", AccountPath::new),
+        request.pageSize());
+  }
+
   private static void readEvents(
       Caller caller, String field, long after, int limit, Reply reply, Consumer<Events> next) {
     caller
         .replica()
         .readFresh(
             NO_TREES,
-            ledger -> ledger.events(caller.client(), after, limit),
-            reply.onAnswer(events -> {
+            ledger -> caller.quota().spend(() -> ledger.events(caller.client(), after, limit)),
+            reply.onAnswer(read -> {
+              Events events = read.orElseThrow(Quota::exceeded);
               if (after > events.last()) {
                 throw new ApiException(
                     ErrorCode.CURSOR_AHEAD,

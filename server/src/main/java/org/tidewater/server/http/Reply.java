@@ -38,10 +38,12 @@ final class Reply {
   private final HttpConnection connection;
   private final HttpHeaders headers = DefaultHttpHeadersFactory.headersFactory().newHeaders();
   private final HttpRequest head;
-  private @Nullable ServedLedger ledger;
+  private @Nullable Caller caller;
   private @Nullable HttpResponse response;
   private @Nullable EventStream stream;
   private int weight = 1;
+  private int heldBytes;
+  private boolean released;
 
   Reply(HttpConnection connection, HttpRequest head) {
     this.connection = connection;
@@ -94,7 +96,11 @@ final class Reply {
   }
 
   void bytes(HttpResponseStatus status, CharSequence contentType, byte[] body) {
-    if (response == null) {
+    if (response == null && !released) {
+      if (caller != null) {
+        heldBytes = body.length;
+        caller.quota().hold(heldBytes);
+      }
       headers.setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
       ByteBuf content =
           head.method().equals(HttpMethod.HEAD)
@@ -116,9 +122,17 @@ final class Reply {
         HttpHeaderValues.TEXT_EVENT_STREAM);
   }
 
-  void admit(ServedLedger ledger, int weight) {
-    this.ledger = ledger;
+  void admit(Caller caller, int weight) {
+    this.caller = caller;
     this.weight = weight;
+  }
+
+  /** It has been written, or never will be. */
+  void release() {
+    released = true;
+    if (caller != null) {
+      caller.quota().release(heldBytes);
+    }
   }
 
   HttpHeaders headers() {
@@ -145,15 +159,17 @@ final class Reply {
 
   /** Withheld without a leader, so that the client tries a replica that is not cut off. */
   boolean deservesHeartbeat() {
-    return head.headers().contains(Wire.HEARTBEAT_HEADER) && ledger != null && ledger.hasLeader();
+    return head.headers().contains(Wire.HEARTBEAT_HEADER)
+        && caller != null
+        && caller.ledger().hasLeader();
   }
 
   private void finish(HttpResponse finished, CharSequence contentType) {
     headers
         .set(HttpHeaderNames.CONTENT_TYPE, contentType)
         .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
-    if (ledger != null) {
-      ledger.addLeaderHint(headers);
+    if (caller != null) {
+      caller.ledger().addLeaderHint(headers);
     }
     response = finished;
     connection.sendFinished();

@@ -28,7 +28,11 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
           null,
           "the request is not valid HTTP/1.1, or its first line or headers are too long");
 
-  private record Incoming(Request request, Reply reply, ByteBuf body) {}
+  private record Incoming(Request request, Reply reply, ByteBuf body) {
+    Quota quota() {
+      return request.caller().quota();
+    }
+  }
 
   private final HttpApi api;
   private final HttpConnection connection;
@@ -89,7 +93,11 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         || current.body.readableBytes() + part.content().readableBytes() > Wire.MAX_BODY_BYTES) {
       connection.failAndEnd(current.reply, broken ? NOT_HTTP : TOO_LARGE);
       forget();
+    } else if (current.quota().isFull()) {
+      current.reply.fail(Quota.exceeded().error());
+      forget();
     } else {
+      current.quota().hold(part.content().readableBytes());
       current.body.writeBytes(part.content());
       if (part instanceof LastHttpContent) {
         current.reply.guard(() -> api.serve(current.request, current.body, current.reply));
@@ -100,6 +108,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
 
   private void forget() {
     if (incoming != null) {
+      incoming.quota().release(incoming.body.writerIndex());
       incoming.body.release();
       incoming = null;
     }

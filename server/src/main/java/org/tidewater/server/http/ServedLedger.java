@@ -17,13 +17,14 @@ final class ServedLedger {
   private static final int MAX_STREAMS = 256;
 
   private final Replica replica;
-  private final List<Credential> credentials;
+  private final List<Caller> callers;
   private final List<byte[]> digests;
   private final List<EventStream> streams = new CopyOnWriteArrayList<>();
 
   ServedLedger(Replica replica, List<Credential> credentials) {
     this.replica = replica;
-    this.credentials = List.copyOf(credentials);
+    this.callers =
+        credentials.stream().map(credential -> new Caller(this, credential, new Quota())).toList();
     this.digests =
         credentials.stream().map(Credential::tokenSha256).map(HexFormat.of()::parseHex).toList();
     replica.onEvents(() -> streams.forEach(EventStream::pump));
@@ -35,13 +36,13 @@ final class ServedLedger {
 
   /** Takes the same time whichever credential matches, and however nearly. */
   @Nullable Caller authenticate(byte[] tokenDigest) {
-    Credential match = null;
+    Caller match = null;
     for (int i = 0; i < digests.size(); i++) {
       if (MessageDigest.isEqual(digests.get(i), tokenDigest)) {
-        match = credentials.get(i);
+        match = callers.get(i);
       }
     }
-    return match == null ? null : new Caller(this, match);
+    return match;
   }
 
   /** Whether a client does well to wait here. */

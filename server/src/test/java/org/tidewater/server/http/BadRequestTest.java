@@ -9,8 +9,13 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -170,6 +175,36 @@ class BadRequestTest {
     assertThat(exchange("GET /" + "a".repeat(5_000) + HEAD + "\r\n"))
         .startsWith("HTTP/1.1 400")
         .contains("malformed_request");
+  }
+
+  @Test
+  void boundsWhatOneCredentialLeavesUnfinished() throws Exception {
+    String unfinished =
+        "POST /v1/ledgers/csd/accounts"
+            + HEAD
+            + "Content-Length: 1000001\r\n\r\n"
+            + " ".repeat(1_000_000);
+    BlockingQueue<String> answers = new LinkedBlockingQueue<>();
+    List<SSLSocket> sockets = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      SSLSocket socket = rig.open(unfinished);
+      sockets.add(socket);
+      Thread.ofVirtual()
+          .start(
+              new FutureTask<>(
+                  () -> answers.add(new String(socket.getInputStream().readNBytes(12), UTF_8))));
+    }
+
+    assertThat(answers.take()).isEqualTo("HTTP/1.1 429");
+    assertThat(rig.send(DESK, "GET", "status", "").statusCode()).isEqualTo(200);
+    for (SSLSocket socket : sockets) {
+      socket.close();
+    }
+    List<String> accounts =
+        Collections.nCopies(100_000, "b".repeat(64) + ("/" + "b".repeat(64)).repeat(4));
+    assertThat(rig.connector.client(rig.profile()).open(accounts).join())
+        .as("more than the quota, once that is free again")
+        .allMatch(result -> result.ok() != null);
   }
 
   @Test

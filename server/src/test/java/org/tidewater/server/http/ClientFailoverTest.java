@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,7 @@ import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.SupplyRequest;
+import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.value.Asset;
@@ -171,6 +173,19 @@ class ClientFailoverTest {
             results.stream().map(result -> result.ok() == null ? "refused" : result.ok().account()))
         .containsExactlyElementsOf(
             accounts.stream().map(name -> name.startsWith("!") ? "refused" : name).toList());
+  }
+
+  @Test
+  void keepsEarlierResultsWhenALaterBatchFails() {
+    List<SupplyRequest> issues =
+        new ArrayList<>(LongStream.range(0, 1_002).mapToObj(ClientFailoverTest::issue).toList());
+    issues.set(1_000, SupplyRequest.of("x".repeat(Wire.MAX_BODY_BYTES), "a", SHARES, 1));
+
+    List<ItemResult<Receipt>> results = client.issue(issues).join();
+
+    assertThat(results.get(999).orThrow().created()).isTrue();
+    assertThat(results.get(1_000).error().code()).isEqualTo(ErrorCode.REQUEST_TOO_LARGE);
+    assertThat(results.get(1_001).error().message()).contains("not sent");
   }
 
   @ParameterizedTest
