@@ -9,6 +9,7 @@ import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.rig.LocalNetwork;
 import org.tidewater.cli.rig.NodeProcess;
+import org.tidewater.cli.rig.Switchboard;
 import org.tidewater.harness.exercise.Crew;
 import org.tidewater.harness.exercise.Exercise;
 import org.tidewater.harness.history.Entry.Site;

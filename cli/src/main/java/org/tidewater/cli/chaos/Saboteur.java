@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.rig.LocalNetwork;
 import org.tidewater.cli.rig.NodeProcess;
+import org.tidewater.cli.rig.Switchboard;
 import org.tidewater.harness.exercise.Crew;
 import org.tidewater.harness.history.Entry.Crashed;
 import org.tidewater.harness.history.Recorder;

@@ -1,5 +1,6 @@
 package org.tidewater.cli.scenario;
 
+import org.tidewater.cli.scenario.secrets.LostSecrets;
 import picocli.CommandLine.Command;
 
 /** Names the scenarios. Each is a subcommand with its own options. */
@@ -7,5 +8,5 @@ import picocli.CommandLine.Command;
     name = "scenario",
     description = "Stages one failure on real processes, and checks that the network rides it out.",
     synopsisSubcommandLabel = "NAME",
-    subcommands = {StalledCustodian.class})
+    subcommands = {LostSecrets.class, StalledCustodian.class})
 public final class ScenarioCommand {}

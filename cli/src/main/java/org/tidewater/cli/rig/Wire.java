@@ -1,4 +1,4 @@
-package org.tidewater.cli.chaos;
+package org.tidewater.cli.rig;
 
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package org.tidewater.cli.chaos;
+package org.tidewater.cli.rig;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -10,8 +10,8 @@ import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.cli.layout.Routing;
 import org.tidewater.server.config.Address;
 
-/** Puts a {@link Wire} between each pair of processes, in each direction. */
-final class Switchboard implements Routing, Closeable {
+/** Puts a wire that can be cut between each pair of processes, in each direction. */
+public final class Switchboard implements Routing, Closeable {
   private record Route(String from, String to, Wire wire) {}
 
   private final List<Route> routes = new ArrayList<>();
@@ -24,7 +24,7 @@ final class Switchboard implements Routing, Closeable {
   }
 
   /** Cuts the wires between the chosen pairs of processes, and returns what mends them. */
-  Runnable cut(BiPredicate<String, String> chosen, boolean reset) {
+  public Runnable cut(BiPredicate<String, String> chosen, boolean reset) {
     List<Wire> wires =
         routes.stream()
             .filter(each -> chosen.test(each.from(), each.to()))

@@ -1,0 +1,175 @@
+package org.tidewater.cli.scenario.secrets;
+
+import static org.tidewater.cli.scenario.secrets.Route.DEEP;
+import static org.tidewater.cli.scenario.secrets.Route.NEAR;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.LedgerStatus;
+import org.tidewater.cli.rig.LocalNetwork;
+import org.tidewater.cli.rig.NodeProcess;
+import org.tidewater.cli.rig.Switchboard;
+import org.tidewater.cli.scenario.secrets.Trial.Crash;
+import org.tidewater.cli.scenario.secrets.Trial.Moment;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Ticket;
+
+/**
+ * Plays one {@link Trial}. Links are cut and mended in turn, so that the secret stops at the
+ * victim. The deadline allows one cut-off and no attempt after it.
+ */
+final class TrialRun {
+  private static final Ladder LADDER = Ladder.DEFAULT;
+
+  private final LocalNetwork network;
+  private final Switchboard links;
+  private final Parties parties;
+  private final Trial trial;
+  private final String reference;
+  private final Instant cutoff = Instant.now().plusMillis(LADDER.longestAttemptMillis());
+  private final Instant deadline = cutoff.plusMillis(LADDER.descentMillis());
+
+  TrialRun(
+      LocalNetwork network, Switchboard links, Parties parties, Trial trial, String reference) {
+    this.network = network;
+    this.links = links;
+    this.parties = parties;
+    this.trial = trial;
+    this.reference = reference;
+  }
+
+  /** Returns what happened, and throws if that is not what is promised. */
+  String play() throws IOException, InterruptedException {
+    Runnable mendHearer = stopSecretAtVictim();
+    Runnable mendTeller = cut(trial.victim(), trial.teller());
+    Instant crashed = Instant.now();
+    crash();
+    // A cut wire holds what it was sent, and would deliver the dead leader's message for it.
+    cut(trial.victim(), trial.hearer(), true).run();
+    mendHearer.run();
+    if (trial.crash() == Crash.STAY_DOWN) {
+      Thread.sleep(Duration.between(Instant.now(), cutoff.plusSeconds(1)));
+    }
+    if (trial.crash() != Crash.LEADER) {
+      network.start();
+    }
+
+    // The party beyond the hearer has its outcome while the teller is still cut off.
+    InstructionStatus expected =
+        trial.shouldSettle() ? InstructionStatus.SETTLED : InstructionStatus.EXPIRED;
+    parties.expect(trial.moment() == Moment.SETTLED ? DEEP : NEAR, reference, expected);
+    Duration took = Duration.between(crashed, Instant.now());
+    mendTeller.run();
+    network.start();
+    parties.expect(DEEP, reference, expected);
+    parties.expect(NEAR, reference, expected);
+    return trial.shouldSettle()
+        ? "settled %,d ms after the crash".formatted(took.toMillis())
+        : "both sides refunded";
+  }
+
+  /** Returns what mends the link on which the victim's message is waiting. */
+  private Runnable stopSecretAtVictim() throws InterruptedException {
+    return switch (trial.moment()) {
+      case TRADE_CLAIM -> {
+        Runnable releaseLock = cut(DEEP, Route.SECURITIES.get(Route.SECURITIES.size() - 2));
+        HashLock hash = trade();
+        await("READY has reached the seller", DEEP, work -> work.locks() > 0);
+        yield stopClaim(hash, releaseLock);
+      }
+      case TRANSFER_CLAIM -> {
+        Ticket ticket = instruct(DEEP, InstructionRequest.receive(reference, deadline));
+        await(
+            "EXPECT has reached the root",
+            Route.SECURITIES.getFirst(),
+            work -> work.matching() > 0);
+        yield stopClaim(
+            ticket.hash(),
+            () ->
+                instruct(
+                    NEAR, InstructionRequest.deliver(reference, deadline).ticket(ticket.text())));
+      }
+      case SETTLED -> {
+        Runnable releaseCash = cut(NEAR, Route.CASH.getFirst());
+        HashLock hash = trade();
+        await("the buyer has locked", NEAR, work -> work.locks() > 1);
+        yield letSecretIn(hash, releaseCash);
+      }
+    };
+  }
+
+  /** LOCKED must pass the victim on its way down before the link above may be cut. */
+  private Runnable stopClaim(HashLock hash, Runnable releaseLock) throws InterruptedException {
+    Runnable mendTeller = cut(trial.victim(), trial.teller());
+    releaseLock.run();
+    await("LOCKED has reached the victim", trial.victim(), work -> work.locks() > 0);
+    return letSecretIn(hash, mendTeller);
+  }
+
+  private Runnable letSecretIn(HashLock hash, Runnable release) throws InterruptedException {
+    Runnable mendHearer = cut(trial.victim(), trial.hearer());
+    release.run();
+    Parties.await("the secret is in the victim's log", () -> savedAt(trial.victim(), hash) >= 2);
+    if (savedAt(trial.hearer(), hash) > 0 && !trial.hearer().equals(DEEP)) { // It drew the secret.
+      throw new IllegalStateException(
+          "the secret got past " + trial.victim() + " before the crash");
+    }
+    return mendHearer;
+  }
+
+  private long savedAt(LedgerName ledger, HashLock hash) {
+    return network.processesOf(ledger).stream()
+        .filter(replica -> LogSearch.holdsSecret(replica.dataDirectory(), hash))
+        .count();
+  }
+
+  private void crash() {
+    List<NodeProcess> killed =
+        trial.crash() == Crash.LEADER
+            ? List.of(network.leader(trial.victim()).orElseThrow())
+            : network.processesOf(trial.victim());
+    killed.forEach(NodeProcess::kill);
+  }
+
+  private HashLock trade() {
+    Ticket ticket = instruct(DEEP, InstructionRequest.deliver(reference, deadline));
+    instruct(NEAR, InstructionRequest.receive(reference, deadline).ticket(ticket.text()));
+    return ticket.hash();
+  }
+
+  private Ticket instruct(LedgerName party, InstructionRequest.Builder request) {
+    return parties.instruct(party, request, trial.moment() != Moment.TRANSFER_CLAIM);
+  }
+
+  private void await(String what, LedgerName ledger, Predicate<LedgerStatus.Work> test)
+      throws InterruptedException {
+    Parties.await(what, () -> parties.leaderSays(ledger, status -> test.test(status.work())));
+  }
+
+  private Runnable cut(LedgerName one, LedgerName other) {
+    return cut(one, other, false);
+  }
+
+  private Runnable cut(LedgerName one, LedgerName other, boolean hangUp) {
+    Set<String> these = processNames(one);
+    Set<String> those = processNames(other);
+    return links.cut(
+        (from, to) ->
+            (these.contains(from) && those.contains(to))
+                || (those.contains(from) && these.contains(to)),
+        hangUp);
+  }
+
+  private Set<String> processNames(LedgerName ledger) {
+    return network.processesOf(ledger).stream().map(NodeProcess::name).collect(Collectors.toSet());
+  }
+}
