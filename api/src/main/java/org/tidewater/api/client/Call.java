@@ -160,15 +160,20 @@ final class Call<T> implements Exchange {
   }
 
   private void timeOut() {
-    ApiError error =
-        lastError != null
-            ? lastError
-            : ApiError.of(
-                ErrorCode.UNAVAILABLE,
-                null,
-                "no answer in " + session.options().timeout().toMillis() + " ms");
+    String gaveUp =
+        "gave up on "
+            + session.profile().ledger()
+            + " after "
+            + session.options().timeout().toMillis()
+            + " ms";
     inDoubt |= inFlight && body != null;
-    fail(error);
+    fail(
+        lastError == null
+            ? ApiError.of(ErrorCode.UNAVAILABLE, null, gaveUp + " without an answer")
+            : ApiError.of(
+                lastError.code(),
+                lastError.field(),
+                gaveUp + "; at the last try, " + lastError.message()));
   }
 
   private void fail(ApiError error) {

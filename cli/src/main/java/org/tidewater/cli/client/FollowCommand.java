@@ -37,8 +37,9 @@ public final class FollowCommand extends LedgerCommand {
             outcome -> {
               if (!enough.isDone()) {
                 print(outcome, Lines.of(outcome));
-                // Checking flushes, and finds a pipe whose reader has gone.
-                if (out().checkError() || outcome.event() - start >= count) {
+                out().flush();
+                // Only the stream underneath knows of a pipe whose reader has gone.
+                if (System.out.checkError() || outcome.event() - start >= count) {
                   enough.complete(null);
                 }
               }

@@ -1,0 +1,38 @@
+# How a client holds connections, and leaves a paused replica
+
+## The problem
+
+One driver holds clients for 667 ledgers, and must send tens of thousands of instructions a second on a small share of the
+machine. It must also leave a paused replica within about a second, although a healthy replica may take four to answer.
+A paused process keeps its sockets open, so nothing tells the client but silence.
+
+## Options
+
+Only the chosen ones were built. The others were ruled out by argument, not by measurement.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Many calls at once | Pipelined HTTP/1.1, with one connection each for writes, fresh balances, other reads and events | A pool, which makes TLS handshakes just when a burst starts. HTTP/2, which is a second protocol to bound and test. |
+| Paused or slow? | The server sends `102 Processing` every 400 ms, if asked and only while it has a leader. The client leaves after 1.2 s of silence. | A short timeout or a hedged copy, which multiplies load under overload. A long timeout, which makes every pause cost over four seconds. |
+
+Withholding heartbeats without a leader lets the same rule handle a replica that is alive but cut off, for calls and event streams alike.
+
+## Measured
+
+On the six-ledger network of `./tidewater up`, on a 32-core machine that other work kept at a load of 27 to 65. Wall times are upper bounds.
+
+| What | Result |
+|---|---|
+| Leader stopped with SIGSTOP, then one write and its event (5 runs) | 1.21 to 1.23 s four times, and 1.84 s once. Nothing was lost or repeated. |
+| Leader killed (1 run) | 1.09 s |
+| Client threads' CPU for an instruction, sent singly with 500 in flight, after warm-up | 10.5 µs |
+| The same in batches of 1,000 | 2.6 µs |
+| The same for a streamed event | 3.0 µs |
+
+## What went wrong
+
+- The first limits were for each request and each connection. Read together, they still let one client with many connections fill
+  the heap, or hold the loop with 80 ms roll-ups until it lost leadership. A quota for each credential now bounds bytes and read time.
+  It was found by reading, and no run had failed on it.
+- "A retry is always safe" is true of the effect, but not of the answer. A copy left in a paused replica's socket can succeed after its
+  retry was refused for want of funds. The client therefore reports such a refusal as `unknown_outcome`.
