@@ -58,7 +58,7 @@ final class SimulateCommand implements Callable<Integer>, Campaign.Progress {
   private long lastProgressNanos = System.nanoTime();
 
   @Override
-  public Integer call() {
+  public Integer call() throws InterruptedException {
     Matcher range = RANGE.matcher(seeds);
     require(range.matches(), "--seeds is a range such as 1-1000, or one seed");
     long first = Long.parseLong(range.group(1));

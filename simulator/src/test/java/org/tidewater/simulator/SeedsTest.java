@@ -16,7 +16,7 @@ import org.tidewater.simulator.world.Violation.Promise;
 
 class SeedsTest {
   @Test
-  void aQuickShareOfSeedsKeepsEveryPromiseUnderEveryKindOfFault() {
+  void aQuickShareOfSeedsKeepsEveryPromiseUnderEveryKindOfFault() throws InterruptedException {
     Campaign campaign = new Campaign(1, 100, 1, _ -> {}, new Campaign.Progress() {});
     campaign.run(2);
 
@@ -48,7 +48,7 @@ class SeedsTest {
   }
 
   @Test
-  void aFailingSeedIsReportedAndStopsTheCampaign() {
+  void aFailingSeedIsReportedAndStopsTheCampaign() throws InterruptedException {
     Consumer<SeedRun> sabotage =
         run ->
             run.simulation()

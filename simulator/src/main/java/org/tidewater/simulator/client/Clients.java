@@ -54,12 +54,21 @@ public final class Clients {
   /** Describes a trade or a transfer, without instructing it. */
   public Deal agree(Stake deliverer, Stake receiver, Deadline deadline) {
     return history.addDeal(
-        prepare(Side.DELIVER, deliverer, receiver, deadline),
-        prepare(Side.RECEIVE, receiver, deliverer, deadline));
+        prepare(Side.DELIVER, deliverer, receiver.ledger(), deadline),
+        prepare(Side.RECEIVE, receiver, deliverer.ledger(), deadline));
   }
 
-  private Party prepare(Side side, Stake own, Stake other, Deadline deadline) {
-    Scope scope = cluster.topology().scope(own.ledger(), other.ledger());
+  /** A second taker of the deal's ticket, as when its maker passes it on twice. */
+  public Party rival(Deal deal, Stake stake) {
+    Order.Settle maker = (Order.Settle) deal.maker().order();
+    Side side = maker.side() == Side.DELIVER ? Side.RECEIVE : Side.DELIVER;
+    Party rival = prepare(side, stake, deal.maker().ledger(), maker.deadline());
+    rival.face(deal.maker());
+    return rival;
+  }
+
+  private Party prepare(Side side, Stake own, LedgerName other, Deadline deadline) {
+    Scope scope = cluster.topology().scope(own.ledger(), other);
     return prepare(
         own.ledger(),
         new Order.Settle(

@@ -99,7 +99,8 @@ public final class History {
   }
 
   Deal addDeal(Party deliverer, Party receiver) {
-    deliverer.pairWith(receiver);
+    deliverer.face(receiver);
+    receiver.face(deliverer);
     deals.add(new Deal(deliverer, receiver));
     return deals.getLast();
   }

@@ -116,9 +116,8 @@ public final class Party {
     return order instanceof Order.Settle settle && !settle.holdsSecret();
   }
 
-  void pairWith(Party other) {
+  void face(Party other) {
     counterparty = other;
-    other.counterparty = this;
   }
 
   void takeTicket(Ticket ticket) {

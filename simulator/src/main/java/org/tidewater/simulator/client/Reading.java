@@ -1,6 +1,7 @@
 package org.tidewater.simulator.client;
 
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.view.BalanceQuery;
@@ -67,12 +68,24 @@ public final class Reading {
 
   /** An account's figures in a read that succeeded. */
   public Balances.Holding holding(AccountPath account, Asset asset) {
-    return page()
-        .orElseThrow(() -> new IllegalStateException(this + ": " + answer))
-        .accounts()
-        .stream()
-        .filter(row -> row.account().equals(account))
-        .flatMap(row -> row.holdings().stream())
+    return find(
+        asset,
+        requirePage().accounts().stream()
+            .filter(row -> row.account().equals(account))
+            .flatMap(row -> row.holdings().stream()));
+  }
+
+  /** The whole ledger's figures in a read that succeeded. */
+  public Balances.Holding total(Asset asset) {
+    return find(asset, requirePage().totals().stream());
+  }
+
+  private Balances.Page requirePage() {
+    return page().orElseThrow(() -> new IllegalStateException(this + " gave " + answer));
+  }
+
+  private static Balances.Holding find(Asset asset, Stream<Balances.Holding> holdings) {
+    return holdings
         .filter(holding -> holding.asset().equals(asset))
         .findFirst()
         .orElse(new Balances.Holding(asset, Amount.ZERO, Amount.ZERO, 0));

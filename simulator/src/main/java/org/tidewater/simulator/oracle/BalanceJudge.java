@@ -55,7 +55,7 @@ final class BalanceJudge {
       List<Postings.Posting> all = postings.at(reading.ledger()).getOrDefault(pocket, List.of());
       long expected =
           all.stream().filter(Postings.Posting::isBooked).mapToLong(Postings.Posting::change).sum();
-      Balances.Holding found = reading.holding(pocket.account(), pocket.asset());
+      Balances.Holding found = shown(reading, pocket);
       List<Long> gifts =
           all.stream().filter(this::mayBeGift).map(Postings.Posting::change).toList();
       boolean wrong =
@@ -89,7 +89,7 @@ final class BalanceJudge {
         possible.add(posting.change());
       }
     }
-    long found = reading.holding(pocket.account(), pocket.asset()).balance().units();
+    long found = shown(reading, pocket).balance().units();
     if (!isSumOfSome(found - certain, possible)) {
       throw (reading.isFresh() ? Promise.FRESH_READS : Promise.CONSERVATION)
           .broken(
@@ -105,6 +105,12 @@ final class BalanceJudge {
         && !posting.isBooked()
         && !trust.isBeyondCheaters(party)
         && party.hash().filter(decidedMicros::containsKey).isPresent();
+  }
+
+  private static Balances.Holding shown(Reading reading, Postings.Pocket pocket) {
+    return pocket.account().equals(Postings.IN_ISSUE)
+        ? reading.total(pocket.asset())
+        : reading.holding(pocket.account(), pocket.asset());
   }
 
   /** Every pocket that the read shows or should show. */

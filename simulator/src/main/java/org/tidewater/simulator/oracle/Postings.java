@@ -33,6 +33,9 @@ final class Postings {
     }
   }
 
+  /** Stands for a root's total, which only issuance and redemption change. */
+  static final AccountPath IN_ISSUE = new AccountPath("all-in-issue");
+
   private final Topology topology;
   private final Map<LedgerName, Map<Pocket, List<Posting>>> ledgers = new HashMap<>();
 
@@ -47,10 +50,8 @@ final class Postings {
 
   private void add(Party party) {
     switch (party.order()) {
-      case Order.Issue(AccountPath account, Leg leg) ->
-          post(party, party.ledger(), account, leg, 1);
-      case Order.Redeem(AccountPath account, Leg leg) ->
-          post(party, party.ledger(), account, leg, -1);
+      case Order.Issue(AccountPath account, Leg leg) -> addSupply(party, account, leg, 1);
+      case Order.Redeem(AccountPath account, Leg leg) -> addSupply(party, account, leg, -1);
       case Order.Move(AccountPath from, AccountPath to, Leg leg) -> {
         post(party, party.ledger(), from, leg, -1);
         post(party, party.ledger(), to, leg, 1);
@@ -60,6 +61,11 @@ final class Postings {
         addLeg(party, settle.scope(), settle.gets(), 1);
       }
     }
+  }
+
+  private void addSupply(Party party, AccountPath account, Leg leg, int sign) {
+    post(party, party.ledger(), account, leg, sign);
+    post(party, party.ledger(), IN_ISSUE, leg, sign);
   }
 
   private void addLeg(Party party, Scope scope, @Nullable Split split, int sign) {

@@ -25,7 +25,7 @@ public final class Trust {
     cheaters.add(ledger);
   }
 
-  /** Notes that cheaters know a hash, which lets them take either side of its deal. */
+  /** Notes that a third party knows a hash, which lets it take either side of that deal. */
   public void leak(HashLock hash) {
     leaked.add(hash);
   }

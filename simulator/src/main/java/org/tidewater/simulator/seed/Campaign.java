@@ -1,8 +1,13 @@
 package org.tidewater.simulator.seed;
 
+import org.tidewater.simulator.world.Violation;
+import java.util.stream.Stream;
+import org.tidewater.simulator.world.Violation.Promise;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,7 +25,10 @@ public final class Campaign {
     default void failed(Failure failure) {}
   }
 
-  private final long lastSeed;
+  /** Hundreds of times what a seed takes, so only an endless loop gets this far. */
+ private static final int STUCK_SECONDS = 120;
+
+ private final long lastSeed;
   private final int mostFailures;
   private final Consumer<SeedRun> preparation;
   private final Progress progress;
@@ -47,11 +55,12 @@ public final class Campaign {
     this.progress = progress;
   }
 
-  public void run(int threads) {
-    try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
-      for (int i = 0; i < threads; i++) {
-        pool.execute(this::work);
-      }
+  /** Returns when every thread has run out of seeds, or is stuck in one. */
+  public void run(int threads) throws InterruptedException {
+    List<Worker> workers = Stream.generate(Worker::new).limit(threads).toList();
+    workers.forEach(worker -> worker.thread.start());
+    for (Worker worker : workers) {
+      worker.await();
     }
   }
 
@@ -64,21 +73,6 @@ public final class Campaign {
     return failures.stream().sorted(Comparator.comparingLong(Failure::seed)).toList();
   }
 
-  private void work() {
-    long seed;
-    while (failures().size() < mostFailures && (seed = nextSeed.getAndIncrement()) <= lastSeed) {
-      SeedRun run = null;
-      try {
-        run = new SeedRun(seed);
-        preparation.accept(run);
-        passed(run.run());
-      } catch (RuntimeException | Error e) {
-        failed(
-            new Failure(seed, run == null ? 0 : run.simulation().world().timeline().micros(), e));
-      }
-    }
-  }
-
   private synchronized void passed(Tally one) {
     tally = tally.plus(one);
     progress.passed(tally);
@@ -87,5 +81,51 @@ public final class Campaign {
   private synchronized void failed(Failure failure) {
     failures.add(failure);
     progress.failed(failure);
+  }
+
+  private final class Worker {
+    /** A daemon, because nothing can stop code that loops for ever. */
+    final Thread thread = Thread.ofPlatform().daemon().unstarted(this::work);
+
+    private volatile long seed;
+    private volatile @Nullable SeedRun run;
+
+    private void work() {
+      while (failures().size() < mostFailures) {
+        run = null;
+        seed = nextSeed.getAndIncrement();
+        if (seed > lastSeed) {
+          return;
+        }
+        try {
+          SeedRun next = new SeedRun(seed);
+          run = next;
+          preparation.accept(next);
+          passed(next.run());
+        } catch (RuntimeException | Error e) {
+          failed(new Failure(seed, micros(), e));
+        }
+      }
+    }
+
+    void await() throws InterruptedException {
+      long lastSeen = seed;
+      int seconds = 0;
+      while (!thread.join(Duration.ofSeconds(1))) {
+        seconds = seed == lastSeen ? seconds + 1 : 0;
+        lastSeen = seed;
+        if (seconds == STUCK_SECONDS) {
+          Violation stuck = Promise.PROGRESS.broken("it has run for " + seconds + " s of real time");
+          stuck.setStackTrace(thread.getStackTrace());
+          failed(new Failure(lastSeen, micros(), stuck));
+          return;
+        }
+      }
+    }
+
+    private long micros() {
+      SeedRun current = run;
+      return current == null ? 0 : current.simulation().world().timeline().micros();
+    }
   }
 }

@@ -14,6 +14,7 @@ import org.tidewater.simulator.cheat.Swindle;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Machine;
 import org.tidewater.simulator.world.Trace;
 import org.tidewater.simulator.world.Violation.Promise;
 
@@ -73,6 +74,10 @@ public final class SeedRun {
     List<Deal> deals = simulation.history().deals();
     Tally tally = tally(deals.subList(fundingDeals, deals.size()));
 
+    if (dice.percent(20)) {
+      simulation.cluster().machines().forEach(Machine::cutPower);
+      simulation.heal();
+    }
     tradeAgain(traffic);
     simulation.finish();
     return tally;

@@ -1,8 +1,9 @@
 package org.tidewater.simulator.seed;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import org.tidewater.harness.topology.LedgerKind;
 import org.tidewater.harness.topology.Topology;
 import org.tidewater.ledger.command.AccountPath;
@@ -101,20 +102,40 @@ final class Traffic {
     boolean funded = dice.percent(70);
     int deadlineMillis = deadlineMillis(makerMillis, hurried);
     Deal deal = agreeTrade(seller, buyer, funded, simulation.deadlineIn(deadlineMillis));
-    perform(deal, makerMillis, deadlineMillis, funded);
+    boolean contested = dice.percent(4);
+    if (contested) {
+      contest(deal, makerMillis);
+    }
+    perform(deal, makerMillis, deadlineMillis, funded && !contested);
+  }
+
+  /** A second buyer instructs with the same ticket, which is then as good as leaked. */
+  private void contest(Deal deal, int makerMillis) {
+    Party seller = deal.maker();
+    Order.Settle order = (Order.Settle) seller.order();
+    Stake stake =
+        stake(
+            dice.pick(institutions),
+            requireNonNull(order.securities()).leg(),
+            requireNonNull(order.cash()).leg(),
+            true);
+    seller.whenAccepted(() -> simulation.oracle().trust().leak(seller.hash().orElseThrow()));
+    instructAt(Math.max(makerMillis, moment()), clients.rival(deal, stake));
   }
 
   private Deal agreeTrade(LedgerName seller, LedgerName buyer, boolean funded, Deadline deadline) {
     Leg securities = holders.leg(Tree.SECURITIES);
     Leg cash = holders.leg(Tree.CASH);
-    Function<LedgerName, Stake> stake =
-        ledger ->
-            new Stake(
-                ledger,
-                holders.split(ledger, securities, funded),
-                holders.split(ledger, cash, funded),
-                dice.between(0, Order.Settle.MAX_PRIORITY));
-    return clients.agree(stake.apply(seller), stake.apply(buyer), deadline);
+    return clients.agree(
+        stake(seller, securities, cash, funded), stake(buyer, securities, cash, funded), deadline);
+  }
+
+  private Stake stake(LedgerName ledger, Leg securities, Leg cash, boolean funded) {
+    return new Stake(
+        ledger,
+        holders.split(ledger, securities, funded),
+        holders.split(ledger, cash, funded),
+        dice.between(0, Order.Settle.MAX_PRIORITY));
   }
 
   /** Between any two ledgers of one tree. A root's own accounts start empty. */
