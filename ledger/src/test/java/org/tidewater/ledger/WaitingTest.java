@@ -14,11 +14,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 
 /** Alpha starts with no shares and sells to beta. Which sales does each credit pay for? */
@@ -63,6 +66,20 @@ class WaitingTest {
     net.release();
     assertThat(waiting.status()).isEqualTo(SETTLED);
     assertThat(attempts()).isEqualTo(1);
+  }
+
+  /** The root refunds each lock within the command that made it, which lets the other try. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void twoPayersAtARootWhoseReceiversAreLateDoNotTakeTurnsForEver() {
+    net.hold(hop -> hop.message() instanceof Message.Expect);
+    Handle smaller = net.buy("M", net.expect("beta", SHARE, 100));
+    Handle larger = net.buy("M", net.expect("gamma", SHARE, 101));
+    net.instruct("M", new Order.Issue(TestNetwork.MAIN, new Leg(SHARE, new Amount(200))));
+
+    net.release();
+    net.pass(1_000);
+    assertThat(statuses(List.of(smaller, larger))).containsExactlyInAnyOrder(SETTLED, SHORT);
   }
 
   @Test

@@ -97,12 +97,9 @@ final class Party implements Holder.Owner {
     }
   }
 
+  /** Waiting never shortens a back-off: only that stops two parties failing in turn for ever. */
   private boolean waitIfShort() {
-    if (gives == null || !parties.room().waitIfShort(number(), priority(), gives)) {
-      return false;
-    }
-    restUntilMillis = 0;
-    return true;
+    return gives != null && parties.room().waitIfShort(number(), priority(), gives);
   }
 
   private boolean waitIfStranded(@Nullable Stake stake) {

@@ -1,17 +1,15 @@
 package org.tidewater.simulator.seed;
 
-import org.tidewater.simulator.world.Violation;
-import java.util.stream.Stream;
-import org.tidewater.simulator.world.Violation.Promise;
-import org.jspecify.annotations.Nullable;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.simulator.world.Violation;
+import org.tidewater.simulator.world.Violation.Promise;
 
 /** Runs a range of seeds on several threads. Each seed stays on one, and shares nothing. */
 public final class Campaign {
@@ -26,9 +24,9 @@ public final class Campaign {
   }
 
   /** Hundreds of times what a seed takes, so only an endless loop gets this far. */
- private static final int STUCK_SECONDS = 120;
+  private static final int STUCK_SECONDS = 120;
 
- private final long lastSeed;
+  private final long lastSeed;
   private final int mostFailures;
   private final Consumer<SeedRun> preparation;
   private final Progress progress;
@@ -115,7 +113,8 @@ public final class Campaign {
         seconds = seed == lastSeen ? seconds + 1 : 0;
         lastSeen = seed;
         if (seconds == STUCK_SECONDS) {
-          Violation stuck = Promise.PROGRESS.broken("it has run for " + seconds + " s of real time");
+          Violation stuck =
+              Promise.PROGRESS.broken("it has run for " + seconds + " s of real time");
           stuck.setStackTrace(thread.getStackTrace());
           failed(new Failure(lastSeen, micros(), stuck));
           return;
