@@ -95,6 +95,25 @@ class WaitingTest {
   }
 
   @Test
+  void earmarksLastLongerWhileTheNetworkIsSlow() {
+    credit(20);
+    net.hold(hop -> hop.toString().equals("cust1>alpha Settled"));
+    for (int slow = 0; slow < 20; slow++) {
+      sale(1, 0);
+    }
+    pass(1_000);
+    net.release();
+
+    offer(10, 0);
+    Handle next = sale(10, 0);
+    credit(10);
+    pass(500);
+    assertThat(next.status()).isEqualTo(SHORT);
+    pass(1_500);
+    assertThat(next.status()).isEqualTo(SETTLED);
+  }
+
+  @Test
   void aBuyerWhoComesAfterTheEarmarkLapsedIsStillServed() {
     Handle early = offer(10, 0);
     credit(10);

@@ -29,6 +29,7 @@ public enum Recipe {
   TRICKLE(200, 20, "a large sale, while small ones take each purchase as it comes"),
   THIN_MARKET(200, 20, "random trades among accounts that are often short"),
   OVERSOLD(200, 20, "one account sells far more than it buys"),
+  DECLINED(200, 20, "a buyer is short just as its seller locks, so the attempt is retried"),
   GRIDLOCK(200, 20, "rings in which each party waits for the next one's cash");
 
   private final int rate;
@@ -84,6 +85,7 @@ public enum Recipe {
       case TRICKLE -> new Scarcity(load, random).trickle();
       case THIN_MARKET -> new Scarcity(load, random).thinMarket();
       case OVERSOLD -> new Scarcity(load, random).oversold();
+      case DECLINED -> new Scarcity(load, random).declined();
       case GRIDLOCK -> new Scarcity(load, random).gridlock();
     };
   }

@@ -247,6 +247,22 @@ final class Scarcity {
         });
   }
 
+  /**
+   * A desk with cash for one purchase makes two, and a sale that pays for the second. Both sellers
+   * lock before the sale has settled, so one attempt is declined and must be tried again.
+   */
+  Workload declined() {
+    return every(
+        3,
+        at -> {
+          Account desk = newAccount();
+          Lot lot = newLot();
+          draft.fundedTrade(newAccount(), desk, lot, tight(at));
+          draft.fundedTrade(desk, newAccount(), lot, tight(at));
+          draft.fundSeller(draft.trade(newAccount(), desk, lot, tight(at)));
+        });
+  }
+
   /** Rings of three, where each pays with what the next pays it, among as many funded trades. */
   Workload gridlock() {
     return every(

@@ -35,6 +35,7 @@ class RecipeTest {
     "trickle, 99, 100",
     "thin-market, 70, 94",
     "oversold, 85, 99",
+    "declined, 100, 100",
     "gridlock, 50, 50"
   })
   void survivesItsFilesAndHasTheIdealShareItIsMeantTo(

@@ -1,7 +1,5 @@
 package org.tidewater.ledger.liquidity;
 
-import static org.tidewater.ledger.liquidity.Seniority.plus;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -17,35 +15,24 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
-/**
- * The instructions that wait on one spot. Each is asleep, or woken, or has the {@link Turn}.
- *
- * <p>Waking one earmarks its need, so that the same credit does not start another attempt. An
- * earmark locks nothing, and lapses: a short party cannot know whether its counterparty is there.
- */
+/** The instructions that wait on one spot. Each is asleep, earmarked, or has the {@link Turn}. */
 final class Line {
-  /** Each round of earmarks that lapses unused wakes this many times more in the next. */
-  private static final int WIDENING = 4;
-
   final Spot spot;
   long timerMillis = Agenda.NEVER;
 
   private final Account account;
   private final Context context;
+  private final Tempo tempo;
   private final NavigableSet<Waiter> asleep = new TreeSet<>();
-  private final NavigableSet<Waiter> woken = new TreeSet<>();
+  private final Earmarks earmarks = new Earmarks();
   private final Seniority seniority = new Seniority();
   private @Nullable Turn turn;
-  private long earmarked;
-  private long lapseMillis = Agenda.NEVER;
 
-  /** How many times over the balance may be earmarked. It grows while earmarks go unused. */
-  private long width = 1;
-
-  Line(Spot spot, Account account, Context context) {
+  Line(Spot spot, Account account, Context context, Tempo tempo) {
     this.spot = spot;
     this.account = account;
     this.context = context;
+    this.tempo = tempo;
   }
 
   void join(Waiter waiter) {
@@ -54,11 +41,9 @@ final class Line {
   }
 
   void leave(Waiter waiter) {
-    if (woken.remove(waiter)) {
-      earmarked -= waiter.need();
-    } else if (hasTurn(waiter)) {
+    if (hasTurn(waiter)) {
       turn = null;
-    } else {
+    } else if (!earmarks.remove(waiter)) {
       asleep.remove(waiter);
       seniority.remove(waiter);
     }
@@ -66,7 +51,7 @@ final class Line {
 
   /** Whether it may ask for an attempt. Newcomers, too, stay behind earmarks. */
   boolean letsStart(Waiter waiter) {
-    return letsLock(waiter) && (isWoken(waiter) || fitsBesideEarmarks(waiter));
+    return letsLock(waiter) && (isWoken(waiter) || earmarks.fits(waiter.need(), usableBy(waiter)));
   }
 
   /** An attempt that has both parties goes ahead of an earmark, which may have only one. */
@@ -74,15 +59,11 @@ final class Line {
     return waiter.need() <= (isWoken(waiter) ? available() : usableBy(waiter));
   }
 
-  private boolean fitsBesideEarmarks(Waiter waiter) {
-    return waiter.need() <= plus(0, width, usableBy(waiter)) - earmarked;
-  }
-
   /** It has locked its need, ahead of all who still wait. */
   void passedBy(Waiter waiter) {
     seniority.passedBy(waiter.need());
-    if (woken.contains(waiter)) {
-      width = 1;
+    if (isWoken(waiter)) {
+      earmarks.used();
     }
   }
 
@@ -102,30 +83,19 @@ final class Line {
     while (next != null) {
       if (letsStart(next)) {
         leave(next);
-        earmark(next);
+        earmarks.add(next, context.nowMillis() + tempo.earmarkMillis());
         chosen.add(next);
         next = asleep.higher(next);
       } else {
         next = asleep.higher(next.endOfPriority());
       }
     }
-    long hopMillis = context.ladder().hopMillis();
     if (turn != null && !turn.isWoken() && turn.waiter().need() <= free()) {
-      turn = turn.until(context.nowMillis() + 2 * hopMillis, 0);
+      turn = turn.until(context.nowMillis() + 2 * tempo.earmarkMillis(), 0);
       chosen.add(turn.waiter());
     }
-    if (woken.isEmpty()) {
-      lapseMillis = Agenda.NEVER;
-      width = 1;
-    } else {
-      lapseMillis = Math.min(lapseMillis, context.nowMillis() + hopMillis);
-    }
+    earmarks.forgetIfIdle();
     return chosen;
-  }
-
-  private void earmark(Waiter waiter) {
-    woken.add(waiter);
-    earmarked += waiter.need();
   }
 
   /**
@@ -134,12 +104,7 @@ final class Line {
    */
   List<Waiter> runTimers() {
     long nowMillis = context.nowMillis();
-    List<Waiter> lapsed = new ArrayList<>();
-    if (lapseMillis <= nowMillis) {
-      lapsed.addAll(woken);
-      lapseMillis = Agenda.NEVER;
-      width = plus(0, WIDENING, width);
-    }
+    List<Waiter> lapsed = new ArrayList<>(earmarks.lapse(nowMillis));
     if (turn != null && turn.checkMillis() <= nowMillis) {
       Waiter waiter = turn.waiter();
       long gap = waiter.need() - free();
@@ -157,7 +122,7 @@ final class Line {
   }
 
   long nextTimerMillis() {
-    return Math.min(lapseMillis, turn == null ? Agenda.NEVER : turn.checkMillis());
+    return Math.min(earmarks.nextLapseMillis(), turn == null ? Agenda.NEVER : turn.checkMillis());
   }
 
   private long available() {
@@ -165,7 +130,7 @@ final class Line {
   }
 
   private long free() {
-    return Math.max(0, available() - earmarked);
+    return Math.max(0, available() - earmarks.total());
   }
 
   /** What is left beside a turn, which never holds back a higher priority. */
@@ -180,37 +145,34 @@ final class Line {
   }
 
   boolean isWoken(Waiter waiter) {
-    return woken.contains(waiter) || (turn != null && turn.isWoken() && hasTurn(waiter));
+    return earmarks.waiters().contains(waiter)
+        || (turn != null && turn.isWoken() && hasTurn(waiter));
   }
 
   boolean isEmpty() {
-    return asleep.isEmpty() && woken.isEmpty() && turn == null;
+    return asleep.isEmpty() && earmarks.waiters().isEmpty() && turn == null;
   }
 
   Stream<Waiter> members() {
-    return Stream.of(asleep.stream(), woken.stream(), Stream.ofNullable(turn).map(Turn::waiter))
+    return Stream.of(
+            asleep.stream(), earmarks.waiters().stream(), Stream.ofNullable(turn).map(Turn::waiter))
         .flatMap(part -> part);
   }
 
   void write(ByteWriter out) {
     spot.account().write(out);
     spot.asset().write(out);
-    out.writeLong(lapseMillis)
-        .writeLong(width)
-        .writeList(asleep, Waiter::write)
-        .writeList(woken, Waiter::write)
-        .writeNullable(turn, Turn::write);
+    out.writeList(asleep, Waiter::write).writeNullable(turn, Turn::write);
+    earmarks.write(out);
     seniority.write(out);
   }
 
-  static Line read(ByteReader in, Book book, Context context) {
+  static Line read(ByteReader in, Book book, Context context, Tempo tempo) {
     Spot spot = new Spot(AccountPath.read(in), Asset.read(in));
-    Line line = new Line(spot, book.get(spot.account()), context);
-    line.lapseMillis = in.readLong();
-    line.width = in.readLong();
+    Line line = new Line(spot, book.get(spot.account()), context, tempo);
     line.asleep.addAll(in.readList(Waiter::read));
-    in.readList(Waiter::read).forEach(line::earmark);
     line.turn = in.readNullable(Turn::read);
+    line.earmarks.restore(in);
     line.seniority.restore(in);
     return line;
   }

@@ -24,6 +24,7 @@ public final class WaitingRoom {
   private record Place(Line line, Waiter waiter) {}
 
   private final Context context;
+  private final Tempo tempo;
   private final LongConsumer onWoken;
   private final Map<Spot, Line> lines = new LinkedHashMap<>();
   private final Map<Long, Place> places = new LinkedHashMap<>();
@@ -31,6 +32,7 @@ public final class WaitingRoom {
 
   public WaitingRoom(Context context, LongConsumer onWoken) {
     this.context = context;
+    this.tempo = new Tempo(context);
     this.onWoken = onWoken;
   }
 
@@ -49,7 +51,7 @@ public final class WaitingRoom {
     Line line =
         lines.computeIfAbsent(
             new Spot(share.account().path(), stake.asset()),
-            spot -> new Line(spot, share.account(), context));
+            spot -> new Line(spot, share.account(), context, tempo));
     Waiter waiter = new Waiter(priority, share.units(), number);
     line.join(waiter);
     places.put(number, new Place(line, waiter));
@@ -82,6 +84,11 @@ public final class WaitingRoom {
       }
     }
     leave(number);
+  }
+
+  /** One of this ledger's instructions has paid, this long after it locked. */
+  public void paid(long lockedMillis) {
+    tempo.observe(lockedMillis);
   }
 
   /** Gives up an instruction's place, earmark or turn, if it has one. */
@@ -142,11 +149,13 @@ public final class WaitingRoom {
   }
 
   public void write(ByteWriter out) {
+    tempo.write(out);
     out.writeList(lines.values(), Line::write);
   }
 
   public void restore(ByteReader in, Book book) {
-    for (Line line : in.readList(from -> Line.read(from, book, context))) {
+    tempo.restore(in);
+    for (Line line : in.readList(from -> Line.read(from, book, context, tempo))) {
       lines.put(line.spot, line);
       line.timerMillis = timers.move(line.spot, Agenda.NEVER, line.nextTimerMillis());
       line.members().forEach(waiter -> places.put(waiter.number(), new Place(line, waiter)));

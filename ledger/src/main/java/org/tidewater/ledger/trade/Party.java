@@ -62,6 +62,7 @@ final class Party implements Holder.Owner {
   private boolean finished;
 
   private int failures;
+  private long lockedAtMillis;
   private long restUntilMillis;
   private long timerMillis = Agenda.NEVER;
 
@@ -169,6 +170,7 @@ final class Party implements Holder.Owner {
     if (direction == Direction.OUT) {
       paying = null;
       paid = true;
+      parties.room().paid(context.nowMillis() - lockedAtMillis);
     } else {
       receiving = null;
       received = true;
@@ -205,6 +207,7 @@ final class Party implements Holder.Owner {
 
   private void lock(Cutoff cutoff) {
     paying = cutoff;
+    lockedAtMillis = context.nowMillis();
     parties.room().locked(number(), priority(), requireNonNull(gives));
     send(
         new Message.Lock(
@@ -332,7 +335,10 @@ final class Party implements Holder.Owner {
         .writeBoolean(received)
         .writeBoolean(cancelRequested)
         .writeBoolean(finished);
-    out.writeByte(failures).writeLong(restUntilMillis).writeLong(timerMillis);
+    out.writeByte(failures)
+        .writeLong(lockedAtMillis)
+        .writeLong(restUntilMillis)
+        .writeLong(timerMillis);
   }
 
   void restore(ByteReader in) {
@@ -344,6 +350,7 @@ final class Party implements Holder.Owner {
     cancelRequested = in.readBoolean();
     finished = in.readBoolean();
     failures = in.readByte();
+    lockedAtMillis = in.readLong();
     restUntilMillis = in.readLong();
     setTimer(in.readLong());
   }

@@ -1,0 +1,94 @@
+package org.tidewater.ledger.liquidity;
+
+import static org.tidewater.ledger.liquidity.Seniority.plus;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.tidewater.ledger.context.Agenda;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * The woken waiters of one line, whose needs are set aside so that the same credit does not start
+ * another attempt. An earmark locks nothing, and lapses: a party that was short has sent no EXPECT,
+ * and so cannot know whether its counterparty is there.
+ */
+final class Earmarks {
+  /** An earmark that lapses makes way for this many, so a run of absentees is soon crossed. */
+  private static final int WIDENING = 4;
+
+  /** An earmark that is used takes back one part in this many of that slack. */
+  private static final int NARROWING = 16;
+
+  private final SequencedMap<Waiter, Long> lapseMillis = new LinkedHashMap<>();
+  private long total;
+
+  /** How far the total may exceed the balance. */
+  private long slack;
+
+  boolean fits(long need, long balance) {
+    return need <= plus(slack, 1, balance) - total;
+  }
+
+  void add(Waiter waiter, long untilMillis) {
+    lapseMillis.put(waiter, untilMillis);
+    total += waiter.need();
+  }
+
+  boolean remove(Waiter waiter) {
+    boolean present = lapseMillis.remove(waiter) != null;
+    total -= present ? waiter.need() : 0;
+    return present;
+  }
+
+  /** A woken waiter has found its counterparty. */
+  void used() {
+    slack -= Math.ceilDiv(slack, NARROWING);
+  }
+
+  /** With nobody woken, what the last absentees taught is out of date. */
+  void forgetIfIdle() {
+    slack = lapseMillis.isEmpty() ? 0 : slack;
+  }
+
+  /** Those whose time is up, oldest first. The caller removes them. */
+  List<Waiter> lapse(long nowMillis) {
+    List<Waiter> lapsed =
+        lapseMillis.entrySet().stream()
+            .takeWhile(entry -> entry.getValue() <= nowMillis)
+            .map(Map.Entry::getKey)
+            .toList();
+    lapsed.forEach(waiter -> slack = plus(slack, WIDENING - 1, waiter.need()));
+    return lapsed;
+  }
+
+  long nextLapseMillis() {
+    return lapseMillis.isEmpty() ? Agenda.NEVER : lapseMillis.firstEntry().getValue();
+  }
+
+  long total() {
+    return total;
+  }
+
+  Set<Waiter> waiters() {
+    return lapseMillis.keySet();
+  }
+
+  void write(ByteWriter out) {
+    out.writeLong(slack).writeInt(lapseMillis.size());
+    lapseMillis.forEach((waiter, millis) -> {
+      waiter.write(out);
+      out.writeLong(millis);
+    });
+  }
+
+  void restore(ByteReader in) {
+    slack = in.readLong();
+    for (int left = in.readCount(); left > 0; left--) {
+      add(Waiter.read(in), in.readLong());
+    }
+  }
+}
