@@ -50,8 +50,20 @@ with only the accounts that trade, on the same busy machine (load average 29 to 
 | 15 loops in 6 processes | 1.82 ms | 89 ms | 181 ms |
 
 Pacing the turns saved CPU, but a trade passes through so many turns, one after another, that it was
-dropped. Fewer loops saved as much and shortened the wait. These runs do not show which packing has
-the higher ceiling.
+dropped. Fewer loops saved as much and shortened the wait, which suggested packing more tightly. That was
+wrong near the ceiling. One run each at 15,000 trades a second for 12 s, with all 2 million
+sub-accounts (load average 22 to 45, these runs included):
+
+| Packing | Servers' CPU a trade | p50 | p99 |
+|---|---|---|---|
+| **33 loops in 12 processes** | 1.15 ms | 241 ms | 516 ms |
+| 33 loops in 6 processes | 0.99 ms | 604 ms | 1,282 ms |
+| 21 loops in 6 processes | 1.03 ms | 258 ms | 684 ms |
+| 15 loops in 6 processes | 0.67 ms | 1,204 ms | 2,601 ms |
+
+Fuller loops are cheaper, but each of a trade's turns then takes longer. So the rig keeps about one
+loop a core and at most four in a process. Single runs on a shared machine separate only the large
+differences.
 
 ## No process left behind
 
