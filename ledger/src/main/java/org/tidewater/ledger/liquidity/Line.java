@@ -49,9 +49,9 @@ final class Line {
     }
   }
 
-  /** Whether it may ask for an attempt. Newcomers, too, stay behind earmarks. */
+  /** Whether one that has no earmark, a newcomer included, may ask for an attempt. */
   boolean letsStart(Waiter waiter) {
-    return letsLock(waiter) && (isWoken(waiter) || earmarks.fits(waiter.need(), usableBy(waiter)));
+    return letsLock(waiter) && earmarks.fits(waiter.need(), usableBy(waiter));
   }
 
   /** An attempt that has both parties goes ahead of an earmark, which may have only one. */

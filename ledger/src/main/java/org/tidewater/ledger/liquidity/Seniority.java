@@ -15,7 +15,7 @@ import org.tidewater.protocol.wire.ByteWriter;
 /**
  * Measures how far each waiter in a line has been passed over, and says who has earned a {@link
  * Turn}. The measure is the line's flow: all that others have locked while it waited. A waiter that
- * the flow could not have paid never earns one, so a hopeless trade holds nobody up.
+ * the flow could not have paid never earns one.
  */
 final class Seniority {
   /** A waiter is considered each time that others have taken this many times what it lacks. */
@@ -24,9 +24,7 @@ final class Seniority {
   /** The same, for a turn that is expected to hold the others for longer than a hop's margin. */
   private static final int LONG_PATIENCE = 8;
 
-  /**
-   * One large trade may cost many small ones, so turns divert one part of the flow in this many.
-   */
+  /** A large trade may cost many small ones, so turns divert one part of the flow in this many. */
   private static final int FLOW_PER_TURN = 50;
 
   private record Standing(Waiter waiter, long sinceMillis, long sinceFlow, long dueFlow) {

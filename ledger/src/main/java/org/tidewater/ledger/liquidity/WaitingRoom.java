@@ -43,7 +43,9 @@ public final class WaitingRoom {
 
   /** Puts an instruction in line for the first share that it must wait for, if there is one. */
   public boolean waitIfShort(long number, int priority, Stake stake) {
-    Stake.Share share = obstacle(number, priority, stake, Line::letsStart);
+    // A woken block ignores earmarks on its other accounts, or blocks could chase each other round.
+    boolean woken = places.containsKey(number) && !isWaiting(number);
+    Stake.Share share = obstacle(number, priority, stake, woken ? Line::letsLock : Line::letsStart);
     if (share == null) {
       return false;
     }
