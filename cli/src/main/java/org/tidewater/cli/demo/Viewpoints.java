@@ -77,7 +77,7 @@ final class Viewpoints {
         "and birch's only in birch's", ledgersThatName("pension-fund", "equities"), Set.of(BIRCH));
     narrator.check(
         MERIDIAN + " has never heard of alder or birch",
-        ledgersThatName("alder-", "birch-", "@alder", "@birch").contains(MERIDIAN),
+        ledgersThatName(ALDER.value(), BIRCH.value()).contains(MERIDIAN),
         false);
     Object answer =
         desks
@@ -144,7 +144,9 @@ final class Viewpoints {
     for (NodeProcess process : network.processes()) {
       try (Stream<Path> tree = Files.walk(process.home())) {
         for (Path file : tree.filter(Files::isRegularFile).toList()) {
-          if (Stream.of(words).anyMatch(Files.readString(file, ISO_8859_1)::contains)) {
+          // The cash root's name happens to contain alder's.
+          String text = Files.readString(file, ISO_8859_1).replace(Cast.CALDERA.value(), "");
+          if (Stream.of(words).anyMatch(text::contains)) {
             found.addAll(process.ledgers());
           }
         }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
@@ -24,12 +25,15 @@ public final class NodeProcess {
     CRASHED
   }
 
+  private static final Duration EXIT_WAIT = Duration.ofSeconds(5);
+
   private final ProcessPlan plan;
   private final Path home;
   private final Launcher launcher;
   private @Nullable ProcessHandle handle;
   private boolean isChild;
   private boolean paused;
+  private Instant killedAt = Instant.EPOCH;
   private Duration cpuOfEarlierLives = Duration.ZERO;
   private Duration cpuOfThisLife = Duration.ZERO;
 
@@ -95,7 +99,7 @@ public final class NodeProcess {
   /** Sends SIGKILL, and returns once the process is gone. */
   public synchronized void kill() {
     sendKill();
-    while (living().isPresent()) {
+    while (living().isPresent() || isStillExiting()) {
       LockSupport.parkNanos(2_000_000);
     }
     endLife();
@@ -124,7 +128,17 @@ public final class NodeProcess {
 
   synchronized void sendKill() {
     sampleCpu();
-    living().ifPresent(ProcessHandle::destroyForcibly);
+    if (living().filter(ProcessHandle::destroyForcibly).isPresent()) {
+      killedAt = Instant.now();
+    }
+  }
+
+  /**
+   * A process loses its arguments before it lets go of its ports and its lock. The wait has an end
+   * because in some containers nothing ever collects an orphan.
+   */
+  private boolean isStillExiting() {
+    return handle != null && handle.isAlive() && Instant.now().isBefore(killedAt.plus(EXIT_WAIT));
   }
 
   private void sampleCpu() {
