@@ -52,7 +52,11 @@ public final class Statement {
     int deepest = (top == null ? 0 : top.depth()) + query.levels();
     long size = 0;
     for (Iterator<Account> leaves = leavesUnder(top, last); leaves.hasNext(); ) {
-      for (AccountPath path : levelsAfter(leaves.next().path(), last, deepest)) {
+      AccountPath leaf = leaves.next().path();
+      if (last != null && last.contains(leaf) && last.depth() == deepest) {
+        continue; // Rolled up in the last row.
+      }
+      for (AccountPath path : levelsAfter(leaf, last, deepest)) {
         if (size >= Math.max(1, query.limit())) {
           return last;
         }

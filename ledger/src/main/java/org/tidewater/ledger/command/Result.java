@@ -1,5 +1,7 @@
 package org.tidewater.ledger.command;
 
+import java.util.OptionalInt;
+
 /** A ledger's answer to a command. */
 public sealed interface Result {
   Result DONE = new Done();
@@ -10,6 +12,14 @@ public sealed interface Result {
   /** The instruction's state now. {@code created} is false for a repeat and for a cancel. */
   record Accepted(Instruction instruction, boolean created) implements Result {}
 
-  /** Nothing changed. */
-  record Refused(Refusal reason, Field field) implements Result {}
+  /**
+   * Nothing changed.
+   *
+   * @param allocation which of a block's accounts is at fault, from 0
+   */
+  record Refused(Refusal reason, Field field, OptionalInt allocation) implements Result {
+    public Refused(Refusal reason, Field field) {
+      this(reason, field, OptionalInt.empty());
+    }
+  }
 }

@@ -1,7 +1,9 @@
 package org.tidewater.ledger.trade;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.Book;
@@ -75,15 +77,21 @@ final class Vetting {
     if (split == null) {
       return PASSED;
     }
-    Optional<Refused> refused =
-        unless(
-            context.config().role().isIn(split.asset().tree()),
-            Refusal.ASSET_NOT_HELD_HERE,
-            assetField);
-    for (Allocation allocation : split.allocations()) {
-      refused = refused.or(() -> checkAccount(allocation.account(), accountField));
+    if (!context.config().role().isIn(split.asset().tree())) {
+      return refuse(Refusal.ASSET_NOT_HELD_HERE, assetField);
     }
-    return refused;
+    List<Allocation> allocations = split.allocations();
+    for (int i = 0; i < allocations.size(); i++) {
+      Refusal reason = book.whyUnusable(allocations.get(i).account());
+      if (reason != null) {
+        return Optional.of(
+            new Refused(
+                reason,
+                accountField,
+                allocations.size() > 1 ? OptionalInt.of(i) : OptionalInt.empty()));
+      }
+    }
+    return PASSED;
   }
 
   private Optional<Refused> checkAccount(AccountPath account, Field field) {

@@ -103,7 +103,7 @@ final class Write<T> {
   private static ItemResult<Object> describe(Command.Request command, Result result) {
     long nowMillis = System.currentTimeMillis();
     return switch (result) {
-      case Result.Refused(var reason, var field) -> ItemResult.failed(Refusals.of(reason, field));
+      case Result.Refused refused -> ItemResult.failed(Refusals.of(refused));
       case Result.Accepted accepted ->
           ItemResult.of(
               command instanceof Command.Cancel

@@ -5,6 +5,7 @@ import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Json;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
 import org.tidewater.replica.answer.Failure;
 
 /** The API's errors for what a ledger or a replica refuses. */
@@ -14,6 +15,15 @@ public final class Refusals {
   public static ApiError of(Refusal reason, Field field) {
     return ApiError.of(
         code(reason), field == Field.NONE ? null : Json.name(field), reason.explanation());
+  }
+
+  public static ApiError of(Result.Refused refused) {
+    if (refused.allocation().isEmpty()) {
+      return of(refused.reason(), refused.field());
+    }
+    String leg = refused.field() == Field.CASH_ACCOUNT ? "cash" : "securities";
+    String field = leg + "_allocations[" + refused.allocation().getAsInt() + "].account";
+    return ApiError.of(code(refused.reason()), field, refused.reason().explanation());
   }
 
   public static ApiError of(Failure failure) {

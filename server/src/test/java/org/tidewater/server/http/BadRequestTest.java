@@ -104,6 +104,19 @@ class BadRequestTest {
     assertThat(rig.replicas.getFirst().submissions).hasValue(before);
   }
 
+  @Test
+  void namesTheAllocationOfABlockWhoseAccountIsNotOpen() throws Exception {
+    String block =
+        """
+        {"reference":"block","side":"receive","isin":"US0378331005","deadline":"2030-01-31T17:00:00Z",
+         "securities_allocations":[{"account":"a","amount":"1"},{"account":"typo","amount":"2"}]}
+        """;
+    expect(
+        rig.send(DESK, "POST", "instructions", block),
+        "unknown_account",
+        "securities_allocations[1].account");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
