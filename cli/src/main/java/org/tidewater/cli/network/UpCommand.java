@@ -42,6 +42,12 @@ public final class UpCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     NetworkFolder files = new NetworkFolder(folder.path);
+    Path funding = files.path().resolve("funding");
+    if (Files.exists(funding)) {
+      // Funding it again would double whatever had already arrived.
+      throw new IOException(
+          files.path() + " was stopped while it was being funded; delete it and start afresh");
+    }
     try (LocalNetwork network = files.holdsNetwork() ? reopen(files) : create()) {
       System.out.println("Starting " + network.plan().describe());
       network.start();
@@ -49,8 +55,9 @@ public final class UpCommand implements Callable<Integer> {
       Playground playground = new Playground(TopologyFile.read(files.topologyFile()));
       Path funded = files.path().resolve("funded");
       if (!Files.exists(funded)) {
+        Files.createFile(funding);
         network.fund(playground.holdings(), System.out::println);
-        Files.createFile(funded);
+        Files.move(funding, funded);
       }
       network.detach();
       playground.suggestions(folder.asArgument()).forEach(System.out::println);
