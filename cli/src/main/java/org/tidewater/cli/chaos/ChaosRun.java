@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.rig.LocalNetwork;
@@ -14,7 +16,9 @@ import org.tidewater.harness.exercise.Crew;
 import org.tidewater.harness.exercise.Exercise;
 import org.tidewater.harness.history.Entry.Site;
 import org.tidewater.harness.history.Recorder;
+import org.tidewater.harness.topology.LedgerKind;
 import org.tidewater.harness.topology.Topology;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.config.Tuning;
 
 /** One run from start to stop. It judges nothing: all that it learns goes into the history. */
@@ -45,6 +49,10 @@ record ChaosRun(
         exercise.open();
         Attic attic = new Attic(folder.attic());
         Saboteur saboteur = new Saboteur(topology, network, switchboard, attic, recorder);
+        for (LedgerName ledger : distantLedgers()) {
+          progress.accept(ledger + " is far from its parents");
+          saboteur.moveFarAway(ledger);
+        }
         progress.accept(
             "Trading at " + dealsPerSecond + " deals a second for " + length.toSeconds() + " s");
         try (Crew faults = new Crew()) {
@@ -63,6 +71,16 @@ record ChaosRun(
         new Search(topology, network, exercise, attic, recorder).run();
       }
     }
+  }
+
+  /** An institution, and a custodian or a bank. */
+  private List<LedgerName> distantLedgers() {
+    SplittableRandom random = new SplittableRandom(seed).split();
+    return Stream.of(
+            LedgerKind.INSTITUTION, random.nextBoolean() ? LedgerKind.CUSTODIAN : LedgerKind.BANK)
+        .map(topology::names)
+        .map(names -> names.get(random.nextInt(names.size())))
+        .toList();
   }
 
   private List<Site> sites() {

@@ -5,10 +5,14 @@ enum FaultKind {
   KILL,
   /** Killed and started again at once. */
   RESTART,
+  /** Killed again and again while it starts and catches up. */
+  CRASH_LOOP,
   PAUSE,
   ISOLATE_REPLICA,
   /** One replica can send but not receive, or the reverse. */
   ONE_WAY,
+  /** Two replicas lose each other, and both still reach the rest. */
+  CUT_PAIR,
   WIPE_DISK,
   ROLL_BACK_DISK,
 
@@ -18,6 +22,8 @@ enum FaultKind {
   /** A ledger loses a parent, in one direction or both. */
   CUT_PARENT_LINK,
   CUT_ROOTS_LINK,
+  /** One replica, most often the leader, reaches its own group but no neighbour. */
+  CUT_UPLINK,
   /** Every replica is killed at once, and one comes back with an earlier copy of its disk. */
   POWER_CUT_OLD_DISK,
   POWER_CUT_EMPTY_DISK;

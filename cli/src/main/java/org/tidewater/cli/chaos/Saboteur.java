@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -37,6 +38,15 @@ record Saboteur(
   /** Threads take a moment to stop after the signal is sent. */
   private static final Duration STOPPING = Duration.ofMillis(50);
 
+  /** Long enough for a follower to miss acknowledged writes. */
+  private static final Duration LAGGING = Duration.ofMillis(1_500);
+
+  /** Long enough for two processes to start and, were they willing, elect a leader. */
+  private static final Duration HEAD_START = Duration.ofSeconds(4);
+
+  /** Well inside one hop's margin, so it excuses nothing. */
+  private static final Duration DISTANCE = Duration.ofMillis(40);
+
   record Harm(List<NodeProcess> victims, boolean restarts, Crew.Job undo) {}
 
   Harm inflict(FaultKind kind, LedgerName ledger, SplittableRandom random)
@@ -50,19 +60,37 @@ record Saboteur(
     List<NodeProcess> minority = group.subList(0, random.nextInt(group.size() / 2) + 1);
     return switch (kind) {
       case KILL, RESTART -> kill(minority);
+      case CRASH_LOOP -> crashLoop(one, random);
       case KILL_MAJORITY -> kill(group.subList(0, group.size() / 2 + 1));
       case PAUSE -> pause(minority);
       case PAUSE_LEDGER -> pause(group);
       case WIPE_DISK -> wipe(one);
-      case POWER_CUT_EMPTY_DISK -> wipe(group);
+      case POWER_CUT_EMPTY_DISK -> powerCut(group, false, random);
       case ROLL_BACK_DISK -> rollBack(one);
-      case POWER_CUT_OLD_DISK -> rollBack(group);
+      case POWER_CUT_OLD_DISK -> powerCut(group, true, random);
+      case CUT_PAIR -> cut(one, group.subList(1, 2), random.nextBoolean(), random);
+      case CUT_UPLINK -> cutUplink(group, random);
       case ISOLATE_REPLICA -> cut(minority, network.processes(), false, random);
       case ONE_WAY -> cut(minority, network.processes(), true, random);
       case ISOLATE_LEDGER -> cut(group, network.processes(), false, random);
       case CUT_PARENT_LINK, CUT_ROOTS_LINK ->
           cut(group, network.processesOf(above(ledger, random)), random.nextBoolean(), random);
     };
+  }
+
+  /**
+   * Slows what a ledger hears from its parents, for good. On loopback a settlement otherwise
+   * reaches both parties before a client can read at either, and a stale read would go unseen.
+   */
+  void moveFarAway(LedgerName ledger) {
+    Set<String> own = names(network.processesOf(ledger));
+    for (Tree tree : Tree.values()) {
+      LedgerName parent = topology.member(ledger).parent(tree);
+      if (parent != null) {
+        Set<String> above = names(network.processesOf(parent));
+        switchboard.slow((from, to) -> above.contains(from) && own.contains(to), DISTANCE);
+      }
+    }
   }
 
   void noteIfCrashed(NodeProcess process) throws IOException {
@@ -93,6 +121,55 @@ record Saboteur(
       attic.copy(victim);
     }
     return new Harm(victims, true, () -> Crew.forEach(victims, victim -> victim::start));
+  }
+
+  private Harm crashLoop(List<NodeProcess> victims, SplittableRandom random)
+      throws IOException, InterruptedException {
+    Crew.Job start = kill(victims).undo();
+    return new Harm(
+        victims,
+        true,
+        () -> {
+          for (int life = 0; life < 2; life++) {
+            start.run();
+            Thread.sleep(random.nextLong(500, 2_500));
+            kill(victims);
+          }
+          start.run();
+        });
+  }
+
+  /**
+   * The worst case for a lost disk. A minority lags before the cut, and after it has time to form a
+   * majority with the replica that forgot, before any replica that holds the last writes is back.
+   */
+  private Harm powerCut(List<NodeProcess> group, boolean oldDisk, SplittableRandom random)
+      throws IOException, InterruptedException {
+    int majority = group.size() / 2 + 1;
+    List<NodeProcess> holders = group.subList(1, majority);
+    List<NodeProcess> early = group.stream().filter(each -> !holders.contains(each)).toList();
+    Harm lag = cut(group.subList(majority, group.size()), group, false, random);
+    Thread.sleep(LAGGING);
+    Harm power = oldDisk ? rollBack(group) : wipe(group);
+    lag.undo().run();
+    return new Harm(
+        group,
+        true,
+        () -> {
+          Crew.forEach(early, process -> process::start);
+          Thread.sleep(HEAD_START);
+          for (NodeProcess process : early) {
+            noteIfCrashed(process);
+          }
+          power.undo().run();
+        });
+  }
+
+  /** Only a leader speaks to neighbours, so this takes out the links of the whole ledger. */
+  private Harm cutUplink(List<NodeProcess> group, SplittableRandom random) {
+    List<NodeProcess> others =
+        network.processes().stream().filter(process -> !group.contains(process)).toList();
+    return new Harm(group, false, cut(group.subList(0, 1), others, false, random).undo());
   }
 
   private static Harm pause(List<NodeProcess> victims) throws IOException, InterruptedException {
@@ -128,10 +205,9 @@ record Saboteur(
       List<NodeProcess> others,
       boolean oneWay,
       SplittableRandom random) {
-    Set<String> inside = victims.stream().map(NodeProcess::name).collect(Collectors.toSet());
-    Set<String> outside = others.stream().map(NodeProcess::name).collect(Collectors.toSet());
-    Set<String> rest =
-        outside.stream().filter(name -> !inside.contains(name)).collect(Collectors.toSet());
+    Set<String> inside = names(victims);
+    Set<String> rest = new HashSet<>(names(others));
+    rest.removeAll(inside);
     boolean outward = random.nextBoolean();
     boolean reset = random.nextInt(3) == 0;
     Runnable mend =
@@ -141,5 +217,9 @@ record Saboteur(
                     || ((!outward || !oneWay) && rest.contains(from) && inside.contains(to)),
             reset);
     return new Harm(victims, false, mend::run);
+  }
+
+  private static Set<String> names(List<NodeProcess> processes) {
+    return processes.stream().map(NodeProcess::name).collect(Collectors.toSet());
   }
 }

@@ -2,6 +2,7 @@ package org.tidewater.cli.rig;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -25,13 +26,14 @@ public final class Switchboard implements Routing, Closeable {
 
   /** Cuts the wires between the chosen pairs of processes, and returns what mends them. */
   public Runnable cut(BiPredicate<String, String> chosen, boolean reset) {
-    List<Wire> wires =
-        routes.stream()
-            .filter(each -> chosen.test(each.from(), each.to()))
-            .map(Route::wire)
-            .toList();
+    List<Wire> wires = wires(chosen);
     wires.forEach(wire -> wire.cut(reset));
     return () -> wires.forEach(Wire::mend);
+  }
+
+  /** Delays what crosses the wires between the chosen pairs of processes, for good. */
+  public void slow(BiPredicate<String, String> chosen, Duration delay) {
+    wires(chosen).forEach(wire -> wire.slow(delay));
   }
 
   @Override
@@ -39,5 +41,12 @@ public final class Switchboard implements Routing, Closeable {
     for (Route route : routes) {
       route.wire().close();
     }
+  }
+
+  private List<Wire> wires(BiPredicate<String, String> chosen) {
+    return routes.stream()
+        .filter(each -> chosen.test(each.from(), each.to()))
+        .map(Route::wire)
+        .toList();
   }
 }

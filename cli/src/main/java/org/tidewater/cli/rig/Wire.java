@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,6 +23,7 @@ final class Wire implements Closeable {
   private final ServerSocket listener;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private int cuts;
+  private volatile Duration delay = Duration.ZERO;
 
   Wire(Address target) throws IOException {
     this.target = target;
@@ -31,6 +33,11 @@ final class Wire implements Closeable {
 
   Address address() {
     return new Address(target.host(), listener.getLocalPort());
+  }
+
+  /** From now on, bytes take between one and two times this long to cross. */
+  void slow(Duration delay) {
+    this.delay = delay;
   }
 
   /** Cuts add up, and each needs its own {@link #mend}. */
@@ -85,6 +92,9 @@ final class Wire implements Closeable {
     try {
       to.setTcpNoDelay(true);
       for (int length = 0; length >= 0; length = from.getInputStream().read(buffer)) {
+        if (delay.isPositive()) {
+          Thread.sleep(delay);
+        }
         awaitMended();
         to.getOutputStream().write(buffer, 0, length);
       }
