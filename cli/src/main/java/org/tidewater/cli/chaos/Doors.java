@@ -33,13 +33,14 @@ import org.tidewater.harness.history.Entry.Response;
 import org.tidewater.harness.history.Recorder;
 import org.tidewater.harness.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.config.FixedSettings;
+import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
+import org.tidewater.server.peer.Hello;
 
 /** Tries each ledger's real token and certificate at every replica of this run's network. */
 record Doors(Topology topology, LocalNetwork network, Recorder recorder) {
-  private static final int PEER_PROTOCOL_VERSION = 1;
   private static final Duration PATIENCE = Duration.ofSeconds(20);
 
   void knock() throws IOException, InterruptedException {
@@ -102,13 +103,10 @@ record Doors(Topology topology, LocalNetwork network, Recorder recorder) {
   }
 
   /** Greets as a peer does. A replica answers one that it admits, and hangs up on any other. */
-  private static Response atPeerPort(SSLContext tls, NodeProcess posingAs, NodeProcess target) {
+  private static Response atPeerPort(SSLContext tls, NodeProcess posingAs, NodeProcess target)
+      throws IOException {
     LoopPlan loop = target.plan().loops().getFirst();
-    ByteWriter hello = new ByteWriter();
-    hello.writeByte(PEER_PROTOCOL_VERSION);
-    hello.writeString(posingAs.plan().loops().getFirst().host().value());
-    hello.writeString(loop.host().value());
-    byte[] greeting = hello.toArray();
+    byte[] greeting = greeting(posingAs, loop);
     try (Socket socket =
         tls.getSocketFactory().createSocket(loop.peer().host(), loop.peer().port())) {
       socket.setSoTimeout((int) PATIENCE.toMillis());
@@ -125,6 +123,14 @@ record Doors(Topology topology, LocalNetwork network, Recorder recorder) {
     } catch (IOException e) {
       return Response.REFUSED;
     }
+  }
+
+  /** Just what that process would say, so that only the certificate can give an impostor away. */
+  private static byte[] greeting(NodeProcess from, LoopPlan to) throws IOException {
+    NodeConfig config = ConfigFiles.readNode(from.home().resolve(NetworkFolder.CONFIG));
+    LoopConfig loop = config.loops().getFirst();
+    return new Hello(loop.host(), to.host(), FixedSettings.of(config, loop).digestFor(to.host()))
+        .encode();
   }
 
   private void note(

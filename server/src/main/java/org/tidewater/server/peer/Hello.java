@@ -5,10 +5,10 @@ import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.replica.port.HostId;
 
 /** The first frame on a connection: which host dials, and which it means to reach. */
-record Hello(HostId from, HostId to, String settingsDigest) {
+public record Hello(HostId from, HostId to, String settingsDigest) {
   private static final int VERSION = 1;
 
-  byte[] encode() {
+  public byte[] encode() {
     ByteWriter out = new ByteWriter();
     out.writeByte(VERSION);
     out.writeString(from.value());
