@@ -13,9 +13,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
 
 /** What one neighbour may hold, and what happens around a ledger that has stopped. */
 class StallTest {
@@ -121,6 +124,23 @@ class StallTest {
     net.release();
     net.pass(5_000);
     assertThat(stuck).allMatch(buyer -> buyer.status() == SETTLED);
+  }
+
+  @Test
+  void aChildThatStopsAnsweringIsSentNoLocksPastItsLimit() {
+    List<Handle> receivers =
+        Stream.generate(() -> net.expect("beta", SHARE, 1)).limit(LOCKS + 10).toList();
+    net.run();
+    net.hold(hop -> hop.to().equals("cust2"));
+    net.instruct("M", new Order.Issue(TestNetwork.MAIN, new Leg(SHARE, new Amount(LOCKS + 10))));
+    receivers.forEach(receiver -> net.buy("M", receiver));
+    net.pass(1_000);
+    assertThat(net.locked("M", SHARE)).isEqualTo(LOCKS);
+    assertThat(net.health("M").expects()).isZero();
+
+    net.release();
+    net.pass(5_000);
+    assertThat(receivers).allMatch(receiver -> receiver.status() == SETTLED);
   }
 
   @Test
