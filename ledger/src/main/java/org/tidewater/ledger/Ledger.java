@@ -90,16 +90,20 @@ public final class Ledger {
       return;
     }
     link.acknowledge(delivery.acknowledged());
-    // A child that sends and never acknowledges would grow its outbox without bound. It must wait.
-    if (link.backlog() > 2L * context.limits().unacknowledged()
-        && !trees.isParent(delivery.from())
-        && !delivery.from().equals(config().otherRoot())) {
-      return;
-    }
     for (Message message : link.accept(delivery)) {
       trees.receive(delivery.from(), message);
       context.runErrands();
     }
+  }
+
+  /**
+   * Whether a leader should take more of this neighbour's messages. A child that sends and never
+   * acknowledges would grow its outbox without bound, so it must wait. What is logged is applied.
+   */
+  public boolean listensTo(Link link) {
+    return link.backlog() <= 2L * context.limits().unacknowledged()
+        || trees.isParent(link.neighbour())
+        || link.neighbour().equals(config().otherRoot());
   }
 
   private void changeLink(Command.LinkState state) {

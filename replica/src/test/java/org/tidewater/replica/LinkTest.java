@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.port.HostId;
@@ -72,6 +73,30 @@ class LinkTest {
     rig.drop = _ -> false;
     rig.runUntil(() -> !link(rig, Rig.SELLER, Rig.RESERVE).isStalled());
     Orders.awaitStatus(rig, Rig.SELLER, "trade", Status.SETTLED);
+  }
+
+  @Test
+  void aChildThatIsFarBehindIsNotHeardUntilItCatchesUp() {
+    Limits fewUnacknowledged = new Limits(100, 100, 1_000, 60_000, 100, 100, 4, 100);
+    Rig rig = new Rig(1, 3, Rig.SMALL, fewUnacknowledged, ALL.toArray(LedgerName[]::new));
+    Orders.funded(rig.settled());
+    for (int i = 0; i < 12; i++) {
+      Orders.expectInVain(rig, Rig.BUYER, "vain" + i, 12_000);
+    }
+    rig.run(2_500);
+    rig.drop = frame -> frame.is(LinkFrame.Messages.class);
+    rig.run(4_000);
+    assertThat(link(rig, Rig.CSD, Rig.BUYER).backlog()).isEqualTo(12);
+
+    long heard = link(rig, Rig.CSD, Rig.BUYER).received();
+    rig.drop = frame -> frame.is(LinkFrame.Messages.class) && frame.to().ledger().equals(Rig.BUYER);
+    rig.run(1_000);
+    assertThat(link(rig, Rig.BUYER, Rig.CSD).sent()).isGreaterThan(heard);
+    assertThat(link(rig, Rig.CSD, Rig.BUYER).received()).isEqualTo(heard);
+
+    rig.drop = _ -> false;
+    Orders.trade(rig, "trade");
+    Orders.awaitStatus(rig, Rig.BUYER, "trade", Status.SETTLED);
   }
 
   @Test

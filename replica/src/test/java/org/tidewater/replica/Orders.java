@@ -75,6 +75,15 @@ final class Orders {
     pair(rig, reference, Rig.SELLER, Rig.BUYER, Side.DELIVER, split(SHARE, 1), split(CASH, 2));
   }
 
+  /** Expects a share that nobody sends, until a deadline this far away. */
+  static void expectInVain(Rig rig, LedgerName ledger, String reference, long millisLeft) {
+    Deadline deadline = new Deadline(rig.wallMillis() + millisLeft);
+    Order order =
+        new Order.Settle(Side.RECEIVE, split(SHARE, 1), null, deadline, Scope.NETWORK, 0, null);
+    Secret secret = new Secret(4, 5, 6, reference.hashCode());
+    insist(rig, ledger, new Command.Instruct(DESK, new Reference(reference), order, secret));
+  }
+
   static void awaitStatus(Rig rig, LedgerName ledger, String reference, Status status) {
     rig.runUntil(() -> status(rig.leader(ledger).replica().inspect(), reference) == status);
   }

@@ -85,9 +85,13 @@ final class Rig {
 
   /** The two roots and two institutions, or with {@code running} only some of them. */
   Rig(long seed, int replicas, Tuning tuning, LedgerName... running) {
+    this(seed, replicas, tuning, Limits.DEFAULT, running);
+  }
+
+  Rig(long seed, int replicas, Tuning tuning, Limits limits, LedgerName... running) {
     random = new Random(seed);
     for (LedgerName name : running) {
-      ReplicaConfig replica = replica(name, hosts(name, replicas));
+      ReplicaConfig replica = replica(ledger(name, limits), hosts(name, replicas));
       for (HostId id : replica.members()) {
         machines.put(id, new Machine(this, new HostConfig(id, List.of(replica), tuning)));
       }
@@ -105,23 +109,23 @@ final class Rig {
   }
 
   static LedgerConfig ledger(LedgerName name) {
+    return ledger(name, Limits.DEFAULT);
+  }
+
+  private static LedgerConfig ledger(LedgerName name, Limits limits) {
     Branch root = new Branch(null, 1, List.of(SELLER, BUYER));
     if (name.equals(CSD)) {
-      return new LedgerConfig(
-          name, Role.DEPOSITORY, root, null, RESERVE, Ladder.DEFAULT, Limits.DEFAULT);
+      return new LedgerConfig(name, Role.DEPOSITORY, root, null, RESERVE, Ladder.DEFAULT, limits);
     }
     if (name.equals(RESERVE)) {
-      return new LedgerConfig(
-          name, Role.CENTRAL_BANK, null, root, CSD, Ladder.DEFAULT, Limits.DEFAULT);
+      return new LedgerConfig(name, Role.CENTRAL_BANK, null, root, CSD, Ladder.DEFAULT, limits);
     }
     Branch securities = new Branch(CSD, 2, List.of());
     Branch cash = new Branch(RESERVE, 2, List.of());
-    return new LedgerConfig(
-        name, Role.INSTITUTION, securities, cash, null, Ladder.DEFAULT, Limits.DEFAULT);
+    return new LedgerConfig(name, Role.INSTITUTION, securities, cash, null, Ladder.DEFAULT, limits);
   }
 
-  static ReplicaConfig replica(LedgerName name, List<HostId> members) {
-    LedgerConfig ledger = ledger(name);
+  static ReplicaConfig replica(LedgerConfig ledger, List<HostId> members) {
     Map<LedgerName, List<HostId>> neighbours = new TreeMap<>();
     ledger.neighbours().forEach(other -> neighbours.put(other, hosts(other, members.size())));
     return new ReplicaConfig(ledger, members, neighbours);

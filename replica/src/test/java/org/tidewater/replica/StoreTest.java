@@ -173,7 +173,7 @@ class StoreTest {
   private Store open(MemoryDisk disk, LedgerName... ledgers) throws IOException {
     List<HostId> members = Rig.hosts(Rig.CSD, 3);
     List<ReplicaConfig> replicas =
-        Stream.of(ledgers).map(name -> Rig.replica(name, members)).toList();
+        Stream.of(ledgers).map(name -> Rig.replica(Rig.ledger(name), members)).toList();
     Background atOnce =
         (work, completion) -> {
           work.run();

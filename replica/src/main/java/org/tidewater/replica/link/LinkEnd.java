@@ -2,6 +2,7 @@ package org.tidewater.replica.link;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.protocol.message.Message;
@@ -29,6 +30,7 @@ public final class LinkEnd {
   private static final int STALL_MILLIS = 2_000;
   private static final long NEVER = Long.MAX_VALUE;
 
+  private final Ledger ledger;
   private final Link link;
   private final Route route;
   private int leader = Vote.NOBODY;
@@ -48,7 +50,8 @@ public final class LinkEnd {
   private long ackAt = NEVER;
   private long gapReportedAfter = -1;
 
-  LinkEnd(Link link, Route route) {
+  LinkEnd(Ledger ledger, Link link, Route route) {
+    this.ledger = ledger;
     this.link = link;
     this.route = route;
     acknowledged = link.acknowledged();
@@ -91,6 +94,9 @@ public final class LinkEnd {
 
   public void receive(int replica, LinkFrame.Messages frame, long nowMillis) {
     heard(replica, frame.acknowledged(), nowMillis);
+    if (!ledger.listensTo(link)) {
+      return; // It hears no acknowledgement, asks where to resume, and sends them again.
+    }
     List<Message> messages = frame.messages();
     long known = held + 1 - frame.firstPosition();
     if (known >= 0 && known < messages.size()) {

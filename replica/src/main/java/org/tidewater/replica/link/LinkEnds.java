@@ -20,7 +20,7 @@ public final class LinkEnds {
   /** Announces the new leader to every neighbour. */
   public LinkEnds(Ledger ledger, Map<LedgerName, Route> routes) {
     routes.forEach((neighbour, route) -> {
-      LinkEnd end = new LinkEnd(ledger.links().get(neighbour), route);
+      LinkEnd end = new LinkEnd(ledger, ledger.links().get(neighbour), route);
       byNeighbour.put(neighbour, end);
       ends.add(end);
     });
