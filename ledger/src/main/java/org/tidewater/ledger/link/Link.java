@@ -62,7 +62,11 @@ public final class Link {
 
   /** Whether new work sent this way would only wait. */
   public boolean isCongested(Limits limits) {
-    return stalled || backlog() >= limits.unacknowledged();
+    return stalled || isFull(limits);
+  }
+
+  public boolean isFull(Limits limits) {
+    return backlog() >= limits.unacknowledged();
   }
 
   /**

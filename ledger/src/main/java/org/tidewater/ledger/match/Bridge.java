@@ -12,6 +12,8 @@ public interface Bridge {
 
   boolean isCongested();
 
+  boolean isFull();
+
   /** Whether the other venue is another ledger, with another clock. */
   boolean isRemote();
 
@@ -25,6 +27,11 @@ public interface Bridge {
     @Override
     public boolean isCongested() {
       return link.isCongested(limits);
+    }
+
+    @Override
+    public boolean isFull() {
+      return link.isFull(limits);
     }
 
     @Override
@@ -42,6 +49,11 @@ public interface Bridge {
 
     @Override
     public boolean isCongested() {
+      return false;
+    }
+
+    @Override
+    public boolean isFull() {
       return false;
     }
 

@@ -64,8 +64,13 @@ final class Matcher {
   void withdraw(HashLock hash) {
     if (offers.containsKey(hash)) {
       remove(hash);
-      relay.fromVenue(new Message.Gone(tree, hash));
+      refuse(hash);
     }
+  }
+
+  /** Answers an EXPECT that is not kept here. */
+  void refuse(HashLock hash) {
+    relay.fromVenue(new Message.Gone(tree, hash));
   }
 
   private void remove(HashLock hash) {

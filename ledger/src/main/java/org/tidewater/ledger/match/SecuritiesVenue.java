@@ -59,6 +59,11 @@ public final class SecuritiesVenue implements Venue {
   }
 
   private void expect(Message.Expect expect) {
+    // WANTED is never dropped, so buyers are turned away before it is due.
+    if (expect.terms().kind() == Kind.TRADE && toCash.isFull()) {
+      matcher.refuse(expect.hash());
+      return;
+    }
     matcher.put(expect.hash(), new Matcher.Offer(expect.terms(), null));
     if (expect.terms().kind() == Kind.TRADE) {
       toCash.send(new Message.Wanted(expect.hash()));
