@@ -197,6 +197,18 @@ final class TestNetwork {
     }
   }
 
+  /** Delivers, then sends the bare acknowledgements that links with one-way traffic need. */
+  void acknowledgeAll() {
+    run();
+    ledgers.forEach((name, ledger) -> {
+      for (Link link : ledger.links().all()) {
+        apply(
+            link.neighbour().value(),
+            new Command.Deliver(new LedgerName(name), 1, List.of(), link.received()));
+      }
+    });
+  }
+
   void pass(long millis) {
     long untilMillis = nowMillis + millis;
     for (run(); nowMillis < untilMillis; run()) {

@@ -4,7 +4,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
@@ -57,11 +56,12 @@ public final class Archive {
   }
 
   /**
-   * Rule 10: whether any client has a finished instruction under this hash that passes the test.
+   * Rule 10: whether any client has used this hash, as the party with the secret or as the other. A
+   * ticket whose instruction was cancelled may be used again, so that use does not count.
    */
-  public boolean anyMatch(HashLock hash, Predicate<Instruction> test) {
+  public boolean hasPlayed(HashLock hash, boolean holdsSecret) {
     for (History history : histories.values()) {
-      if (history.anyMatch(hash, test)) {
+      if (history.hasPlayed(hash, holdsSecret)) {
         return true;
       }
     }
@@ -79,14 +79,14 @@ public final class Archive {
     return added;
   }
 
-  /** Forgets what has been kept long enough, and returns how many instructions remain. */
+  /** Forgets what has been kept long enough, and returns the weight of what remains. */
   public long trim() {
-    long size = 0;
+    long weight = 0;
     for (History history : histories.values()) {
       history.forgetBefore(context.nowMillis() - context.limits().keepMillis());
-      size += history.size();
+      weight += history.weight();
     }
-    return size;
+    return weight;
   }
 
   /** Pages go into {@code chunks} as they are, and the rest into {@code out}. */

@@ -21,6 +21,7 @@ final class Page {
   private int length;
   private int[] offsets = new int[8];
   private int count;
+  private int weight;
   private long lastRelevantMillis;
 
   Page(long firstEvent) {
@@ -33,6 +34,10 @@ final class Page {
 
   long nextEvent() {
     return firstEvent + count;
+  }
+
+  int weight() {
+    return weight;
   }
 
   boolean isFull() {
@@ -65,6 +70,7 @@ final class Page {
     }
     offsets[count++] = length;
     length = end;
+    weight += outcome.order().weight();
     long deadlineMillis =
         outcome.order() instanceof Order.Settle settle ? settle.deadline().epochMillis() : 0;
     lastRelevantMillis =

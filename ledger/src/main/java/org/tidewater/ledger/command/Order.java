@@ -13,6 +13,11 @@ import org.tidewater.protocol.value.Tree;
  * What an instruction asks for. Sending an equal order under the same reference changes nothing.
  */
 public sealed interface Order {
+  /** How many instructions it counts as against a ledger's limits. */
+  default int weight() {
+    return 1;
+  }
+
   /**
    * A trade if it has both legs, and a one-leg transfer otherwise.
    *
@@ -29,6 +34,7 @@ public sealed interface Order {
       @Nullable Ticket ticket)
       implements Order {
     public static final int MAX_PRIORITY = 9;
+    private static final int ALLOCATIONS_PER_WEIGHT = 10;
 
     public Settle {
       if ((securities == null && cash == null)
@@ -40,6 +46,15 @@ public sealed interface Order {
       if (priority < 0 || priority > MAX_PRIORITY) {
         throw new IllegalArgumentException("priority is from 0 to " + MAX_PRIORITY);
       }
+    }
+
+    /** A block takes far more memory than a plain instruction, so it counts by its allocations. */
+    @Override
+    public int weight() {
+      int allocations =
+          (securities == null ? 0 : securities.allocations().size())
+              + (cash == null ? 0 : cash.allocations().size());
+      return Math.ceilDiv(allocations, ALLOCATIONS_PER_WEIGHT);
     }
 
     public Kind kind() {

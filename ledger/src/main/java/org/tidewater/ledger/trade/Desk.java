@@ -66,7 +66,7 @@ public final class Desk {
     if (context.isFrozen()) {
       return new Result.Refused(Refusal.FROZEN, Field.NONE);
     }
-    if (archive.trim() + parties.size() >= context.limits().keptInstructions()) {
+    if (archive.trim() + parties.weight() >= context.limits().keptInstructions()) {
       return new Result.Refused(Refusal.OVERLOADED, Field.NONE);
     }
     Optional<Result.Refused> refused = vetting.check(request.order(), request.secret());

@@ -28,9 +28,22 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /** The trades and transfers that this ledger is party to and that are still open. */
 public final class Parties {
-  private record Name(ClientId client, Reference reference) {}
+  /** Clients choose these keys, and a hash table needs their order to stay fast if they collide. */
+  private record Name(ClientId client, Reference reference) implements Comparable<Name> {
+    @Override
+    public int compareTo(Name other) {
+      int byReference = reference.compareTo(other.reference);
+      return byReference != 0 ? byReference : client.compareTo(other.client);
+    }
+  }
 
-  private record Part(HashLock hash, boolean holdsSecret) {}
+  private record Part(HashLock hash, boolean holdsSecret) implements Comparable<Part> {
+    @Override
+    public int compareTo(Part other) {
+      int byHash = hash.compareTo(other.hash);
+      return byHash != 0 ? byHash : Boolean.compare(holdsSecret, other.holdsSecret);
+    }
+  }
 
   private final Context context;
   private final Book book;
@@ -43,6 +56,7 @@ public final class Parties {
   private final Map<Name, Party> unfinished = new LinkedHashMap<>();
   private final Set<Part> parts = new LinkedHashSet<>();
   private long lastNumber;
+  private long weight;
 
   public Parties(Context context, Book book, Archive archive, Function<Tree, Relay> relays) {
     this.context = context;
@@ -72,6 +86,7 @@ public final class Parties {
   private void add(Party party) {
     Party.Brief brief = party.brief();
     byNumber.put(brief.number(), party);
+    weight += brief.order().weight();
     if (!party.isFinished()) {
       unfinished.put(new Name(brief.client(), brief.reference()), party);
       parts.add(new Part(brief.hash(), brief.order().holdsSecret()));
@@ -95,7 +110,9 @@ public final class Parties {
   }
 
   void forget(Party.Brief brief) {
-    byNumber.remove(brief.number());
+    if (byNumber.remove(brief.number()) != null) {
+      weight -= brief.order().weight();
+    }
   }
 
   @Nullable Party find(ClientId client, Reference reference) {
@@ -124,6 +141,11 @@ public final class Parties {
 
   public int size() {
     return byNumber.size();
+  }
+
+  /** The sum of their orders' weights. */
+  long weight() {
+    return weight;
   }
 
   public Holder get(long number) {

@@ -11,12 +11,10 @@ import org.tidewater.ledger.book.Stake;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.Field;
-import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result.Refused;
 import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.protocol.value.Deadline;
@@ -55,7 +53,7 @@ final class Vetting {
               .or(() -> checkDeadline(settle.deadline()))
               .or(() ->
                   unless(
-                      parties.size() < context.limits().openInstructions(),
+                      parties.weight() < context.limits().openInstructions(),
                       Refusal.OVERLOADED,
                       Field.NONE));
       case Order.Move move ->
@@ -156,17 +154,11 @@ final class Vetting {
   }
 
   private boolean wasDrawnHere(HashLock hash) {
-    return parties.isPlaying(hash, true) || archive.anyMatch(hash, Vetting::heldSecret);
+    return parties.isPlaying(hash, true) || archive.hasPlayed(hash, true);
   }
 
-  /** A ticket whose instruction was cancelled with nothing booked may be used again. */
   private boolean isTaken(HashLock hash) {
-    return parties.isPlaying(hash, false)
-        || archive.anyMatch(hash, past -> !heldSecret(past) && past.status() != Status.CANCELLED);
-  }
-
-  private static boolean heldSecret(Instruction past) {
-    return past.order() instanceof Order.Settle settle && settle.holdsSecret();
+    return parties.isPlaying(hash, false) || archive.hasPlayed(hash, false);
   }
 
   private static Optional<Refused> unless(boolean holds, Refusal reason, Field field) {

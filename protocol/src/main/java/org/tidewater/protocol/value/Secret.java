@@ -12,10 +12,14 @@ public record Secret(long word0, long word1, long word2, long word3) {
   public HashLock hash() {
     ByteWriter bytes = new ByteWriter(BYTES);
     write(bytes);
+    MessageDigest sha256 = newSha256();
+    sha256.update(bytes.view());
+    return HashLock.read(new ByteReader(sha256.digest()));
+  }
+
+  public static MessageDigest newSha256() {
     try {
-      MessageDigest sha256 = MessageDigest.getInstance("SHA-256");
-      sha256.update(bytes.view());
-      return HashLock.read(new ByteReader(sha256.digest()));
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);
     }
