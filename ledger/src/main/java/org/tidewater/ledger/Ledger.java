@@ -2,6 +2,7 @@ package org.tidewater.ledger;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -159,6 +160,11 @@ public final class Ledger {
     return desk.lookUp(client, reference);
   }
 
+  /** The places of the requests that would be refused as overloaded, if they were logged now. */
+  public BitSet wouldPutOff(List<? extends Command.Request> requests, long wallMillis) {
+    return desk.wouldPutOff(requests, Math.max(wallMillis, nowMillis()));
+  }
+
   /** Up to {@code limit} of a client's outcomes that follow the event numbered {@code after}. */
   public Events events(ClientId client, long after, int limit) {
     return archive.events(client, after, limit);
@@ -185,7 +191,8 @@ public final class Ledger {
         links.all().stream().filter(Link::isStalled).map(Link::neighbour).toList(),
         context.alarms(),
         tallies.stream().mapToLong(Relay.Tally::settled).sum(),
-        tallies.stream().mapToLong(Relay.Tally::refunded).sum());
+        tallies.stream().mapToLong(Relay.Tally::refunded).sum(),
+        trees.attempts());
   }
 
   /**

@@ -22,6 +22,7 @@ import org.tidewater.ledger.match.Venue;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.view.Alarm;
+import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
@@ -115,6 +116,12 @@ final class Trees {
 
   List<Relay.Tally> tallies(long wallMillis) {
     return relays.values().stream().map(relay -> relay.tally(wallMillis)).toList();
+  }
+
+  Health.Attempts attempts() {
+    return context.config().role().isRoot() && venues.get(Tree.CASH) instanceof CashVenue root
+        ? root.attempts()
+        : Health.Attempts.NONE;
   }
 
   int matching() {

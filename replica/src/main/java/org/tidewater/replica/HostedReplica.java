@@ -35,6 +35,7 @@ import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.Peers;
 import org.tidewater.replica.wire.Route;
+import org.tidewater.replica.write.Screen;
 import org.tidewater.replica.write.Submissions;
 
 /** Joins one replica's parts: routes its frames and calls to them, and steps them in order. */
@@ -190,7 +191,13 @@ final class HostedReplica implements Replica {
     } else if (loop.store().isOverrun()) {
       held.accept(new Answer.Failed<>(Failure.OVERLOADED));
     } else {
-      submissions.add(Requests.of(requests), loop.nowMillis() + TIMEOUT_MILLIS, held);
+      Screen.submit(
+          member.ledger(),
+          loop.ports().clock().wallMillis(),
+          requests,
+          held,
+          (rest, answered) ->
+              submissions.add(Requests.of(rest), loop.nowMillis() + TIMEOUT_MILLIS, answered));
     }
   }
 

@@ -19,19 +19,20 @@ import tools.jackson.databind.ObjectReader;
 
 /** Sends a list of any length as batches within the server's limits, one after another. */
 final class BatchCall<T> {
-  private static final long RETRY_MILLIS = 1_000;
+  private static final long RETRY_MILLIS = 1_000L * Wire.RETRY_AFTER_SECONDS;
 
   private final Session session;
   private final String path;
   private final List<?> items;
   private final ObjectReader reader;
+  private final boolean resends;
   private final List<ItemResult<T>> results;
   private final CompletableFuture<List<ItemResult<T>>> done = new CompletableFuture<>();
   private final long startedNanos = System.nanoTime();
   private final List<Integer> overloaded = new ArrayList<>();
   private boolean answered;
 
-  BatchCall(Session session, String path, List<?> items, ObjectReader reader) {
+  BatchCall(Session session, String path, List<?> items, ObjectReader reader, boolean resends) {
     this.session = session;
     this.path = path;
     this.items = List.copyOf(items);
@@ -39,6 +40,7 @@ final class BatchCall<T> {
     ItemResult<T> unsent =
         ItemResult.failed(
             ApiError.of(ErrorCode.UNAVAILABLE, null, "not sent, because an earlier batch failed"));
+    this.resends = resends && session.options().retries();
     this.results = new ArrayList<>(Collections.nCopies(items.size(), unsent));
   }
 
@@ -108,9 +110,7 @@ final class BatchCall<T> {
 
   private void finishRound() {
     Duration spent = Duration.ofNanos(System.nanoTime() - startedNanos).plusMillis(RETRY_MILLIS);
-    if (overloaded.isEmpty()
-        || !session.options().retries()
-        || spent.compareTo(session.options().timeout()) > 0) {
+    if (overloaded.isEmpty() || !resends || spent.compareTo(session.options().timeout()) > 0) {
       done.complete(Collections.unmodifiableList(results));
       return;
     }

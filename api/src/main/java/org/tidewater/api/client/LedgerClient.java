@@ -73,6 +73,12 @@ public final class LedgerClient implements AutoCloseable {
     return batch("instructions/batch", instructions, RECEIPTS);
   }
 
+  /** As {@link #instruct(List)}, but an overloaded item is returned at once, not sent again. */
+  public CompletableFuture<List<ItemResult<Receipt>>> offer(List<InstructionRequest> instructions) {
+    return new BatchCall<Receipt>(session, "instructions/batch", instructions, RECEIPTS, false)
+        .start();
+  }
+
   public CompletableFuture<Receipt> move(MoveRequest move) {
     return post("moves", move, RECEIPT);
   }
@@ -171,7 +177,7 @@ public final class LedgerClient implements AutoCloseable {
 
   private <T> CompletableFuture<List<ItemResult<T>>> batch(
       String path, List<?> items, ObjectReader reader) {
-    return new BatchCall<T>(session, path, items, reader).start();
+    return new BatchCall<T>(session, path, items, reader, true).start();
   }
 
   private static String instructionPath(String reference) {

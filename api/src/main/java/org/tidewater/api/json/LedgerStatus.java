@@ -43,6 +43,9 @@ public record LedgerStatus(
    * @param matching records held as the ledger that decides
    * @param unacknowledged messages in all outboxes
    * @param settledLocks locks ended by a settlement since the ledger began; likewise refunded
+   * @param attemptWindow at the cash root, how many attempts it runs at once for now
+   * @param queuedTrades at the cash root, trades that wait for an attempt
+   * @param lapsedAttempts at the cash root, those ever opened that reached their cut-off unclaimed
    */
   public record Work(
       int accounts,
@@ -53,7 +56,11 @@ public record LedgerStatus(
       int matching,
       long unacknowledged,
       long settledLocks,
-      long refundedLocks) {}
+      long refundedLocks,
+      int attemptWindow,
+      int queuedTrades,
+      long openedAttempts,
+      long lapsedAttempts) {}
 
   public boolean isLeader() {
     return role == Phase.LEADER;

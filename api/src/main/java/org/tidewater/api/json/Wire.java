@@ -7,6 +7,9 @@ public final class Wire {
   public static final int MAX_PAGE_SIZE = 10_000;
   public static final int DEFAULT_PAGE_SIZE = 1_000;
 
+  /** What {@code Retry-After} says, and how long to wait after an overloaded item. */
+  public static final int RETRY_AFTER_SECONDS = 1;
+
   /** How often a replica that has a leader shows a waiting client that it is alive. */
   public static final long HEARTBEAT_MILLIS = 400;
 

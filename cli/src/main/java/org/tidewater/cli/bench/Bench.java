@@ -16,6 +16,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
@@ -45,6 +46,11 @@ public final class Bench {
       ClientOptions.DEFAULT.withTimeout(Duration.ofMinutes(2));
   private static final int CORES_A_CLIENT_LOOP = 8;
 
+  /** What is done with a network while it runs. */
+  public interface Use<T> {
+    T of(LocalNetwork network) throws IOException, InterruptedException;
+  }
+
   private record Replayed(Answers answers, CpuMeter cpu, String faults) {}
 
   private final Workload workload;
@@ -66,8 +72,18 @@ public final class Bench {
    */
   public Summary runLocally(Packing packing, Settings settings, Scenario scenario, boolean keep)
       throws IOException, InterruptedException {
+    return onNewNetwork(
+        packing,
+        settings,
+        network -> run(network.profiles(), network, scenario),
+        summary -> summary.holds() && !keep);
+  }
+
+  /** Starts the workload's network, unfunded, for any use. {@code discard} deletes its files. */
+  public <T> T onNewNetwork(Packing packing, Settings settings, Use<T> use, Predicate<T> discard)
+      throws IOException, InterruptedException {
     Path folder = Files.createTempDirectory(results.folder(), "network-");
-    Summary summary;
+    T result;
     try (LocalNetwork network =
         LocalNetwork.create(folder, workload.topology(), packing, settings)) {
       out.accept("Starting " + network.plan().describe());
@@ -75,18 +91,18 @@ public final class Bench {
       network.awaitReady(START_TIMEOUT, line -> out.accept("  " + line));
       done("Started");
       try {
-        summary = run(network.profiles(), network, scenario);
+        result = use.of(network);
       } finally {
         // A crash explains whatever else went wrong, so it takes that failure's place.
         network.checkNoneCrashed();
       }
     }
-    if (summary.holds() && !keep) {
+    if (discard.test(result)) {
       new NetworkFolder(folder).delete();
     } else {
       out.accept("The network's disks and logs are in " + folder);
     }
-    return summary;
+    return result;
   }
 
   /** Adds the workload's holdings to whatever the network has. Nobody else may be trading. */
@@ -101,10 +117,8 @@ public final class Bench {
   private Summary run(
       Map<LedgerName, ClientProfile> profiles, @Nullable LocalNetwork local, Scenario scenario)
       throws IOException, InterruptedException {
-    int loops = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_A_CLIENT_LOOP);
-    try (Connector connector = new Connector(loops);
-        Clients clients =
-            new Clients(name -> connector.client(requireNonNull(profiles.get(name)), PATIENT))) {
+    try (Connector connector = newConnector();
+        Clients clients = newClients(connector, profiles)) {
       Workload opening = local == null ? withPresentHoldings(clients) : workload;
       new Funding(workload.topology(), clients, out).fund(workload.holdings());
       done("Funded");
@@ -127,6 +141,15 @@ public final class Bench {
           local == null ? "a running network, started elsewhere" : local.plan().describe(),
           replayed.faults());
     }
+  }
+
+  public static Connector newConnector() {
+    return new Connector(
+        Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_A_CLIENT_LOOP));
+  }
+
+  public static Clients newClients(Connector connector, Map<LedgerName, ClientProfile> profiles) {
+    return new Clients(name -> connector.client(requireNonNull(profiles.get(name)), PATIENT));
   }
 
   private Workload withPresentHoldings(Clients clients) {

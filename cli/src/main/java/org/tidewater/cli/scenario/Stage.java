@@ -3,17 +3,22 @@ package org.tidewater.cli.scenario;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.client.Connector;
 import org.tidewater.cli.bench.Bench;
 import org.tidewater.cli.bench.Scenario;
 import org.tidewater.cli.bench.Summary;
 import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.layout.Traffic;
+import org.tidewater.cli.rig.LocalNetwork;
 import org.tidewater.harness.audit.ResultFiles;
+import org.tidewater.harness.drive.Clients;
+import org.tidewater.harness.generate.Flood;
 import org.tidewater.harness.replay.WarmUp;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.protocol.value.LedgerName;
@@ -25,6 +30,11 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 final class Stage {
   private static final int REPLICAS = 3;
+
+  /** What a scenario does on a network that is ready to trade. */
+  interface Script {
+    void play(TradingDay day) throws IOException, InterruptedException;
+  }
 
   @Spec(Spec.Target.MIXEE)
   CommandSpec spec;
@@ -40,9 +50,7 @@ final class Stage {
   /** The ledgers named {@code apart} get processes of their own, so they can be struck alone. */
   Summary run(Workload workload, List<LedgerName> apart, Scenario scenario)
       throws IOException, InterruptedException {
-    ResultFiles results =
-        new ResultFiles(outFolder != null ? outFolder : Files.createTempDirectory("tidewater-"));
-    results.clear();
+    ResultFiles results = results();
     say(
         "Drew "
             + workload.describe()
@@ -56,6 +64,39 @@ final class Stage {
     summary.lines().subList(0, summary.lines().size() - 1).forEach(this::say);
     failed |= !summary.holds();
     return summary;
+  }
+
+  /** Starts, funds and warms up a network, for a script that trades on it in rounds. */
+  void trade(Flood flood, List<LedgerName> apart, Script script)
+      throws IOException, InterruptedException {
+    Workload opening = flood.opening();
+    say("Drawing trades with --seed " + seed);
+    new Bench(opening, results(), Duration.ZERO, this::say)
+        .onNewNetwork(
+            pack(opening, apart),
+            Settings.DEFAULT,
+            network -> perform(network, flood, script),
+            passed -> passed);
+  }
+
+  private boolean perform(LocalNetwork network, Flood flood, Script script)
+      throws IOException, InterruptedException {
+    try (Connector connector = Bench.newConnector();
+        Clients clients = Bench.newClients(connector, network.profiles())) {
+      TradingDay day = new TradingDay(network, clients, flood);
+      say("Funding and warming up, for about a minute");
+      day.open();
+      script.play(day);
+      day.report(this);
+    }
+    return !failed;
+  }
+
+  private ResultFiles results() throws IOException {
+    ResultFiles results =
+        new ResultFiles(outFolder != null ? outFolder : Files.createTempDirectory("tidewater-"));
+    results.clear();
+    return results;
   }
 
   private static Packing pack(Workload workload, List<LedgerName> apart) {

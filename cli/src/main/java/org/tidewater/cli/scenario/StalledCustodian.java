@@ -1,5 +1,6 @@
 package org.tidewater.cli.scenario;
 
+import static org.tidewater.cli.scenario.Gauges.sum;
 import static org.tidewater.harness.generate.StalledBranch.CALM_MILLIS;
 import static org.tidewater.harness.generate.StalledBranch.CLIENTS;
 import static org.tidewater.harness.generate.StalledBranch.CUSTODIAN;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.function.IntPredicate;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.tidewater.api.json.LedgerStatus.Work;
 import org.tidewater.cli.bench.Summary;
@@ -135,10 +135,6 @@ final class StalledCustodian implements Callable<Integer> {
                 .orElseThrow(() -> new IllegalStateException(group.getKey() + " has no leader"))
                 .work())
         .toList();
-  }
-
-  private static long sum(List<Work> work, ToLongFunction<Work> figure) {
-    return work.stream().mapToLong(figure).sum();
   }
 
   private void judge(List<Trade> trades, Answers answers) {

@@ -14,6 +14,7 @@ public final class Answers {
   private final Map<String, Integer> refusals = new TreeMap<>();
   private int count;
   private int settled;
+  private long putOffs;
 
   public Answers(int trades) {
     answers = new Answer[2 * trades];
@@ -37,6 +38,15 @@ public final class Answers {
   void refuse(int trade, Party party, String reason, long atMillis) {
     refusals.merge(reason, 1, Integer::sum);
     tell(trade, party, Answer.REFUSED, atMillis);
+  }
+
+  void countPutOff() {
+    putOffs++;
+  }
+
+  /** How often a seller was told to try again later. */
+  public long putOffs() {
+    return putOffs;
   }
 
   public Answer answer(int trade, Party party) {

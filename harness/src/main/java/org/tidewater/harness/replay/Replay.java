@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -20,14 +20,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Receipt;
-import org.tidewater.api.json.Wire;
 import org.tidewater.harness.drive.Clients;
 import org.tidewater.harness.topology.Topology;
 import org.tidewater.harness.workload.Trade;
+import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Scope;
 
@@ -43,19 +44,9 @@ public final class Replay {
   /** How long after the last deadline a missing answer is waited for, to be reported as late. */
   private static final long GRACE_MILLIS = 15_000;
 
-  /** What falls due behind these joins the next batch, so batches grow as a ledger slows. */
-  private static final int BATCHES_IN_FLIGHT = 2;
-
-  /** What is waiting to be sent to one ledger. */
-  private static final class Desk {
-    final LedgerName ledger;
-    final Queue<Integer> due = new ArrayDeque<>();
-    int inFlight;
-
-    Desk(LedgerName ledger) {
-      this.ledger = ledger;
-    }
-  }
+  /** A seller that is still put off this long before its deadline is given up. */
+  private static final long LAST_CALL_MILLIS =
+      Ladder.DEFAULT.descentMillis() + Ladder.DEFAULT.shortestAttemptMillis();
 
   private record Resend(int instruction, long atMillis) {}
 
@@ -72,6 +63,8 @@ public final class Replay {
   private final @Nullable String[] tickets;
   private final BitSet buyersWaiting = new BitSet();
   private final long lastDeadlineMillis;
+  private int mostOpen = Integer.MAX_VALUE;
+  private long lastStartMillis = Long.MAX_VALUE;
   private volatile long startNanos;
   private long startEpochMillis;
 
@@ -95,6 +88,21 @@ public final class Replay {
     }
     clients.follow(desks.keySet());
     job = clients.startJob(this::onOutcome);
+  }
+
+  /**
+   * Makes the loop a closed one, which finds what a network can carry: a trade that is due waits
+   * until fewer than {@code trades} are open, and none starts after {@code millis}.
+   */
+  public Replay keepingOpen(int trades, long millis) {
+    mostOpen = 2 * trades;
+    lastStartMillis = millis;
+    return this;
+  }
+
+  /** After a run in which every trade has a buyer: those at the front that were started. */
+  public int begunTrades() {
+    return schedule.released() / 2;
   }
 
   /** Time zero is now. Returns when every party has its answer, or is long overdue. Call once. */
@@ -124,10 +132,13 @@ public final class Replay {
       letter.run();
     }
     long nowMillis = now();
+    if (nowMillis > lastStartMillis) {
+      schedule.endAfterTrade();
+    }
     while (!resends.isEmpty() && resends.element().atMillis() <= nowMillis) {
       enqueue(resends.remove().instruction());
     }
-    while (schedule.isDue(nowMillis)) {
+    while (schedule.isDue(nowMillis) && schedule.released() - answers.count() < mostOpen) {
       int instruction = schedule.release();
       if (Party.of(instruction) == Party.SELLER) {
         enqueue(instruction);
@@ -137,11 +148,17 @@ public final class Replay {
       }
     }
     for (Desk desk : stirred) {
-      while (!desk.due.isEmpty() && desk.inFlight < BATCHES_IN_FLIGHT) {
-        send(desk);
+      desk.review(nowMillis, seller -> giveUp(Party.tradeOf(seller), nowMillis));
+      while (desk.canSend()) {
+        send(desk, desk.takeBatch());
       }
     }
-    stirred.clear();
+    stirred.removeIf(desk -> !desk.hasPutOff());
+  }
+
+  private void giveUp(int trade, long nowMillis) {
+    answers.refuse(trade, Party.SELLER, "overloaded", nowMillis);
+    releaseBuyer(trade);
   }
 
   /** A buyer goes once its time has come and its seller has a ticket or a refusal. */
@@ -161,22 +178,16 @@ public final class Replay {
   private void enqueue(int instruction) {
     Trade trade = trades.get(Party.tradeOf(instruction));
     Desk desk = requireNonNull(desks.get(Party.of(instruction).account(trade).ledger()));
-    desk.due.add(instruction);
+    desk.add(instruction);
     stirred.add(desk);
   }
 
-  private void send(Desk desk) {
-    int[] batch = new int[Math.min(desk.due.size(), Wire.MAX_BATCH_ITEMS)];
-    List<InstructionRequest> requests = new ArrayList<>(batch.length);
-    for (int index = 0; index < batch.length; index++) {
-      batch[index] = desk.due.remove();
-      requests.add(request(batch[index]));
-    }
-    desk.inFlight++;
+  private void send(Desk desk, int[] batch) {
+    List<InstructionRequest> requests = Arrays.stream(batch).mapToObj(this::request).toList();
     var _ =
         clients
             .of(desk.ledger)
-            .instruct(requests)
+            .offer(requests)
             .whenComplete((results, failure) -> {
               long atMillis = now();
               mailbox.add(() -> onReply(desk, batch, results, failure, atMillis));
@@ -209,11 +220,11 @@ public final class Replay {
       @Nullable List<ItemResult<Receipt>> results,
       @Nullable Throwable failure,
       long atMillis) {
-    desk.inFlight--;
+    desk.answered();
     stirred.add(desk);
     if (results != null) {
       for (int index = 0; index < batch.length; index++) {
-        onResult(batch[index], results.get(index), atMillis);
+        onResult(desk, batch[index], results.get(index), atMillis);
       }
       return;
     }
@@ -226,13 +237,16 @@ public final class Replay {
     }
   }
 
-  private void onResult(int instruction, ItemResult<Receipt> result, long atMillis) {
+  private void onResult(Desk desk, int instruction, ItemResult<Receipt> result, long atMillis) {
     int trade = Party.tradeOf(instruction);
     Party party = Party.of(instruction);
     ApiError error = result.error();
     if (error == null) {
       // Once the buyer is accepted, the ticket need not be kept.
       tickets[trade] = party == Party.SELLER ? result.orThrow().ticket() : null;
+    } else if (error.code() == ErrorCode.OVERLOADED && party == Party.SELLER) {
+      answers.countPutOff();
+      desk.putOff(instruction, trades.get(trade).deadlineMillis() - LAST_CALL_MILLIS, atMillis);
     } else if (error.retry()) {
       resends.add(new Resend(instruction, atMillis + RESEND_MILLIS));
     } else {

@@ -10,6 +10,7 @@ final class Schedule {
 
   private final long[] entries;
   private int next;
+  private int size;
 
   Schedule(List<Trade> trades) {
     entries =
@@ -20,10 +21,11 @@ final class Schedule {
                     | number)
             .sorted()
             .toArray();
+    size = entries.length;
   }
 
   int size() {
-    return entries.length;
+    return size;
   }
 
   int released() {
@@ -31,7 +33,12 @@ final class Schedule {
   }
 
   boolean isDue(long nowMillis) {
-    return next < entries.length && entries[next] >>> TIME_SHIFT <= nowMillis;
+    return next < size && entries[next] >>> TIME_SHIFT <= nowMillis;
+  }
+
+  /** Drops every trade that has not begun, where each buyer is due just after its seller. */
+  void endAfterTrade() {
+    size = Math.min(size, next + next % 2);
   }
 
   /** The number of the next instruction. */

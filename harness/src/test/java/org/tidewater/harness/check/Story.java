@@ -235,7 +235,7 @@ final class Story {
             false,
             Map.of(),
             List.of(),
-            new LedgerStatus.Work(1, 0, 0, locks, 0, 0, 0, 1, 0),
+            new LedgerStatus.Work(1, 0, 0, locks, 0, 0, 0, 1, 0, 0, 0, 0, 0),
             hash));
   }
 

@@ -24,7 +24,7 @@ public enum Refusal {
   BAD_SECRET("the instruction came without a fresh secret"),
   NOT_INTERNAL("there is no ledger of this institution that many steps up"),
   /** Worth retrying. */
-  OVERLOADED("the ledger has too many instructions"),
+  OVERLOADED("the network or this ledger has more work than it can carry"),
   /** Worth retrying once an operator has acted. */
   FROZEN("the books differ from the parent's figure, and an operator must clear the alarm");
 

@@ -10,7 +10,7 @@ package org.tidewater.ledger.config;
  * @param expectsPerChild open EXPECTs of one child in one tree
  * @param locksPerChild open locks of one child in one tree
  * @param unacknowledged messages waiting on one link, past which no new work goes there
- * @param openAttempts attempts that the cash root runs at once
+ * @param openAttempts the widest that the cash root's window of attempts may be
  */
 public record Limits(
     int accounts,
@@ -22,7 +22,8 @@ public record Limits(
     int unacknowledged,
     int openAttempts) {
   public static final Limits DEFAULT =
-      new Limits(2_000_000, 200_000, 10_000_000, 24 * 3_600_000L, 500_000, 25_000, 200_000, 50_000);
+      new Limits(
+          2_000_000, 200_000, 10_000_000, 24 * 3_600_000L, 500_000, 200_000, 200_000, 100_000);
 
   public Limits {
     if (accounts <= 0

@@ -3,12 +3,12 @@ package org.tidewater.ledger.match;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.Set;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.view.Alarm;
+import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
@@ -29,17 +29,15 @@ public final class CashVenue implements Venue {
   private final Bridge toSecurities;
   private final Matcher matcher;
   private final Set<HashLock> wanted = new LinkedHashSet<>();
-
-  /** Trades with both parties present. Overload waits here, where nothing is locked. */
-  private final SequencedSet<HashLock> queued = new LinkedHashSet<>();
-
+  private final Admission admission;
   private long nextWatermarkMillis;
 
   public CashVenue(Context context, Relay relay, Bridge toSecurities) {
     this.context = context;
     this.relay = relay;
     this.toSecurities = toSecurities;
-    this.matcher = new Matcher(context, Tree.CASH, relay, (hash, _) -> queued.remove(hash));
+    this.admission = new Admission(context);
+    this.matcher = new Matcher(context, Tree.CASH, relay, (hash, _) -> admission.dequeue(hash));
     this.nextWatermarkMillis = toSecurities.isRemote() ? 0 : Agenda.NEVER;
   }
 
@@ -50,9 +48,12 @@ public final class CashVenue implements Venue {
         matcher.put(expect.hash(), new Matcher.Offer(expect.terms(), null));
         queueIfBothPresent(expect.hash());
       }
-      case Message.Withdraw withdraw -> matcher.withdraw(withdraw.hash());
+      case Message.Withdraw withdraw -> withdraw(withdraw.hash());
       case Message.Lock lock -> matcher.answer(lock, accepts(lock));
-      case Message.Decline decline -> matcher.refund(decline.attempt());
+      case Message.Decline decline -> {
+        admission.ended(decline.attempt().hash());
+        matcher.refund(decline.attempt());
+      }
       case Message.Claim claim -> decide(claim);
     }
     openAttempts();
@@ -67,7 +68,7 @@ public final class CashVenue implements Venue {
       }
       case Message.Unwanted buyer -> {
         wanted.remove(buyer.hash());
-        queued.remove(buyer.hash());
+        admission.dequeue(buyer.hash());
       }
       case Message.Decided _, Message.Watermark _ -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     }
@@ -80,33 +81,44 @@ public final class CashVenue implements Venue {
         && offer.terms().kind() == Kind.TRADE
         && offer.bound() == null
         && wanted.contains(hash)) {
-      queued.add(hash);
+      if (toSecurities.isRemote()) {
+        admission.enqueue(hash, relay.senderOf(hash));
+      } else {
+        open(hash, false);
+      }
     }
   }
 
   private void openAttempts() {
-    while (!queued.isEmpty()
-        && matcher.openAttempts() < context.limits().openAttempts()
-        && !toSecurities.isCongested()) {
-      open(queued.removeFirst());
+    while (!toSecurities.isCongested() && admission.next() instanceof Admission.Turn turn) {
+      open(turn.hash(), turn.crowded());
     }
   }
 
+  private void withdraw(HashLock hash) {
+    admission.ended(hash);
+    matcher.withdraw(hash);
+  }
+
   /** Step 3. Near its deadline a trade's attempts would share one T, so each takes 1 ms less. */
-  private void open(HashLock hash) {
+  private void open(HashLock hash, boolean crowded) {
     Terms terms = requireNonNull(matcher.offer(hash)).terms();
     long latestMillis =
         context.ladder().cutoff(context.nowMillis(), terms.deadline()).epochMillis();
-    long earliestMillis = Math.max(context.nowMillis(), latestMillis - MAX_SIBLING_CUTOFFS);
+    // On a crowded network a short attempt would lock both legs only to refund them.
+    long leastMillis = crowded ? context.ladder().patienceMillis() : 0;
+    long earliestMillis =
+        Math.max(context.nowMillis() + leastMillis, latestMillis - MAX_SIBLING_CUTOFFS);
     for (long millis = latestMillis; millis > earliestMillis; millis--) {
       Attempt attempt = new Attempt(hash, new Cutoff(millis));
       if (matcher.use(attempt)) {
         matcher.put(hash, new Matcher.Offer(terms, attempt.cutoff()));
-        relay.fromVenue(new Message.Ready(attempt));
+        admission.opened();
+        relay.fromVenue(new Message.Ready(attempt, crowded));
         return;
       }
     }
-    matcher.withdraw(hash);
+    withdraw(hash);
   }
 
   /** Step 7. A trade's lock needs the T that READY bound, and a transfer's needs an unused one. */
@@ -124,6 +136,7 @@ public final class CashVenue implements Venue {
   /** Step 9. Timers run before each command, so a match that is still here is before its T. */
   private void decide(Message.Claim claim) {
     if (matcher.match(claim.attempt()) == Kind.TRADE) {
+      admission.claimed(claim.attempt().hash());
       toSecurities.send(new Message.Decided(claim.attempt(), claim.secret()));
     }
     matcher.settle(claim.attempt(), claim.secret());
@@ -132,8 +145,11 @@ public final class CashVenue implements Venue {
   @Override
   public void runTimers() {
     long nowMillis = context.nowMillis();
+    int openBefore = matcher.openAttempts();
     matcher.closeUpTo(nowMillis);
     matcher.expireOffers();
+    admission.lapsed(openBefore - matcher.openAttempts());
+    admission.runTimers();
     if (nowMillis >= nextWatermarkMillis) {
       nextWatermarkMillis = nowMillis + context.ladder().watermarkMillis();
       // A link that is not moving would only collect them.
@@ -150,6 +166,10 @@ public final class CashVenue implements Venue {
         nextWatermarkMillis, Math.min(matcher.nextExpiryMillis(), matcher.nextCutoffMillis()));
   }
 
+  public Health.Attempts attempts() {
+    return admission.tally();
+  }
+
   @Override
   public int openRecords() {
     return matcher.openRecords() + wanted.size();
@@ -157,9 +177,8 @@ public final class CashVenue implements Venue {
 
   @Override
   public void write(ByteWriter out) {
-    out.writeLong(nextWatermarkMillis)
-        .writeList(wanted, HashLock::write)
-        .writeList(queued, HashLock::write);
+    out.writeLong(nextWatermarkMillis).writeList(wanted, HashLock::write);
+    admission.write(out);
     matcher.write(out);
   }
 
@@ -167,7 +186,7 @@ public final class CashVenue implements Venue {
   public void restore(ByteReader in) {
     nextWatermarkMillis = in.readLong();
     wanted.addAll(in.readList(HashLock::read));
-    queued.addAll(in.readList(HashLock::read));
+    admission.restore(in);
     matcher.restore(in);
   }
 }

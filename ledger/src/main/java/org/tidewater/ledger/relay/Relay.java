@@ -20,6 +20,7 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Terms;
@@ -256,6 +257,13 @@ public final class Relay {
       case Child child -> child.tell(message);
       case Holder.Owner owner -> context.later(() -> owner.tell(message));
     }
+  }
+
+  /** The child that sent this open EXPECT, or this ledger if the EXPECT is its own. */
+  public LedgerName senderOf(HashLock hash) {
+    return requireNonNull(records.expect(hash), "no such EXPECT").holder instanceof Child child
+        ? child.link.neighbour()
+        : context.config().name();
   }
 
   public @Nullable Link parent() {

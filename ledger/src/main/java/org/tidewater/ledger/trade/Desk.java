@@ -2,6 +2,8 @@ package org.tidewater.ledger.trade;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
@@ -54,6 +56,23 @@ public final class Desk {
   public @Nullable Instruction lookUp(ClientId client, Reference reference) {
     Party party = parties.find(client, reference);
     return party != null ? party.view() : archive.find(client, reference);
+  }
+
+  public BitSet wouldPutOff(List<? extends Command.Request> requests, long nowMillis) {
+    BitSet places = new BitSet();
+    int taken = 0;
+    for (int place = 0; place < requests.size(); place++) {
+      if (requests.get(place) instanceof Command.Instruct request
+          && request.order() instanceof Order.Settle order
+          && parties.pacer().holds(order, nowMillis)) {
+        if (parties.pacer().hasRoom(order, taken, nowMillis)) {
+          taken++;
+        } else if (lookUp(request.client(), request.reference()) == null) {
+          places.set(place);
+        }
+      }
+    }
+    return places;
   }
 
   private Result instruct(Command.Instruct request) {

@@ -51,6 +51,7 @@ public final class Parties {
   private final Function<Tree, Relay> relays;
   private final WaitingRoom room;
   private final Stranded stranded;
+  private final Pacer pacer;
   private final Agenda<Long> timers = new Agenda<>();
   private final Map<Long, Party> byNumber = new LinkedHashMap<>();
   private final Map<Name, Party> unfinished = new LinkedHashMap<>();
@@ -64,6 +65,7 @@ public final class Parties {
     this.archive = archive;
     this.relays = relays;
     this.room = new WaitingRoom(context, this::advance);
+    this.pacer = new Pacer(context);
     this.stranded = new Stranded(tree -> relay(tree).isParentCongested());
   }
 
@@ -80,6 +82,7 @@ public final class Parties {
             book,
             new Party.Brief(++lastNumber, client, reference, order, hash, secret));
     add(party);
+    pacer.started(order);
     party.advance();
   }
 
@@ -131,6 +134,10 @@ public final class Parties {
     return timers;
   }
 
+  Pacer pacer() {
+    return pacer;
+  }
+
   Stranded stranded() {
     return stranded;
   }
@@ -176,6 +183,7 @@ public final class Parties {
     }
     room.write(out);
     stranded.write(out);
+    pacer.write(out);
   }
 
   public void restore(ByteReader in) {
@@ -195,5 +203,6 @@ public final class Parties {
     }
     room.restore(in, book);
     stranded.restore(in);
+    pacer.restore(in);
   }
 }

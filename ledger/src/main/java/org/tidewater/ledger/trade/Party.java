@@ -129,7 +129,10 @@ final class Party implements Holder.Owner {
   @Override
   public void tell(Message.Down message) {
     switch (message) {
-      case Message.Ready ready -> onReady(ready.attempt().cutoff());
+      case Message.Ready ready -> {
+        parties.pacer().heardReady(brief.order(), ready.crowded());
+        onReady(ready.attempt().cutoff());
+      }
       case Message.Locked locked -> onLocked(locked.attempt());
       case Message.Settled posting -> onSettled(posting.direction());
       case Message.Refunded refund -> onRefunded(refund.direction());

@@ -51,11 +51,7 @@ final class Vetting {
                       Field.INTERNAL))
               .or(() -> settle.holdsSecret() ? checkSecret(settle, secret) : checkTicket(settle))
               .or(() -> checkDeadline(settle.deadline()))
-              .or(() ->
-                  unless(
-                      parties.weight() < context.limits().openInstructions(),
-                      Refusal.OVERLOADED,
-                      Field.NONE));
+              .or(() -> checkRoom(settle));
       case Order.Move move ->
           checkAccount(move.from(), Field.FROM)
               .or(() -> checkAccount(move.to(), Field.TO))
@@ -114,6 +110,13 @@ final class Vetting {
         context.ladder().admits(nowMillis, deadline),
         near ? Refusal.DEADLINE_TOO_NEAR : Refusal.DEADLINE_TOO_FAR,
         Field.DEADLINE);
+  }
+
+  private Optional<Refused> checkRoom(Order.Settle order) {
+    return unless(
+        parties.weight() < context.limits().openInstructions() && parties.pacer().admits(order),
+        Refusal.OVERLOADED,
+        Field.NONE);
   }
 
   private Optional<Refused> checkSecret(Order.Settle order, @Nullable Secret secret) {

@@ -26,7 +26,19 @@ public record Health(
     List<LedgerName> stalledLinks,
     Map<Alarm, Long> alarms,
     long settledLocks,
-    long refundedLocks) {
+    long refundedLocks,
+    Attempts attempts) {
+  /**
+   * The cash root's admission, and all zero elsewhere.
+   *
+   * @param window how many attempts it runs at once for now
+   * @param queued trades that wait for an attempt, with nothing locked
+   * @param lapsed attempts, of those ever {@code opened}, that reached their cut-off unclaimed
+   */
+  public record Attempts(int window, int queued, long opened, long lapsed) {
+    public static final Attempts NONE = new Attempts(0, 0, 0, 0);
+  }
+
   public boolean isFrozen() {
     return alarms.containsKey(Alarm.OMNIBUS_MISMATCH);
   }

@@ -38,8 +38,12 @@ public sealed interface Message {
   /** That buyer's EXPECT has ended. */
   record Unwanted(HashLock hash) implements Across {}
 
-  /** Step 3: the cash root has bound the seller's EXPECT to this attempt. */
-  record Ready(Attempt attempt) implements Down {
+  /**
+   * Step 3: the cash root has bound the seller's EXPECT to this attempt.
+   *
+   * @param crowded advice to take fewer new sales, because trades are queueing at that root
+   */
+  record Ready(Attempt attempt, boolean crowded) implements Down {
     @Override
     public Tree tree() {
       return Tree.CASH;

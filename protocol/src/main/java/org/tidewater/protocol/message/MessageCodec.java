@@ -38,7 +38,10 @@ public final class MessageCodec {
       }
       case Wanted m -> m.hash().write(out.writeByte(2));
       case Unwanted m -> m.hash().write(out.writeByte(3));
-      case Ready m -> m.attempt().write(out.writeByte(4));
+      case Ready m -> {
+        m.attempt().write(out.writeByte(4));
+        out.writeBoolean(m.crowded());
+      }
       case Lock m -> {
         m.attempt().write(out.writeByte(5));
         m.terms().write(out);
@@ -79,7 +82,7 @@ public final class MessageCodec {
       case 1 -> new Expect(HashLock.read(in), Terms.read(in));
       case 2 -> new Wanted(HashLock.read(in));
       case 3 -> new Unwanted(HashLock.read(in));
-      case 4 -> new Ready(Attempt.read(in));
+      case 4 -> new Ready(Attempt.read(in), in.readBoolean());
       case 5 -> new Lock(Attempt.read(in), Terms.read(in));
       case 6 -> new Locked(Tree.read(in), Attempt.read(in));
       case 7 -> new Claim(Tree.read(in), Attempt.read(in), Secret.read(in));

@@ -42,7 +42,7 @@ class MessageCodecTest {
         new Message.Expect(attempt.hash(), terms),
         new Message.Wanted(attempt.hash()),
         new Message.Unwanted(attempt.hash()),
-        new Message.Ready(attempt),
+        new Message.Ready(attempt, true),
         new Message.Lock(attempt, terms),
         new Message.Locked(tree, attempt),
         new Message.Claim(tree, attempt, secret),
@@ -67,7 +67,7 @@ class MessageCodecTest {
     assertThat(messages.stream().map(message -> MessageCodec.read(new ByteReader(encode(message)))))
         .isEqualTo(messages);
     assertThat(messages.stream().map(message -> encode(message).length))
-        .containsExactly(59, 33, 33, 41, 67, 42, 74, 73, 83, 43, 34, 34, 42, 9);
+        .containsExactly(59, 33, 33, 42, 67, 42, 74, 73, 83, 43, 34, 34, 42, 9);
   }
 
   @Property

@@ -88,7 +88,7 @@ final class Reply {
 
   void fail(ApiError error) {
     if (error.retry()) {
-      headers.setInt(HttpHeaderNames.RETRY_AFTER, 1);
+      headers.setInt(HttpHeaderNames.RETRY_AFTER, Wire.RETRY_AFTER_SECONDS);
     } else if (error.code() == ErrorCode.UNAUTHENTICATED) {
       headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }

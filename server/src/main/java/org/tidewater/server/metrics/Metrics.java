@@ -67,6 +67,10 @@ public record Metrics(
     page.gauge("unacknowledged.messages", health.unacknowledged());
     page.counter("locks.settled", health.settledLocks());
     page.counter("locks.refunded", health.refundedLocks());
+    page.gauge("attempts.window", health.attempts().window());
+    page.gauge("attempts.queued", health.attempts().queued());
+    page.counter("attempts.opened", health.attempts().opened());
+    page.counter("attempts.lapsed", health.attempts().lapsed());
     page.flag("frozen", health.isFrozen());
     for (Alarm alarm : Alarm.values()) {
       long raised = health.alarms().getOrDefault(alarm, 0L);

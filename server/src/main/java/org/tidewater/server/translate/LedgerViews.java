@@ -55,7 +55,11 @@ public final class LedgerViews {
             health.matching(),
             health.unacknowledged(),
             health.settledLocks(),
-            health.refundedLocks()),
+            health.refundedLocks(),
+            health.attempts().window(),
+            health.attempts().queued(),
+            health.attempts().opened(),
+            health.attempts().lapsed()),
         stateHash);
   }
 

@@ -52,6 +52,11 @@ public final class SeedRun {
     return simulation;
   }
 
+  /** Whether every ledger keeps a working majority throughout. */
+  public boolean isMinorityOnly() {
+    return minorityOnly;
+  }
+
   /** Throws a {@link Violation} if a promise is broken. */
   public Tally run() {
     describe();

@@ -1,0 +1,82 @@
+package org.tidewater.harness.replay;
+
+import static java.util.Comparator.comparingLong;
+
+import java.util.ArrayDeque;
+import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.TreeSet;
+import java.util.function.IntConsumer;
+import org.tidewater.api.json.Wire;
+import org.tidewater.protocol.value.LedgerName;
+
+/**
+ * What is waiting to be sent to one ledger. Every instruction is offered when it falls due, buyers
+ * first. Sellers that get a 429 wait as long as it asks, and return in batches that start small,
+ * those with the most time left first.
+ */
+final class Desk {
+  /** What falls due behind these joins the next batch, so batches grow as a ledger slows. */
+  private static final int BATCHES_IN_FLIGHT = 2;
+
+  private static final int FIRST_RETURN = 8;
+
+  private record PutOff(long expiryMillis, int seller) {}
+
+  final LedgerName ledger;
+  private final Queue<Integer> buyers = new ArrayDeque<>();
+  private final Queue<Integer> sellers = new ArrayDeque<>();
+  private final NavigableSet<PutOff> putOff =
+      new TreeSet<>(comparingLong(PutOff::expiryMillis).thenComparingInt(PutOff::seller));
+  private int inFlight;
+  private int nextReturn;
+  private long restUntilMillis;
+
+  Desk(LedgerName ledger) {
+    this.ledger = ledger;
+  }
+
+  void add(int instruction) {
+    (Party.of(instruction) == Party.BUYER ? buyers : sellers).add(instruction);
+  }
+
+  void putOff(int seller, long expiryMillis, long nowMillis) {
+    putOff.add(new PutOff(expiryMillis, seller));
+    nextReturn = FIRST_RETURN;
+    restUntilMillis = nowMillis + 1_000L * Wire.RETRY_AFTER_SECONDS;
+  }
+
+  boolean hasPutOff() {
+    return !putOff.isEmpty();
+  }
+
+  /** Gives up the sellers that no ledger would take any more, and brings back some others. */
+  void review(long nowMillis, IntConsumer giveUp) {
+    while (hasPutOff() && putOff.first().expiryMillis() <= nowMillis) {
+      giveUp.accept(putOff.removeFirst().seller());
+    }
+    if (nowMillis >= restUntilMillis && sellers.isEmpty() && inFlight < BATCHES_IN_FLIGHT) {
+      while (hasPutOff() && sellers.size() < nextReturn) {
+        sellers.add(putOff.removeLast().seller());
+      }
+      nextReturn = Math.min(2 * nextReturn, Wire.MAX_BATCH_ITEMS);
+    }
+  }
+
+  boolean canSend() {
+    return inFlight < BATCHES_IN_FLIGHT && buyers.size() + sellers.size() > 0;
+  }
+
+  int[] takeBatch() {
+    int[] batch = new int[Math.min(buyers.size() + sellers.size(), Wire.MAX_BATCH_ITEMS)];
+    for (int index = 0; index < batch.length; index++) {
+      batch[index] = buyers.isEmpty() ? sellers.remove() : buyers.remove();
+    }
+    inFlight++;
+    return batch;
+  }
+
+  void answered() {
+    inFlight--;
+  }
+}

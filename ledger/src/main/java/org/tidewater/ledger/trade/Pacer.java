@@ -1,0 +1,97 @@
+package org.tidewater.ledger.trade;
+
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * Holds new sales to the pace at which the cash root takes them, once a READY has said that it is
+ * crowded. A refusal here costs the network nothing, where an EXPECT costs a step at every hop.
+ *
+ * <p>Each READY earns half a new sale if it is crowded, and one and a half if not, so the root's
+ * queue stays short but not empty. Buyers are never held: their sellers are already waiting.
+ */
+final class Pacer {
+  /** Credit is in thousandths of a sale, so that a millisecond can earn some. */
+  private static final long SALE = 1_000;
+
+  private static final long CROWDED_READY = SALE / 2;
+  private static final long CLEAR_READY = 3 * SALE / 2;
+
+  /** Equal for every ledger, which evens out their shares, and lets a quiet one start. */
+  private static final long SALES_A_SECOND = 2;
+
+  private static final long FIRST_CREDIT = 32 * SALE;
+  private static final long MOST_CREDIT = 20_000 * SALE;
+
+  private final Context context;
+  private long pacedUntilMillis;
+  private long credit;
+  private long creditedMillis;
+
+  Pacer(Context context) {
+    this.context = context;
+  }
+
+  /** Only a READY from the cash root counts, so the pace owes nothing to what is inside. */
+  void heardReady(Order.Settle order, boolean crowded) {
+    long nowMillis = context.nowMillis();
+    if (holds(order, nowMillis)) {
+      add(crowded ? CROWDED_READY : CLEAR_READY);
+    } else if (crowded && isNetworkSale(order)) {
+      credit = FIRST_CREDIT;
+      creditedMillis = nowMillis;
+    }
+    if (crowded && isNetworkSale(order)) {
+      pacedUntilMillis = nowMillis + context.ladder().longestAttemptMillis();
+    }
+  }
+
+  boolean admits(Order.Settle order) {
+    return !holds(order, context.nowMillis()) || hasRoom(order, 0, context.nowMillis());
+  }
+
+  void started(Order.Settle order) {
+    if (holds(order, context.nowMillis())) {
+      add(-SALE);
+    }
+  }
+
+  /** Whether this order must keep to the pace. */
+  boolean holds(Order.Settle order, long nowMillis) {
+    return nowMillis < pacedUntilMillis && isNetworkSale(order);
+  }
+
+  /** Whether a sale may start, after so many others that have not yet been counted. */
+  boolean hasRoom(Order.Settle sale, int others, long nowMillis) {
+    // It must get through the root's queue, and then through an attempt on a loaded network.
+    long leftMillis = context.ladder().expiryMillis(sale.deadline()) - nowMillis;
+    return leftMillis >= context.ladder().patienceMillis()
+        && creditAt(nowMillis) >= (others + 1) * SALE;
+  }
+
+  private static boolean isNetworkSale(Order.Settle order) {
+    return order.kind() == Kind.TRADE && order.holdsSecret() && !order.scope().isInternal();
+  }
+
+  private long creditAt(long nowMillis) {
+    return credit + (nowMillis - creditedMillis) * SALES_A_SECOND;
+  }
+
+  private void add(long change) {
+    credit = Math.min(MOST_CREDIT, creditAt(context.nowMillis()) + change);
+    creditedMillis = context.nowMillis();
+  }
+
+  void write(ByteWriter out) {
+    out.writeLong(pacedUntilMillis).writeLong(credit).writeLong(creditedMillis);
+  }
+
+  void restore(ByteReader in) {
+    pacedUntilMillis = in.readLong();
+    credit = in.readLong();
+    creditedMillis = in.readLong();
+  }
+}
