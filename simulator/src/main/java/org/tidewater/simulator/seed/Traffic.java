@@ -42,7 +42,7 @@ final class Traffic {
   private final Holders holders;
   private final Dice dice;
   private final List<LedgerName> institutions;
-  private final List<Integer> rushes;
+  private final List<Integer> rushes; private final int fundedPercent; private final int oneLedgerPercent;
   private final List<Deal> sure = new ArrayList<>();
 
   Traffic(Simulation simulation, Holders holders, Dice dice) {
@@ -52,7 +52,7 @@ final class Traffic {
     this.holders = holders;
     this.dice = dice;
     this.institutions = topology.names(LedgerKind.INSTITUTION);
-    this.rushes = dice.ints(dice.between(3, 12), FIRST_BUYER_MILLIS, BUSY_MILLIS).boxed().toList();
+    this.fundedPercent = dice.pick(List.of(85, 70, 70, 15)); this.oneLedgerPercent = dice.pick(List.of(5, 10, 50)); this.rushes = dice.ints(dice.between(3, 12), FIRST_BUYER_MILLIS, BUSY_MILLIS).boxed().toList();
   }
 
   void schedule() {
@@ -94,12 +94,10 @@ final class Traffic {
   }
 
   private void trade(int makerMillis, boolean hurried) {
-    LedgerName seller = dice.pick(institutions);
-    LedgerName buyer = dice.pick(institutions);
-    if (buyer.equals(seller)) {
-      buyer = dice.pick(institutions);
-    }
-    boolean funded = dice.percent(70);
+    List<LedgerName> parties = dice.shuffled(institutions);
+    LedgerName seller = parties.getFirst();
+    LedgerName buyer = dice.percent(oneLedgerPercent) ? seller : parties.getLast();
+    boolean funded = dice.percent(fundedPercent);
     int deadlineMillis = deadlineMillis(makerMillis, hurried);
     Deal deal = agreeTrade(seller, buyer, funded, simulation.deadlineIn(deadlineMillis));
     boolean contested = dice.percent(4);
@@ -135,7 +133,7 @@ final class Traffic {
         ledger,
         holders.split(ledger, securities, funded),
         holders.split(ledger, cash, funded),
-        dice.between(0, Order.Settle.MAX_PRIORITY));
+        dice.percent(70) ? 0 : dice.between(0, Order.Settle.MAX_PRIORITY));
   }
 
   /** Between any two ledgers of one tree. A root's own accounts start empty. */
@@ -144,7 +142,7 @@ final class Traffic {
     List<LedgerName> ledgers = dice.shuffled(ledgersIn(leg.tree()));
     LedgerName payer = ledgers.getFirst();
     LedgerName receiver = ledgers.getLast();
-    boolean funded = dice.percent(70) && topology.depth(payer, leg.tree()) > 1;
+    boolean funded = dice.percent(fundedPercent) && topology.depth(payer, leg.tree()) > 1;
     int makerMillis = moment();
     int deadlineMillis = deadlineMillis(makerMillis, dice.percent(20));
     Deal deal =
