@@ -114,6 +114,7 @@ final class SimulateCommand implements Callable<Integer>, Campaign.Progress {
     for (FaultKind kind : FaultKind.values()) {
       printCount("  " + kind.label(), tally.faults().getOrDefault(kind, 0L));
     }
+    out().printf(Locale.ROOT, "%-26s %016x%n", "digest", tally.digest());
   }
 
   private int printResult(Campaign campaign, double seconds) {

@@ -29,10 +29,9 @@ class BulkTest {
   private static final LedgerName ALICE = new LedgerName("alice");
   private static final long DEADLINE_MILLIS = 90_000;
 
-  private final long seed = Long.getLong("bulk.seed", 1);
-  private final Dice dice = new Dice(seed);
+  private final Dice dice = new Dice(1);
   private final Simulation sim =
-      Simulation.start(Scripts.aliceAndBob().with(new Tuning(1 << 18, 1 << 20, 64, 20_000)), seed);
+      Simulation.start(Scripts.aliceAndBob().with(new Tuning(1 << 18, 1 << 20, 64, 20_000)), 1);
 
   @Test
   void theLargestBlocksSettleThroughEmptyDisksAndBadWeather() {

@@ -78,12 +78,15 @@ class OldDiskTest {
     loseAWrite(3, Loss.OLD, false);
     forgetful.getFirst().call(sim.ledger(ROOT), Replica::vouchForDisk);
 
-    sim.runFor(5_000);
-    assertThat(sim.balance(ROOT, SHARES)).isEqualTo(1);
-
     Party lost = List.copyOf(sim.history().parties()).getLast();
-    sim.clients().lookUp(lost, sim.leader(ROOT));
-    assertThatThrownBy(() -> sim.runFor(1_000)).hasMessageStartingWith("promise 3");
+    assertThatThrownBy(
+            () -> {
+              sim.runFor(5_000);
+              sim.clients().lookUp(lost, sim.leader(ROOT));
+              sim.runFor(1_000);
+            })
+        .hasMessageStartingWith("promise 3")
+        .hasMessageContaining(lost.toString());
   }
 
   private void loseAWrite(int replicas, Loss loss, boolean powerCutToAll) {

@@ -42,8 +42,9 @@ class SeedsTest {
     List<String> story = new ArrayList<>();
     second.simulation().world().trace().tell(story::add);
 
-    assertThat(second.run()).isEqualTo(first.run());
-    assertThat(digest(second)).isEqualTo(digest(first)).isNotZero();
+    Tally tally = first.run();
+    assertThat(second.run()).isEqualTo(tally);
+    assertThat(new SeedRun(-seed).run().digest()).isNotEqualTo(tally.digest());
     assertThat(story).anyMatch(line -> line.contains("FAULT"));
   }
 
@@ -63,9 +64,5 @@ class SeedsTest {
     campaign.run(1);
 
     assertThat(campaign.failures()).extracting(Campaign.Failure::seed).containsExactly(7L, 8L);
-  }
-
-  private static long digest(SeedRun run) {
-    return run.simulation().world().trace().digest();
   }
 }

@@ -29,7 +29,7 @@ final class Call {
   private final Cluster cluster;
   private final History history;
   private final LedgerName ledger;
-  private final Dice dice;
+  private final int firstReplica;
   private final Caller caller;
   private long patienceMillis;
   private int tries;
@@ -45,7 +45,7 @@ final class Call {
     this.cluster = cluster;
     this.history = history;
     this.ledger = ledger;
-    this.dice = dice;
+    this.firstReplica = dice.nextInt(cluster.group(ledger).size());
     this.patienceMillis = patienceMillis;
     this.caller = caller;
   }
@@ -57,7 +57,8 @@ final class Call {
 
   private void send() {
     int thisTry = ++tries;
-    Machine machine = dice.pick(cluster.group(ledger));
+    List<Machine> group = cluster.group(ledger);
+    Machine machine = group.get((firstReplica + thisTry) % group.size());
     if (!machine.isUp()) {
       retry(thisTry, RETRY_MILLIS);
       return;

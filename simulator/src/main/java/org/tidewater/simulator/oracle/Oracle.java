@@ -31,6 +31,7 @@ public final class Oracle {
     transcript.listen(omnibuses::hear);
     cluster.watch(transcript);
     cluster.watch(privacy);
+    cluster.watch(new ElectionJudge());
     history.listen(durability);
     history.listen(outcomes);
     history.listen(new ConservationJudge(topology, trust, omnibuses));

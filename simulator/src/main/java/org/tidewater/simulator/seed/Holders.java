@@ -79,7 +79,9 @@ final class Holders {
   /** Usually one account, and sometimes a block over several. */
   Split split(LedgerName ledger, Leg leg, boolean richOnly) {
     List<AccountPath> accounts = dice.shuffled(accounts(ledger, richOnly));
-    if (!richOnly && dice.percent(80)) { accounts.removeAll(accounts(ledger, true)); }
+    if (!richOnly && dice.percent(80)) {
+      accounts.removeAll(accounts(ledger, true));
+    }
     int count = dice.percent(25) ? dice.between(2, accounts.size()) : 1;
     List<Allocation> shares = new ArrayList<>();
     long left = leg.amount().units();

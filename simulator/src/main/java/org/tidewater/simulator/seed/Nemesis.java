@@ -78,7 +78,11 @@ final class Nemesis {
           dice.nextInt(dice.percent(80) ? busyMillis : lastDeadlineMillis - 2 * AMBUSH_MILLIS),
           ledger -> healAfter(dice.pick(chosen).apply(ledger), dice.anyScale(5, longestMillis)));
     }
-    besieged.ifPresent(ledger -> besiege(ledger, someOf(repertoire), busyMillis));
+    if (besieged.isPresent() && dice.nextBoolean()) {
+      besiege(besieged.get(), someOf(repertoire), busyMillis);
+    } else if (besieged.isPresent()) {
+      new Skirmish(simulation, strikes, besieged.get(), dice).fightFor(2 * busyMillis);
+    }
     if (dice.percent(30)) {
       after(dice.nextInt(busyMillis), this::clogOneByOne);
     }

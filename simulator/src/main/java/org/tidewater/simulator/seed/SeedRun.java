@@ -76,8 +76,7 @@ public final class SeedRun {
     if (minorityOnly) {
       traffic.sureDeals().forEach(this::demandSettled);
     }
-    List<Deal> deals = simulation.history().deals();
-    Tally tally = tally(deals.subList(fundingDeals, deals.size()));
+    List<Deal> deals = simulation.history().deals().stream().skip(fundingDeals).toList();
 
     if (dice.percent(20)) {
       simulation.cluster().machines().forEach(Machine::cutPower);
@@ -85,7 +84,7 @@ public final class SeedRun {
     }
     tradeAgain(traffic);
     simulation.finish();
-    return tally;
+    return tally(deals);
   }
 
   /** One or two that are not neighbours, and that leave some institution with honest ancestors. */
@@ -149,6 +148,7 @@ public final class SeedRun {
         refunds,
         refundedAttempts,
         reads,
+        simulation.world().trace().digest(),
         simulation.faults().counts());
   }
 

@@ -108,7 +108,7 @@ final class Strikes {
   }
 
   /** The reads are the first thing that it sees on waking, when it may still think it leads. */
-  private Fault pauseUnderReader(Machine machine) {
+  Fault pauseUnderReader(Machine machine) {
     Fault pause = faults.pause(machine);
     LedgerName ledger = dice.pick(machine.config().replicas()).name();
     for (int left = 3; left > 0; left--) {
@@ -118,7 +118,7 @@ final class Strikes {
   }
 
   /** No protocol survives a majority's disks, so past a minority this only cuts the power. */
-  private Fault loseDisk(Machine machine) {
+  Fault loseDisk(Machine machine) {
     if (!cluster.tolerates(machine, Machine::isDiskSuspect)) {
       return faults.cutPower(machine);
     }

@@ -10,6 +10,7 @@ import org.tidewater.simulator.fault.FaultKind;
  * @param refunds deals that were accepted and ended with nothing moved
  * @param refundedAttempts attempts whose locks were released, whether or not a later one settled
  * @param reads those that returned balances, each of which was checked
+ * @param digest of every packet and disk write, which is the same on every replay
  */
 public record Tally(
     long seeds,
@@ -18,8 +19,9 @@ public record Tally(
     long refunds,
     long refundedAttempts,
     long reads,
+    long digest,
     Map<FaultKind, Long> faults) {
-  static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0, Map.of());
+  static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0, 0, Map.of());
 
   Tally plus(Tally other) {
     Map<FaultKind, Long> both = new EnumMap<>(FaultKind.class);
@@ -32,6 +34,7 @@ public record Tally(
         refunds + other.refunds,
         refundedAttempts + other.refundedAttempts,
         reads + other.reads,
+        digest ^ other.digest,
         both);
   }
 }

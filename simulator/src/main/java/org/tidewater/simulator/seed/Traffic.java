@@ -42,7 +42,9 @@ final class Traffic {
   private final Holders holders;
   private final Dice dice;
   private final List<LedgerName> institutions;
-  private final List<Integer> rushes; private final int fundedPercent; private final int oneLedgerPercent;
+  private final List<Integer> rushes;
+  private final int fundedPercent;
+  private final int oneLedgerPercent;
   private final List<Deal> sure = new ArrayList<>();
 
   Traffic(Simulation simulation, Holders holders, Dice dice) {
@@ -52,7 +54,9 @@ final class Traffic {
     this.holders = holders;
     this.dice = dice;
     this.institutions = topology.names(LedgerKind.INSTITUTION);
-    this.fundedPercent = dice.pick(List.of(85, 70, 70, 15)); this.oneLedgerPercent = dice.pick(List.of(5, 10, 50)); this.rushes = dice.ints(dice.between(3, 12), FIRST_BUYER_MILLIS, BUSY_MILLIS).boxed().toList();
+    this.fundedPercent = dice.pick(List.of(85, 70, 70, 15));
+    this.oneLedgerPercent = dice.pick(List.of(5, 10, 50));
+    this.rushes = dice.ints(dice.between(3, 12), FIRST_BUYER_MILLIS, BUSY_MILLIS).boxed().toList();
   }
 
   void schedule() {
@@ -74,7 +78,7 @@ final class Traffic {
   /** Entries and reads that need no neighbour, so that one log moves whatever is cut off. */
   void keepBusy(LedgerName ledger) {
     Tree tree = topology.depth(ledger, Tree.CASH) > 0 ? Tree.CASH : Tree.SECURITIES;
-    for (int left = dice.between(30, 150); left > 0; left--) {
+    for (int left = dice.between(30, 250); left > 0; left--) {
       bookEntry(ledger, holders.leg(tree), dice.nextInt(2 * BUSY_MILLIS));
       Machine machine = dice.pick(simulation.cluster().group(ledger));
       at(dice.nextInt(2 * BUSY_MILLIS), () -> clients.read(ledger, machine, tree));

@@ -1,0 +1,64 @@
+# The simulator's oracle and faults
+
+## The problem
+
+A simulator that passes shows little unless its faults reach the dangerous states and its oracle
+would notice. The first 10,000 seeds with a correct oracle found nothing in the product, so both had
+to be measured.
+
+## Choices
+
+| Question | Chosen | Instead of | Why |
+|---|---|---|---|
+| What the oracle reads | Clients' answers, committed outboxes, and raw bytes on disks and wires | The ledger's own tables | It has its own arithmetic, and still works when the ledger is rewritten. |
+| Fresh reads | Each balance must be the acknowledged settlements plus some subset of those under way, judged at the end | Comparing statuses inside the read | Amounts are random, so a stale figure seldom passes by luck, and omnibus accounts are covered too. |
+| Saved on a majority | Search the synced bytes for the reference at the first acknowledgement | Waiting for a power cut to lose it | It fails at the first early answer, with no fault needed. |
+| Cheaters | Real replicas, with their links rewritten on the wire | A program that only sends forged messages | Harmful forgeries need a live attempt, which an honest ledger supplies. |
+| When to strike | On a delicate message | At a random time | A trade's dangerous steps last a few milliseconds of a 26-second run. |
+
+## How far the faults reach
+
+Line coverage of `ledger` and `replica` over 1,200 seeds showed what no seed reached: two buyers with
+one ticket, and every path for large packets, entries and copies. The first went into the seeds and
+the second into `BulkTest`. Refusals of bad input and the expiry of history are left to the ledger's tests.
+
+Then one defence of the replica was removed at a time:
+
+| Removed | Random faults, 600 seeds | With faults timed around elections (`Skirmish`) |
+|---|---|---|
+| Syncing a snapshot | Caught by seed 1 | Not run |
+| Waiting to catch up before voting | Caught by seed 2 | Not run |
+| Confirming leadership for a read | Caught by seed 25 | Not run |
+| Session tokens | Caught by seed 504 | Passed 800 |
+| In a group of five, hearing only from sound peers | Passed | Caught by seed 144 |
+| Starting at the highest reported term | Passed | Passed 800; caught by seed 466 once the new leader was also held back |
+| Starting with the vote spent | Passed | Passed 800 |
+| Syncing the log on recovery | Passed | Not run |
+
+Random faults seldom split a group and lose the bridging replica's disk within one election, so that
+shape now has a generator of its own. The last two defences probably overlap with others: a session
+token already drops a vote request sent before the restart, and a lost tail looks like an old disk.
+That is reasoned, not shown.
+
+## What it found
+
+Two payers at a root, with funds for only one and no EXPECT there yet, each failed and gave the other
+its turn, for ever, inside one command. Joining a line of short instructions had erased the back-off.
+One seed in 2,000 reached it, and it showed as a run that never ended, so a stuck seed is now reported
+with its stack.
+
+## Wrong guesses in the oracle
+
+Each of these failed seeds on correct behaviour, and was replaced by an exact check.
+
+- That replicas come to rest at one index. The roots' logs never stop, so hashes are now compared as
+  each replica passes the same index.
+- That a party told "expired" never gains. A cheating seller can pay itself and so deliver the
+  securities for nothing, after the buyer's own clock has ended the trade. That one leg is now
+  allowed, only where a cheater knew the hash.
+- That a stranger's name on a disk is a leak. A flipped bit turned `investor-i` into `investor-h`, so
+  names now differ in three places.
+- That healed clocks are right at once. A leader goes by its followers' last readings for up to three
+  seconds, so the closing trade now waits that long.
+- That a client may pick a replica at random for each retry. It picked the same paused one three times,
+  and missed its deadline.
