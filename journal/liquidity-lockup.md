@@ -1,0 +1,96 @@
+# Liquidity lockup
+
+## The problem, and how we measured it
+
+A balance that is locked for a trade which cannot finish is lost to one which could. Our first scarce workloads were
+easy: long deadlines, even sizes, and nobody absent at a busy account. We tightened deadlines to 12 s, and added absent
+and short counterparties, sizes over three orders of magnitude, and accounts that can never pay for everything. On those
+the first waiting policy starved large trades in `trickle` and `starvation`, and made resales wait 1.1 s.
+
+Policies were compared on bare ledgers with a virtual clock and 3 ms a hop, so that the machine's load could not pick
+the winner. Each loser is a patch in `experiments/liquidity`. Unless a line says otherwise, figures are from commit
+`3c08b15` and seeds 11 to 16, which no tuning had seen:
+
+```sh
+experiments/liquidity/run shipped 3 11 16      # or lock-at-once, wake-all, no-earmarks, no-turns, eager-turns
+```
+
+[The docs](../docs/liquidity.md) have the figures from real processes.
+
+## When to lock
+
+`lock-at-once` locks a party's own account as soon as it is instructed and funded. That flatters it, since the textbook
+protocol would lock every omnibus above as well. The measure is the value locked in parties' own accounts, both legs,
+integrated over time and divided by the value settled: value-seconds for each unit of a settled trade.
+
+| Workload | Shipped | Lock at once | Its worst share of the ideal count |
+|---|---|---|---|
+| `chains` | 0.086 | 0.43 | 100% |
+| `backlog` | 0.101 | 1.05 | 100% |
+| `dealer` | 0.083 | 12.5 | 86.3% |
+| `thin-market` | 0.088 | 13.0 | 91.5% |
+| `resale` | 0.083 | 23.9 | 50.7% |
+| `mass-expiry` | 0.087 | 24.7 | 100% |
+| `late-buyers` | 0.085 | 26.1 | 33.3% |
+
+Its one merit is that no attempt is ever declined: 1.00 attempts for each settlement, against our 1.00 to 1.26.
+
+## Whom a credit wakes
+
+Attempts for each settled trade, and in brackets the worst share of the ideal count.
+
+| Workload | `wake-all` | `no-earmarks` (all that the balance could fund singly) | Shipped |
+|---|---|---|---|
+| `dealer` | 1.17 (100%) | 1.14 (99.9%) | 1.06 (100%) |
+| `backlog` | 4.44 (98.4%) | 3.69 (99.6%) | 1.09 (100%) |
+| `trickle` | 1.54 (100%) | 1.89 (99.8%) | 1.00 (99.8%) |
+| `thin-market` | 2.23 (99.6%) | 1.14 (99.2%) | 1.06 (99.1%) |
+| `oversold` | 2.01 (99.2%) | 2.09 (99.2%) | 1.04 (100%) |
+
+Earmarks cost time where counterparties are absent: the p99 wait on `resale` is 424 ms with them and 202 ms without.
+
+Three steps on the way, each measured on seeds 1 to 6:
+
+- Newcomers first ignored earmarks. Keeping them behind cut attempts on `starvation` from 1.24 to 1.01.
+- A line's earmarks first lapsed together, after a fixed time. On a slow network they lapsed while their attempts were
+  on the way, which woke more, which slowed it further. At 15 ms a hop `backlog` took 1.74 attempts a trade. Timing
+  earmarks from recent settlements gave 1.43, and timing each one separately 1.16.
+- That made `dealer` worse (98.75% at 10 ms a hop), because the early lapses had been hiding its short sellers. Letting
+  the extra wake-ups fade by a sixteenth at each success, instead of vanishing at the first, gave 99.62%.
+
+## Large trades
+
+The ideal settler itself starves a large trade, so fairness and the count pull against each other.
+
+| | `no-turns` | `eager-turns` | Shipped |
+|---|---|---|---|
+| Wait of the large trade in `starvation` | 4,015 ms | 311 ms | 311 ms |
+| The same in `trickle` | never settles | 599 ms | 904 ms |
+| p99 wait in `dealer`, which has one hopeless purchase | 449 ms | 2,459 ms | 394 ms |
+| p95 wait in `thin-market` | 187 ms | 1,669 ms | 231 ms |
+| Worst share in `oversold` | 100.03% | 97.86% | 99.97% |
+
+`eager-turns` gives a turn to anyone who has been passed by twice its gap. It fails in two ways, and each became a rule.
+Long turns stall quiet accounts, so they need four times the evidence. Frequent turns spend an oversold account on large
+trades, so they are rationed.
+
+Patience is measured in value and not in time, because time says nothing about whether saving up would work. We also
+tried demanding that 8 or 24 trades had passed. Over 40 seeds of `thin-market` it changed nothing that we could tell from noise.
+
+## Stalls
+
+Withdrawing a stalled child's EXPECTs was not enough. A seller whose custodian has stopped still reaches the cash root
+through its bank, so it kept opening attempts that it could not lock for. It now waits until the link moves. With
+`keep-asking.patch` (commit `47f6249`) the scenario's check on attempts fails, as it should.
+
+Ledgers two or more levels below a stall cannot tell a refusal from a decline. They back off, to one attempt in 4 s. A
+notice passed down the tree would stop them outright, but it is a new message, and we did not build it.
+
+## Wrong guesses and misses
+
+- We expected large trades to starve because credits go to small ones. In `starvation` the balance is there all along,
+  and some of it is always locked. Measuring the gap, and not the need, covers both cases.
+- Backing off four times longer at each failure made a transfer's payer slow to find a late receiver. It doubles again.
+- `thin-market` has no margin. Over 40 seeds its mean is 100.2% and its worst 98.9%; without turns, 100.3% and 99.0%.
+  At 10 ms a hop one seed fell to 98.35%. We found no policy that narrows this, since the order of near-simultaneous
+  trades decides it.
