@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.tidewater.api.text.AssetCodes;
 import org.tidewater.harness.csv.CsvRow;
 import org.tidewater.harness.topology.Member;
 import org.tidewater.harness.topology.Topology;
@@ -60,6 +61,10 @@ final class WorkloadReader {
     long amount = row.wholeNumber("amount");
     if (amount > 0 && !topology.member(account.ledger()).kind().isIn(asset.tree())) {
       throw row.problem("asset", account.ledger() + " is not in the tree that holds " + asset);
+    }
+    if (amount > 0 && issued.getOrDefault(asset, 0L) == 0) {
+      // A root would refuse to issue it, but only once the network had started.
+      var _ = row.parse("asset", _ -> AssetCodes.parse(asset.code()));
     }
     long total = issued.getOrDefault(asset, 0L) + amount;
     if (total < 0) {

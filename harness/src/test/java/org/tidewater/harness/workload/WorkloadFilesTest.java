@@ -22,6 +22,7 @@ class WorkloadFilesTest {
           holdings | alder,a,USD,1                   | a has sub-accounts
           holdings | alder,a/x/y,USD,1               | a/x holds, so it cannot have sub-accounts
           holdings | harbor-custody,own,USD,1        | asset: harbor-custody is not in the tree
+          holdings | birch,b,XS0000000018,1          | row 3, asset: 'XS0000000018': the ISIN's check
           holdings | birch,b,USD,9223372036854775807 | add up to more than 63 bits
           trades   | t,5,4,alder,a,birch,b,XS0000000017,1,USD,1,9 | buyer_at_ms: is before
           trades   | t,0,0,alder,a,birch,b,USD,1,USD,1,9          | isin: USD is not an ISIN
