@@ -25,6 +25,7 @@ import org.tidewater.api.json.Wire;
 /** One connection's replies: in order, within a budget, and with heartbeats while they wait. */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final int BUDGET = 4_096;
+  private static final int STRANGER_BUDGET = 16;
   private static final int BULKY_WEIGHT = 32;
   private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(Wire.HEARTBEAT_MILLIS);
   private static final long STRANGER_SECONDS = 30;
@@ -81,9 +82,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Refuses a request after which the connection's bytes can no longer be trusted. */
   void failAndEnd(Reply reply, ApiError error) {
+    endAfter(reply);
+    reply.fail(error);
+  }
+
+  /** Makes this reply the last. Call it before the reply is finished. */
+  void endAfter(Reply reply) {
     ending = true;
     reply.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-    reply.fail(error);
+  }
+
+  /** No quota covers a caller with no valid token yet, so it may leave few replies untaken. */
+  boolean isStrangerAhead() {
+    return !known && load > STRANGER_BUDGET;
   }
 
   void sendInterim(HttpResponseStatus status) {

@@ -16,6 +16,7 @@ import org.tidewater.api.text.AssetCodes;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.view.BalanceQuery;
@@ -49,8 +50,12 @@ final class Reads {
         .replica()
         .readFresh(
             NO_TREES,
-            ledger -> Optional.ofNullable(ledger.lookUp(caller.client(), reference)),
-            reply.onAnswer(found -> {
+            ledger ->
+                caller
+                    .quota()
+                    .spend(() -> Optional.ofNullable(ledger.lookUp(caller.client(), reference))),
+            reply.onAnswer(read -> {
+              Optional<Instruction> found = read.orElseThrow(Quota::exceeded);
               if (found.isPresent()) {
                 reply.ok(InstructionViews.state(found.get(), System.currentTimeMillis()));
               } else {

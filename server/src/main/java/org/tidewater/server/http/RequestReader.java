@@ -28,6 +28,9 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
           null,
           "the request is not valid HTTP/1.1, or its first line or headers are too long");
 
+  private static final ApiError TOO_MANY =
+      ApiError.of(ErrorCode.OVERLOADED, null, "too many requests came before any valid token");
+
   private record Incoming(Request request, Reply reply, ByteBuf body) {
     Quota quota() {
       return request.caller().quota();
@@ -69,7 +72,11 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     } else if (HttpUtil.getContentLength(head, 0L) > Wire.MAX_BODY_BYTES) {
       connection.failAndEnd(reply, TOO_LARGE);
     } else if (head.method().equals(HttpMethod.GET) && head.uri().equals(Router.OPENAPI_PATH)) {
+      // It is long and counts against nobody's quota, so a connection gets it once.
+      connection.endAfter(reply);
       reply.bytes(HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, api.openApi());
+    } else if (connection.isStrangerAhead()) {
+      connection.failAndEnd(reply, TOO_MANY);
     } else {
       reply.guard(() -> {
         Request request = api.router().route(head, reply.headers());

@@ -11,7 +11,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
@@ -24,9 +26,12 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.Json;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.protocol.value.Asset;
 
 /** Whatever is sent, the answer names the fault, and the replica goes on. */
 @Timeout(120)
@@ -218,6 +223,49 @@ class BadRequestTest {
     assertThat(rig.connector.client(rig.profile()).open(accounts).join())
         .as("more than the quota, once that is free again")
         .allMatch(result -> result.ok() != null);
+  }
+
+  @Test
+  void queuesFewRepliesForACallerWithNoCredential() throws Exception {
+    String last = "GET / HTTP/1.1\r\nConnection: close\r\n\r\n";
+    assertThat(exchange("GET /v1/openapi.json HTTP/1.1\r\n\r\n".repeat(300) + last))
+        .containsOnlyOnce("HTTP/1.1 200");
+    assertThat(exchange("GET / HTTP/1.1\r\n\r\n".repeat(300) + last).split("HTTP/1.1 404", -1))
+        .hasSizeBetween(2, 50);
+  }
+
+  @Test
+  void countsLookUpsOfBlocksAgainstTheQuota() throws Exception {
+    Map<String, Long> shares = new LinkedHashMap<>();
+    for (int i = 0; i < 1_000; i++) {
+      shares.put(("c".repeat(64) + "/").repeat(4) + i, 1L);
+    }
+    LedgerClient client = rig.connector.client(rig.profile());
+    client.open(List.copyOf(shares.keySet())).join();
+    client
+        .instruct(
+            InstructionRequest.receive("large", Instant.now().plusSeconds(600))
+                .block(Asset.of(ApiRig.ISIN), shares)
+                .build())
+        .join();
+
+    // All are admitted before any is answered.
+    String lookUp = "GET /v1/ledgers/csd/instructions/large" + HEAD;
+    rig.replicas.getFirst().slow = true;
+    try (SSLSocket socket =
+        rig.open((lookUp + "\r\n").repeat(400) + lookUp + "Connection: close\r\n\r\n")) {
+      while (rig.loops
+              .getFirst()
+              .executor()
+              .submit(() -> rig.replicas.getFirst().status().backlog())
+              .get()
+          <= 400) {
+        Thread.onSpinWait();
+      }
+      rig.replicas.getFirst().slow = false;
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8).contains("HTTP/1.1 429"))
+          .isTrue();
+    }
   }
 
   @Test
