@@ -1,0 +1,35 @@
+# Judging real processes from outside
+
+## The problem
+
+The simulator runs the real ledger and replica, but not the sockets, TLS, HTTP, files or client, and it looks inside.
+We wanted a second opinion that knows only what a client can know.
+
+## Bounds, not a search for a linearisation
+
+A balance is a sum of settlements, and a history says for each when it became possible (both parties had instructed) and when it
+became certain (either was told). So each figure of each read has a least and a greatest value, found from running sums. We did not
+build a general linearisability search. Under load the bounds are loose, so a few witnesses trade one deal at a time in assets
+of their own, where the two bounds meet. A two-minute run makes about a million checks.
+
+## What failed
+
+A checker that has only ever passed says little, so we ran it on builds with a bug put in, on the six-ledger network.
+
+| Bug | Run | Result |
+|---|---|---|
+| A look-up logs its reference | 20 s | Caught by `markers_stay_home` |
+| A restarted replica votes at once | 60 s | Caught by `recovers`, `both_or_neither`, `acknowledged_survives` and others |
+| Reads never send SYNC | 20 s | **Missed** |
+| The same, with two links 40 to 80 ms slow | 20 s | Caught: 60 of 888 `fresh_just_after` checks |
+
+We had guessed that partitions would expose a missing SYNC. They seldom fall between one party's booking and the other's, and on
+loopback that gap is shorter than a client's round trip. Every run now has the slow links.
+
+Every knock and search also has a case that must succeed. That paid off when the peers' greeting gained a field: the probe's own
+greeting was then refused by everybody, which would otherwise have passed as perfect privacy.
+
+## What it showed
+
+No run broke a promise. One fault shows a limit: a leader that loses its neighbours but not its followers keeps the lead, and its
+ledger stays cut off until the fault ends. Safety holds, but trades behind it can be late.
