@@ -90,7 +90,11 @@ public final class CashVenue implements Venue {
   }
 
   private void openAttempts() {
-    while (!toSecurities.isCongested() && admission.next() instanceof Admission.Turn turn) {
+    while (!toSecurities.isCongested()) {
+      Admission.Turn turn = admission.next();
+      if (turn == null) {
+        return;
+      }
       open(turn.hash(), turn.crowded());
     }
   }
