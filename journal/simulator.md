@@ -62,3 +62,6 @@ Each of these failed seeds on correct behaviour, and was replaced by an exact ch
   seconds, so the closing trade now waits that long.
 - That a client may pick a replica at random for each retry. It picked the same paused one three times,
   and missed its deadline.
+- That a network with no open record is as good as new. For ten seconds after a READY marked crowded, a
+  seller's ledger refuses urgent sales as overload, even if all is quiet by then. The closing trade now
+  waits that long, only at a ledger that was sent such a READY.
