@@ -1,6 +1,9 @@
 package org.tidewater.simulator.client;
 
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.List;
+import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.view.Events;
@@ -29,12 +32,22 @@ final class EventFollower implements Machine.Watcher {
       // Each ledger has one client, so its count of outcomes is that client's last event.
       if (machine.isUp() && replica.inspect().outcomeCount() != cursor) {
         ClientId client = History.client(replica.name());
-        if (replica.readAsItStands(books -> books.events(client, cursor, Integer.MAX_VALUE))
+        if (replica.readAsItStands(books -> allAfter(books, client, cursor))
             instanceof Answer.Ok<Events>(Events events)) {
           follow(replica, cursor, events);
         }
       }
     }
+  }
+
+  /** A page that holds blocks may end early, so this reads on until one is empty. */
+  private static Events allAfter(Ledger books, ClientId client, long cursor) {
+    List<Instruction> outcomes = new ArrayList<>();
+    Events page;
+    do {
+      page = books.events(client, cursor + outcomes.size(), Integer.MAX_VALUE);
+    } while (outcomes.addAll(page.outcomes()));
+    return new Events(outcomes, page.expired(), page.last());
   }
 
   private void follow(Replica replica, long cursor, Events events) {
