@@ -175,10 +175,12 @@ final class Squeeze implements Callable<Integer> {
         MOST_SECONDS_OPEN);
   }
 
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a new dependency.
   private void say(String format, Object... figures) {
     stage.say(String.format(Locale.ROOT, format, figures));
   }
 
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a new dependency.
   private void check(boolean holds, String format, Object... figures) {
     stage.check(holds, String.format(Locale.ROOT, format, figures));
   }
