@@ -140,10 +140,10 @@ final class Admission {
     window.lapsed(attempts);
   }
 
-  /** An attempt that has taken too long is idling somewhere, and gives up its place. */
+  /** An idle attempt gives up its place. */
   void runTimers() {
     while (!running.isEmpty()
-        && ageMillis(running.firstEntry().getValue()) >= context.ladder().patienceMillis()) {
+        && ageMillis(running.firstEntry().getValue()) >= window.patienceMillis()) {
       ended(running.firstEntry().getKey());
     }
     window.review(context.nowMillis(), running.isEmpty() && queued.isEmpty());

@@ -12,13 +12,14 @@ import org.tidewater.protocol.wire.ByteWriter;
  * are, so a stalled branch or an idle cheat cannot narrow it.
  */
 final class AttemptWindow {
-  /** A narrower window would waste the batching that a loaded network lives on. */
-  private static final int NARROWEST = 512;
+  /** So few attempts cannot be why claims are slow, and fewer would only waste the batching. */
+  private static final int NARROWEST = 4_096;
 
   private final Ladder ladder;
   private final int widest;
   private final int narrowest;
   private int size;
+  private long patienceMillis;
   private long roundEndMillis;
   private int claims;
   private int promptClaims;
@@ -32,10 +33,16 @@ final class AttemptWindow {
     this.widest = widest;
     this.narrowest = Math.min(NARROWEST, widest);
     this.size = widest;
+    this.patienceMillis = ladder.patienceMillis();
   }
 
   int size() {
     return size;
+  }
+
+  /** An attempt older than this has been overtaken by most others, so it is idling somewhere. */
+  long patienceMillis() {
+    return patienceMillis;
   }
 
   void claimed(boolean promptly) {
@@ -52,6 +59,7 @@ final class AttemptWindow {
     if (nowMillis >= roundEndMillis) {
       bestClaims = Math.max(claims, bestClaims - Math.ceilDiv(bestClaims, 8));
       size = Math.clamp(nextSize(idle), narrowest, widest);
+      patienceMillis = nextPatienceMillis();
       roundEndMillis = nowMillis + ladder.promptMillis();
       claims = 0;
       promptClaims = 0;
@@ -64,22 +72,39 @@ final class AttemptWindow {
       return narrowest;
     } else if (idle && lapses == 0) {
       return widest;
-    } else if (claims == 0) {
-      return size;
-    } else if (4L * promptClaims < claims) {
+    } else if (isMostlySlow()) {
       // Little's law: this many in flight take a round and a half at the best recent rate.
       return 3L * bestClaims / 2;
     }
-    return 4L * promptClaims < 3L * claims ? size + size / 8L : 2L * size;
+    // Silence widens it too, or a window full of idle attempts would never let a claim through.
+    return isMostlyPrompt() ? 2L * size : size + size / 8L;
+  }
+
+  private long nextPatienceMillis() {
+    if (claims == 0) {
+      return patienceMillis;
+    } else if (isMostlyPrompt()) {
+      return ladder.promptMillis();
+    }
+    return isMostlySlow() ? ladder.patienceMillis() : ladder.patienceMillis() / 2;
+  }
+
+  private boolean isMostlySlow() {
+    return 4L * promptClaims < claims;
+  }
+
+  private boolean isMostlyPrompt() {
+    return 4L * promptClaims >= 3L * claims;
   }
 
   void write(ByteWriter out) {
-    out.writeInt(size).writeLong(roundEndMillis);
+    out.writeInt(size).writeLong(patienceMillis).writeLong(roundEndMillis);
     out.writeInt(claims).writeInt(promptClaims).writeInt(lapses).writeInt(bestClaims);
   }
 
   void restore(ByteReader in) {
     size = in.readInt();
+    patienceMillis = in.readLong();
     roundEndMillis = in.readLong();
     claims = in.readInt();
     promptClaims = in.readInt();

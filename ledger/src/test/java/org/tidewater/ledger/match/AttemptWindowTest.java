@@ -58,6 +58,18 @@ class AttemptWindowTest {
   }
 
   @Test
+  void aHiccupDoesNotLetIdleAttemptsFillTheWindow() {
+    run(3, 500, 2_200, UNLIMITED, 300);
+    run(2, 500, 2_200, UNLIMITED, 1_500);
+    run(3, 500, 2_200, UNLIMITED, 300);
+    mostQueued = 0;
+
+    run(10, 500, 2_200, UNLIMITED, 300);
+
+    assertThat(mostQueued).isZero();
+  }
+
+  @Test
   void overloadKeepsTheNetworkFullAndItsClaimsQuick() {
     run(15, 15_000, 0, 5_000, 300);
     assertThat(slowestMillis).as("at the onset").isLessThan(Ladder.DEFAULT.longestAttemptMillis());
