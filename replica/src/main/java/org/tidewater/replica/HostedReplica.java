@@ -192,8 +192,7 @@ final class HostedReplica implements Replica {
       held.accept(new Answer.Failed<>(Failure.OVERLOADED));
     } else {
       Screen.submit(
-          member.ledger(),
-          loop.ports().clock().wallMillis(),
+          member.ledger().wouldPutOff(requests, loop.ports().clock().wallMillis()),
           requests,
           held,
           (rest, answered) ->

@@ -6,7 +6,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
@@ -24,12 +23,10 @@ public final class Screen {
 
   /** Hands the other requests to {@code log}, and gives {@code done} every result in order. */
   public static void submit(
-      Ledger ledger,
-      long wallMillis,
+      BitSet putOff,
       List<? extends Command.Request> requests,
       Consumer<Answer<List<Result>>> done,
       BiConsumer<List<? extends Command.Request>, Consumer<Answer<List<Result>>>> log) {
-    BitSet putOff = ledger.wouldPutOff(requests, wallMillis);
     if (putOff.isEmpty()) {
       log.accept(requests, done);
       return;
