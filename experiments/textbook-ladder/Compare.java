@@ -1,9 +1,11 @@
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
@@ -13,7 +15,6 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
 import org.tidewater.simulator.Simulation;
-import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.client.History;
 import org.tidewater.simulator.client.Party;
 import org.tidewater.simulator.seed.SeedRun;
@@ -82,12 +83,16 @@ final class Compare {
       stopped = true;
       System.err.println(violation.getMessage());
     }
-    List<Deal> trades =
-        run.simulation().history().deals().stream().filter(deal -> isTrade(deal.maker())).toList();
+    // A ticket may have been given to two buyers, so a trade is all the parties under one hash.
+    Collection<List<Party>> trades =
+        run.simulation().history().parties().stream()
+            .filter(party -> isTrade(party) && party.hash().isPresent())
+            .collect(Collectors.groupingBy(Party::hash))
+            .values();
     return new Result(
         run.isMinorityOnly(),
         stopped,
-        (int) trades.stream().filter(Deal::isSettled).count(),
+        (int) trades.stream().filter(trade -> settled(trade) == 2).count(),
         (int) trades.stream().filter(Compare::isHalfDone).count(),
         timer.totalMicros.values().stream().map(micros -> micros / 1_000).toList());
   }
@@ -96,12 +101,13 @@ final class Compare {
     return party.order() instanceof Order.Settle settle && settle.kind() == Kind.TRADE;
   }
 
-  private static boolean isHalfDone(Deal deal) {
-    Optional<Status> irregular = Optional.of(Status.IRREGULAR);
-    return deal.isOver()
-        && (deal.maker().isSettled() != deal.taker().isSettled()
-            || deal.maker().outcome().equals(irregular)
-            || deal.taker().outcome().equals(irregular));
+  private static long settled(List<Party> trade) {
+    return trade.stream().filter(Party::isSettled).count();
+  }
+
+  private static boolean isHalfDone(List<Party> trade) {
+    return settled(trade) % 2 == 1
+        || trade.stream().anyMatch(party -> party.outcome().equals(Optional.of(Status.IRREGULAR)));
   }
 
   private static void print(String protocol, String faults, List<Result> results) {

@@ -27,8 +27,8 @@ import picocli.CommandLine.Mixin;
     description = "Measures failover and queueing at a hop, against the ladder's margins.")
 @SuppressWarnings("NullAway.Init")
 final class Margins implements Callable<Integer> {
-  private static final int FAILOVERS = 12;
-  private static final long FAILOVER_ROUND_MILLIS = 60_000;
+  private static final int FAILOVERS = 8;
+  private static final long FAILOVER_ROUND_MILLIS = 4_000;
   private static final long QUEUEING_ROUND_MILLIS = 15_000;
   private static final long TERM_MILLIS = 20_000;
   private static final Duration REJOIN_TIMEOUT = Duration.ofMinutes(1);
@@ -47,20 +47,18 @@ final class Margins implements Callable<Integer> {
     double capacity = day.capacity().rate();
     stage.say(String.format(Locale.ROOT, "Capacity: %,.0f trades a second", capacity));
     try (Connector connector = new Connector(1)) {
+      List<Long> failovers = new ArrayList<>();
+      for (int round = 0; round < FAILOVERS; round++) {
+        day.offer(
+            capacity / 4,
+            FAILOVER_ROUND_MILLIS,
+            TERM_MILLIS,
+            () -> failovers.add(failover(day.network(), connector, root)));
+      }
+      report("Failover at a quarter of capacity", failovers);
       queueing(day, connector, "half of capacity", capacity / 2);
       long hopMillis = queueing(day, connector, "capacity", capacity);
       queueing(day, connector, "three times capacity", 3 * capacity);
-      List<Long> failovers = new ArrayList<>();
-      day.offer(
-          capacity / 4,
-          FAILOVER_ROUND_MILLIS,
-          TERM_MILLIS,
-          () -> {
-            while (failovers.size() < FAILOVERS) {
-              failovers.add(failover(day.network(), connector, root));
-            }
-          });
-      report("Failover", failovers);
       stage.check(
           hopMillis <= Ladder.DEFAULT.hopMillis(), "a hop at capacity fits its margin at p99");
       stage.check(
@@ -103,6 +101,7 @@ final class Margins implements Callable<Integer> {
     try (LedgerClient client =
         connector.client(network.profile(ledger), ClientOptions.DEFAULT.pinnedTo(survivor))) {
       timeWrite(client);
+      Thread.sleep(FAILOVER_ROUND_MILLIS / 4);
       leader.kill();
       return timeWrite(client);
     } finally {
