@@ -137,8 +137,19 @@ class AdmissionTest {
   void aPacedLedgerPutsOffASaleThatWouldExpireInTheQueue() {
     crowdAlpha();
 
-    assertThat(net.submit("alpha", sale(10_000))).isEqualTo(PUT_OFF);
     assertThat(net.submit("alpha", sale(15_000))).isInstanceOf(Result.Accepted.class);
+    net.restoreTwin("alpha");
+    assertThat(net.submit("alpha", sale(10_000))).isEqualTo(PUT_OFF);
+  }
+
+  @Test
+  void aPacedLedgerWhoseSalesHaveAllEndedTakesAnUrgentOne() {
+    crowdAlpha();
+
+    Handle buyer = net.buy("beta", net.instruct("alpha", sale(10_000)));
+    net.run();
+
+    assertThat(buyer.status()).isEqualTo(SETTLED);
   }
 
   @Test

@@ -31,6 +31,9 @@ final class Pacer {
   private long credit;
   private long creditedMillis;
 
+  /** Not stored: restoring the parties counts them again. */
+  private int openSales;
+
   Pacer(Context context) {
     this.context = context;
   }
@@ -59,6 +62,14 @@ final class Pacer {
     }
   }
 
+  void opened(Order.Settle order) {
+    openSales += isNetworkSale(order) ? 1 : 0;
+  }
+
+  void finished(Order.Settle order) {
+    openSales -= isNetworkSale(order) ? 1 : 0;
+  }
+
   /** Whether this order must keep to the pace. */
   boolean holds(Order.Settle order, long nowMillis) {
     return nowMillis < pacedUntilMillis && isNetworkSale(order);
@@ -68,7 +79,8 @@ final class Pacer {
   boolean hasRoom(Order.Settle sale, int others, long nowMillis) {
     // It must get through the root's queue, and then through an attempt on a loaded network.
     long leftMillis = context.ladder().expiryMillis(sale.deadline()) - nowMillis;
-    return leftMillis >= context.ladder().patienceMillis()
+    // With no sale open, no READY can come to say whether that queue is still there.
+    return (leftMillis >= context.ladder().patienceMillis() || openSales + others == 0)
         && creditAt(nowMillis) >= (others + 1) * SALE;
   }
 

@@ -93,6 +93,7 @@ public final class Parties {
     if (!party.isFinished()) {
       unfinished.put(new Name(brief.client(), brief.reference()), party);
       parts.add(new Part(brief.hash(), brief.order().holdsSecret()));
+      pacer.opened(brief.order());
     }
   }
 
@@ -106,6 +107,7 @@ public final class Parties {
   void finish(Party.Brief brief, Status outcome, boolean cancelRequested) {
     unfinished.remove(new Name(brief.client(), brief.reference()));
     parts.remove(new Part(brief.hash(), brief.order().holdsSecret()));
+    pacer.finished(brief.order());
     room.leave(brief.number());
     stranded.remove(brief.number());
     archive.add(
