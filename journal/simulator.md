@@ -47,6 +47,10 @@ its turn, for ever, inside one command. Joining a line of short instructions had
 One seed in 2,000 reached it, and it showed as a run that never ended, so a stuck seed is now reported
 with its stack.
 
+For ten seconds after a READY marked crowded, a seller's ledger refused urgent sales as overload, even
+with all its sales ended and the network idle. The closing trade failed on 3 seeds in 6,000. At first it
+was made to wait, which hid the fault. Now a ledger with no sale open takes an urgent one, and the wait is gone.
+
 ## Wrong guesses in the oracle
 
 Each of these failed seeds on correct behaviour, and was replaced by an exact check.
@@ -55,13 +59,10 @@ Each of these failed seeds on correct behaviour, and was replaced by an exact ch
   each replica passes the same index.
 - That a party told "expired" never gains. A cheating seller can pay itself and so deliver the
   securities for nothing, after the buyer's own clock has ended the trade. That one leg is now
-  allowed, only where a cheater knew the hash.
+  allowed, only in a run with a cheater, and for a deal whose hash a third party knew.
 - That a stranger's name on a disk is a leak. A flipped bit turned `investor-i` into `investor-h`, so
   names now differ in three places.
 - That healed clocks are right at once. A leader goes by its followers' last readings for up to three
   seconds, so the closing trade now waits that long.
 - That a client may pick a replica at random for each retry. It picked the same paused one three times,
   and missed its deadline.
-- That a network with no open record is as good as new. For ten seconds after a READY marked crowded, a
-  seller's ledger refuses urgent sales as overload, even if all is quiet by then. The closing trade now
-  waits that long, only at a ledger that was sent such a READY.

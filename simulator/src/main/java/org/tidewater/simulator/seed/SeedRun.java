@@ -116,22 +116,10 @@ public final class SeedRun {
   private void tradeAgain(Traffic traffic) {
     List<LedgerName> parties =
         dice.shuffled(simulation.cluster().topology().names(LedgerKind.INSTITUTION));
-    if (hasHeardOfCrowding(parties.getFirst())) {
-      simulation.runFor(simulation.cluster().layout().ladder().longestAttemptMillis());
-    }
     Deal deal = traffic.tradeNow(parties.getFirst(), parties.getLast());
     simulation.runFor(1);
     simulation.heal();
     demandSettled(deal);
-  }
-
-  /** For one longest attempt after that, a seller's ledger turns urgent sales away. */
-  private boolean hasHeardOfCrowding(LedgerName seller) {
-    return simulation.oracle().transcript().all().stream()
-        .anyMatch(sent ->
-            sent.to().equals(seller)
-                && sent.message() instanceof Message.Ready ready
-                && ready.crowded());
   }
 
   private void demandSettled(Deal deal) {
