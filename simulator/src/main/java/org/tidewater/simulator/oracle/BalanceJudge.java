@@ -103,7 +103,7 @@ final class BalanceJudge {
     Party party = posting.party();
     return posting.change() > 0
         && !posting.isBooked()
-        && !trust.isBeyondCheaters(party)
+        && trust.mayGetGift(party)
         && party.hash().filter(decidedMicros::containsKey).isPresent();
   }
 

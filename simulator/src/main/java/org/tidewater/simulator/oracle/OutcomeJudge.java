@@ -39,7 +39,8 @@ final class OutcomeJudge implements History.Listener {
   void judge(Party party) {
     Party other = party.counterparty().orElse(party);
     boolean irregular = party.outcome().equals(Optional.of(Status.IRREGULAR));
-    if (trust.isBeyondCheaters(party) && (irregular || party.isSettled() != other.isSettled())) {
+    boolean differ = party.isSettled() != other.isSettled();
+    if ((irregular && !trust.mayGetGift(party)) || (differ && trust.isBeyondCheaters(party))) {
       throw Promise.NEVER_ONE_LEG.broken(describe(party) + " and " + describe(other));
     }
   }

@@ -41,6 +41,11 @@ public final class Trust {
             && Collections.disjoint(cheaters, topology.route(ledger, Tree.CASH)));
   }
 
+  /** Only a cheater gives a leg for nothing. An honest rival with the same ticket never does. */
+  boolean mayGetGift(Party party) {
+    return !cheaters.isEmpty() && !isBeyondCheaters(party);
+  }
+
   /** Whether no cheater can take part in this party's deal. */
   public boolean isBeyondCheaters(Party party) {
     return Stream.concat(Stream.of(party), party.counterparty().stream())
