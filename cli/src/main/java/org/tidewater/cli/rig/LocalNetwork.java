@@ -53,8 +53,9 @@ public final class LocalNetwork implements AutoCloseable {
     // A process is recognised by the path in its arguments, so the path must have one spelling.
     this.folder = new NetworkFolder(folder.path().toRealPath());
     launcher = new Launcher(this.folder);
+    Map<Path, ProcessHandle> handStarted = HandStarted.all();
     for (ProcessPlan process : plan.processes()) {
-      processes.add(new NodeProcess(process, this.folder.node(process), launcher));
+      processes.add(new NodeProcess(process, this.folder.node(process), launcher, handStarted));
     }
     for (LedgerName ledger : plan.ledgers().toList()) {
       profiles.put(ledger, folder.readProfile(ledger));

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +39,17 @@ public final class NodeProcess {
   private Duration cpuOfThisLife = Duration.ZERO;
 
   /** Finds the process, if an earlier command left it running. */
-  NodeProcess(ProcessPlan plan, Path home, Launcher launcher) throws IOException {
+  NodeProcess(ProcessPlan plan, Path home, Launcher launcher, Map<Path, ProcessHandle> handStarted)
+      throws IOException {
     this.plan = plan;
     this.home = home;
     this.launcher = launcher;
     if (Files.exists(pidFile())) {
       long pid = Long.parseLong(Files.readString(pidFile()).strip());
       handle = ProcessHandle.of(pid).filter(this::runsThisNode).orElse(null);
+    }
+    if (handle == null) {
+      handle = handStarted.get(config());
     }
   }
 
@@ -167,7 +172,8 @@ public final class NodeProcess {
   }
 
   private boolean runsThisNode(ProcessHandle candidate) {
-    return candidate.info().commandLine().filter(line -> line.endsWith(" " + config())).isPresent();
+    return candidate.info().commandLine().filter(line -> line.endsWith(" " + config())).isPresent()
+        || HandStarted.configOf(candidate).filter(config()::equals).isPresent();
   }
 
   private Path config() {

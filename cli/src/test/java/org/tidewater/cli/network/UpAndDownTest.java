@@ -3,8 +3,10 @@ package org.tidewater.cli.network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -30,16 +32,7 @@ class UpAndDownTest {
 
   @Test
   void aNetworkKeepsItsBooksAcrossAPowerCutAndAWipedDisk() throws IOException {
-    Path shape =
-        Files.writeString(
-            folder.resolve("ledgers.csv"),
-            """
-            name,kind,securities_parent,cash_parent
-            meridian,depository,,
-            caldera,central-bank,,
-            alder,institution,meridian,caldera
-            """);
-    assertThat(run("up", "--network", shape.toString())).isZero();
+    assertThat(run("up", "--network", smallestShape().toString())).isZero();
     assertThat(run("status")).isZero();
     List<BalancePage.Holding> funded = totals();
     assertThat(funded).extracting(BalancePage.Holding::balance).contains("20000", "2000000.00");
@@ -60,6 +53,26 @@ class UpAndDownTest {
   }
 
   @Test
+  void aReplicaRestartedByHandBelongsToTheNetwork() throws IOException, InterruptedException {
+    assertThat(run("up", "--network", smallestShape().toString())).isZero();
+    try (LocalNetwork network = LocalNetwork.open(network())) {
+      network.processesOf(ALDER).getFirst().kill();
+    }
+    Process byHand = startByHand("nodes/alder-0/node.json");
+    try {
+      assertThat(run("up")).isZero();
+      try (LocalNetwork network = LocalNetwork.open(network())) {
+        assertThat(network.processesOf(ALDER).getFirst().pid()).contains(byHand.pid());
+      }
+
+      assertThat(run("down")).isZero();
+      assertThat(byHand.waitFor(Duration.ofSeconds(30))).as("it has ended").isTrue();
+    } finally {
+      byHand.destroyForcibly();
+    }
+  }
+
+  @Test
   void aFolderWithOtherFilesIsLeftAlone() throws IOException {
     Path notes = Files.writeString(Files.createDirectory(network()).resolve("notes.txt"), "mine");
 
@@ -68,6 +81,28 @@ class UpAndDownTest {
     try (Stream<Path> files = Files.list(network())) {
       assertThat(files).containsExactly(notes);
     }
+  }
+
+  private Path smallestShape() throws IOException {
+    return Files.writeString(
+        folder.resolve("ledgers.csv"),
+        """
+        name,kind,securities_parent,cash_parent
+        meridian,depository,,
+        caldera,central-bank,,
+        alder,institution,meridian,caldera
+        """);
+  }
+
+  private Process startByHand(String config) throws IOException {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    ProcessBuilder builder =
+        new ProcessBuilder(java, Tidewater.class.getName(), "node", "--config", config)
+            .directory(network().toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.DISCARD);
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    return builder.start();
   }
 
   private List<BalancePage.Holding> totals() throws IOException {
