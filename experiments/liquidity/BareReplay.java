@@ -54,7 +54,7 @@ public final class BareReplay {
 
     Result apply(Command command) {
       Result result = ledger.apply(nowMillis, command);
-      ledger.links().takeNews(this::send);
+      ledger.links().all().forEach(this::send);
       for (Instruction outcome : ledger.events(CLIENT, eventsSeen, 1 << 20).outcomes()) {
         eventsSeen++;
         tell(outcome);

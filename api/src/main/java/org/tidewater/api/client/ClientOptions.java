@@ -32,10 +32,6 @@ public record ClientOptions(
     return new ClientOptions(timeout, silence, retries, pinned);
   }
 
-  public ClientOptions withSilence(Duration silence) {
-    return new ClientOptions(timeout, silence, retries, pinned);
-  }
-
   public ClientOptions withoutRetries() {
     return new ClientOptions(timeout, silence, false, pinned);
   }

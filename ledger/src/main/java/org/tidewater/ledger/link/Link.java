@@ -17,7 +17,6 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 public final class Link {
   private final LedgerName neighbour;
-  private final List<Link> news;
   private final List<Message> outbox = new ArrayList<>();
 
   /** Acknowledged messages at the front of the outbox, removed in bulk. */
@@ -26,11 +25,9 @@ public final class Link {
   private long acknowledged;
   private long received;
   private boolean stalled;
-  private boolean inNews;
 
-  Link(LedgerName neighbour, List<Link> news) {
+  Link(LedgerName neighbour) {
     this.neighbour = neighbour;
-    this.news = news;
   }
 
   public LedgerName neighbour() {
@@ -80,12 +77,10 @@ public final class Link {
 
   public void send(Message message) {
     outbox.add(message);
-    announce();
   }
 
   /** Returns the messages of a delivery that are new, and counts them as applied. */
   public List<Message> accept(Command.Deliver delivery) {
-    announce();
     List<Message> messages = delivery.messages();
     long first = delivery.firstPosition();
     if (first < 1 || first > received + 1 || received + 1 - first >= messages.size()) {
@@ -102,7 +97,6 @@ public final class Link {
 
   /** Drops what the neighbour has applied. A position that cannot be true is ignored. */
   public void acknowledge(long position) {
-    announce();
     if (position <= acknowledged || position > sent()) {
       return;
     }
@@ -112,17 +106,6 @@ public final class Link {
       outbox.subList(0, spent).clear();
       spent = 0;
     }
-  }
-
-  private void announce() {
-    if (!inNews) {
-      inNews = true;
-      news.add(this);
-    }
-  }
-
-  void newsTaken() {
-    inNews = false;
   }
 
   void write(ByteWriter out) {

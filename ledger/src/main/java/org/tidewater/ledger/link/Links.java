@@ -2,14 +2,11 @@ package org.tidewater.ledger.link;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
@@ -19,10 +16,9 @@ import org.tidewater.protocol.wire.MalformedException;
 /** All of a ledger's links, by neighbour. */
 public final class Links {
   private final Map<LedgerName, Link> links = new LinkedHashMap<>();
-  private final List<Link> news = new ArrayList<>();
 
   public Links(SortedSet<LedgerName> neighbours) {
-    neighbours.forEach(neighbour -> links.put(neighbour, new Link(neighbour, news)));
+    neighbours.forEach(neighbour -> links.put(neighbour, new Link(neighbour)));
   }
 
   public @Nullable Link find(LedgerName name) {
@@ -35,15 +31,6 @@ public final class Links {
 
   public Collection<Link> all() {
     return Collections.unmodifiableCollection(links.values());
-  }
-
-  /** Hands over each link that has sent or received since the last call. Not replicated state. */
-  public void takeNews(Consumer<Link> listener) {
-    for (Link link : news) {
-      link.newsTaken();
-      listener.accept(link);
-    }
-    news.clear();
   }
 
   public void write(ByteWriter out) {
