@@ -45,9 +45,7 @@ class AdmissionTest {
 
   @AfterEach
   void everythingEnds() {
-    net.release();
-    net.pass(61_000);
-    net.assertAtRest();
+    net.assertEverythingEnds();
   }
 
   @Test

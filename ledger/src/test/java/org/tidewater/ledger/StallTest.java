@@ -39,9 +39,7 @@ class StallTest {
 
   @AfterEach
   void everythingEnds() {
-    net.release();
-    net.pass(61_000);
-    net.assertAtRest();
+    net.assertEverythingEnds();
   }
 
   @Test

@@ -356,6 +356,13 @@ final class TestNetwork {
     return ledgers.get(ledger).health(nowMillis);
   }
 
+  /** Lets every message through and every deadline pass. */
+  void assertEverythingEnds() {
+    release();
+    pass(61_000);
+    assertAtRest();
+  }
+
   /** Nothing is open, nothing is locked, and every omnibus equals its child's sum. */
   void assertAtRest(String... cheats) {
     ledgers.forEach((name, ledger) -> {

@@ -36,9 +36,7 @@ class TradeTest {
 
   @AfterEach
   void everythingEnds() {
-    net.release();
-    net.pass(61_000);
-    net.assertAtRest();
+    net.assertEverythingEnds();
   }
 
   @Test
@@ -170,17 +168,7 @@ class TradeTest {
 
   @Test
   void aFundedTradeTenSecondsBeforeItsDeadlineSettles() {
-    Handle seller =
-        net.instruct(
-            "alpha",
-            new Order.Settle(
-                Side.DELIVER,
-                TestNetwork.split(SHARE, 1),
-                TestNetwork.split(EURO, 1),
-                net.in(10_000),
-                Scope.NETWORK,
-                0,
-                null));
+    Handle seller = sellDueInTenSeconds();
     net.buy("beta", seller);
     net.run();
     assertThat(seller.status()).isEqualTo(Status.SETTLED);
@@ -269,18 +257,7 @@ class TradeTest {
   void retriesNearTheDeadlineNeverShareACutOff() {
     net.hold(hop -> hop.message() instanceof Message.Watermark);
     net.pass(3_000);
-    net.buy(
-        "beta",
-        net.instruct(
-            "alpha",
-            new Order.Settle(
-                Side.DELIVER,
-                TestNetwork.split(SHARE, 1),
-                TestNetwork.split(EURO, 1),
-                net.in(10_000),
-                Scope.NETWORK,
-                0,
-                null)));
+    net.buy("beta", sellDueInTenSeconds());
     net.pass(1_000);
     assertThat(net.hops.stream().filter(hop -> hop.toString().equals("C>bank1 Ready")))
         .hasSizeGreaterThan(3)
@@ -312,5 +289,18 @@ class TradeTest {
     assertThat(net.hops).hasSize(27);
     assertThat(net.holding("beta", desk, SHARE).balance().units()).isEqualTo(15);
     assertThat(net.holding("beta", new AccountPath("fund"), SHARE).balance().units()).isEqualTo(40);
+  }
+
+  private Handle sellDueInTenSeconds() {
+    return net.instruct(
+        "alpha",
+        new Order.Settle(
+            Side.DELIVER,
+            TestNetwork.split(SHARE, 1),
+            TestNetwork.split(EURO, 1),
+            net.in(10_000),
+            Scope.NETWORK,
+            0,
+            null));
   }
 }

@@ -35,9 +35,7 @@ class WaitingTest {
 
   @AfterEach
   void everythingEnds() {
-    net.release();
-    net.pass(61_000);
-    net.assertAtRest();
+    net.assertEverythingEnds();
   }
 
   @Test

@@ -1,7 +1,6 @@
 package org.tidewater.replica;
 
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -19,6 +18,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.wire.Sha256;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.ReplicaStatus;
@@ -260,13 +260,9 @@ final class HostedReplica implements Replica {
 
   @Override
   public String stateHash() {
-    try {
-      MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      member.ledger().snapshot().forEach(digest::update);
-      return HexFormat.of().formatHex(digest.digest());
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
+    MessageDigest digest = Sha256.newDigest();
+    member.ledger().snapshot().forEach(digest::update);
+    return HexFormat.of().formatHex(digest.digest());
   }
 
   @Override

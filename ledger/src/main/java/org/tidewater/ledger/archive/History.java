@@ -21,9 +21,9 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.view.Events;
 import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.Sha256;
 
 /** One client's outcomes, numbered from 1 without gaps. */
 final class History {
@@ -38,7 +38,7 @@ final class History {
 
   private final EventIndex byReference = new EventIndex(this::isKept);
   private final EventIndex byHash = new EventIndex(this::isKept);
-  private final MessageDigest sha256 = Secret.newSha256();
+  private final MessageDigest sha256 = Sha256.newDigest();
   private @Nullable Page filling;
 
   /** Every event from this one on is kept. Earlier pages stay only for a far deadline. */

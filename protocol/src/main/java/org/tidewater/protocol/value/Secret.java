@@ -1,9 +1,9 @@
 package org.tidewater.protocol.value;
 
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.Sha256;
 
 /** s: 256 random bits, drawn by the seller's ledger. */
 public record Secret(long word0, long word1, long word2, long word3) {
@@ -12,17 +12,9 @@ public record Secret(long word0, long word1, long word2, long word3) {
   public HashLock hash() {
     ByteWriter bytes = new ByteWriter(BYTES);
     write(bytes);
-    MessageDigest sha256 = newSha256();
+    MessageDigest sha256 = Sha256.newDigest();
     sha256.update(bytes.view());
     return HashLock.read(new ByteReader(sha256.digest()));
-  }
-
-  public static MessageDigest newSha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
   }
 
   public boolean opens(HashLock lock) {

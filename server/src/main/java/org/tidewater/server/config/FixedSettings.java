@@ -5,13 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.wire.Sha256;
 import org.tidewater.replica.port.HostId;
 
 /**
@@ -51,11 +51,7 @@ public record FixedSettings(int version, Ladder ladder, Limits limits, List<Ledg
     List<LedgerEntry> both =
         ledgers.stream().filter(ledger -> ledger.replicas().contains(peer)).toList();
     String json = ConfigFiles.toJson(new Shared(ladder, both.isEmpty() ? null : limits, both));
-    try {
-      MessageDigest sha256 = MessageDigest.getInstance("SHA-256");
-      return HexFormat.of().formatHex(sha256.digest(json.getBytes(UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
+    MessageDigest sha256 = Sha256.newDigest();
+    return HexFormat.of().formatHex(sha256.digest(json.getBytes(UTF_8)));
   }
 }

@@ -2,14 +2,13 @@ package org.tidewater.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.wire.Sha256;
 
 /**
  * Lets the bearer of one token call one ledger. The token itself is never stored.
@@ -44,10 +43,6 @@ public record Credential(LedgerName ledger, ClientId client, Rights rights, Stri
   }
 
   static byte[] digest(String token) {
-    try {
-      return MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
+    return Sha256.newDigest().digest(token.getBytes(UTF_8));
   }
 }
