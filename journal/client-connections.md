@@ -19,7 +19,7 @@ Withholding heartbeats without a leader lets the same rule handle a replica that
 
 ## Measured
 
-On the six-ledger network of `./tidewater up`, on a 32-core machine that other work kept at a load of 27 to 65. Wall times are upper bounds.
+On the six-ledger network of `./tidewater up`, on a 32-core machine that unrelated work kept at a load of 27 to 65. Wall times are upper bounds.
 
 | What | Result |
 |---|---|

@@ -15,7 +15,7 @@ the winner. Each loser is a patch in `experiments/liquidity`. Unless a line says
 experiments/liquidity/run shipped 3 11 16      # or lock-at-once, wake-all, no-earmarks, no-turns, eager-turns
 ```
 
-[The docs](../docs/liquidity.md) have the figures from real processes.
+[The manual](../docs/liquidity.md) have the figures from real processes.
 
 ## When to lock
 

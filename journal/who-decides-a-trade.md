@@ -2,7 +2,7 @@
 
 ## The problem
 
-The brief asks for hash locks with a ladder of deadlines, and for no half-done trade under any pause or partition.
+Tidewater must settle by hash locks with a ladder of deadlines, and leave no trade half done under any pause or partition.
 In the textbook protocol each hop pays when it sees the secret and refunds on its own clock. We modelled that
 (`model/textbook.pml`), with honest parties and perfect clocks. `model/check --trace MODEL=textbook` prints:
 
@@ -43,7 +43,7 @@ Each of the rows above that lets somebody else time out loses a leg, so we accep
 ## What the model taught us
 
 - **The secret is not what keeps a trade whole.** Every search of a trade gives the cheater the secret from the
-  start, and all pass. Safety comes from READY, which makes the seller the only owner of (H, T) at C. Remove the
+  start, and all pass. Safety comes from READY, which makes the seller the only holder of (H, T) at C. Remove the
   binding or let C repeat a T, and a cheater pays itself under that (H, T) and takes the seller's shares. This is also
   why a retry can keep its hash after a late claim has shown the secret to the seller's banks.
 - **A transfer does rest on its secret,** since it has no READY and no second leg.

@@ -1,0 +1,24 @@
+# Journal
+
+Why Tidewater is the way it is. Each page takes one decision: the problem, the options, what was measured and what we got
+wrong. Figures here date from the decision, and [docs/](../docs) describes the present.
+
+| Page | Question |
+|---|---|
+| **The protocol** | |
+| [Who decides a trade](who-decides-a-trade.md) | Why does the cash root's log decide, and not each hop's clock? |
+| [Quick retry](quick-retry.md) | How can a failed attempt be tried again before its cut-off? |
+| [Lost secrets](lost-secrets.md) | What if a ledger crashes just after it learns a secret? |
+| [Timeout squeeze](timeout-squeeze.md) | What does overload do to deadlines, and where is the excess refused? |
+| [Liquidity lockup](liquidity-lockup.md) | When is a balance locked, and who gets it when there is too little? |
+| [Gridlock](gridlock.md) | Can a ring of trades with no spare cash settle? No design that we tried keeps the promises. |
+| **The system** | |
+| [The shape of the ledger](shape-of-the-ledger.md) | How does one state machine play every role? |
+| [The consensus library](consensus-library.md) | Why MicroRaft, and what had to be built around it? |
+| [Rejoining](rejoining.md) | How does a replica come back with a disk that may be old? |
+| [Processes and connections](processes-and-connections.md) | Who does a certificate speak for, and how are 2,001 replicas packed? |
+| [Client connections](client-connections.md) | How does a client tell a paused replica from a slow one? |
+| **The checks** | |
+| [The simulator](simulator.md) | Do its faults reach the dangerous states, and would its oracle notice? |
+| [Chaos runs](chaos.md) | How are real processes judged from what clients saw? |
+| [Bugs](bugs.md) | Which real bugs were found, and by what? |
