@@ -24,6 +24,8 @@ import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.consensus.RaftGroup;
+import org.tidewater.replica.link.Path;
+import org.tidewater.replica.link.Relay;
 import org.tidewater.replica.log.Requests;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.member.Member;
@@ -47,7 +49,7 @@ final class HostedReplica implements Replica {
   private final Submissions submissions;
   private final Reads reads;
   private final Peers peers = this::send;
-  private final Map<LedgerName, Route> neighbours = new LinkedHashMap<>();
+  private final Map<LedgerName, Relay> neighbours = new LinkedHashMap<>();
   private final Map<LedgerName, RandomGenerator> nonces = new HashMap<>();
   private final List<Runnable> eventListeners = new ArrayList<>();
   private @Nullable Leadership leadership;
@@ -68,7 +70,11 @@ final class HostedReplica implements Replica {
         new Member(loop.config(), config, loop.ports(), loop.store().of(name), own, submissions);
     config
         .neighbours()
-        .forEach((to, hosts) -> neighbours.put(to, loop.outgoing().route(name, self, to, hosts)));
+        .forEach((to, hosts) -> {
+          Route route = loop.outgoing().route(name, self, to, hosts);
+          neighbours.put(
+              to, new Relay(to, route, self, own.replicas(), peers, loop.ports().clock()));
+        });
   }
 
   /**
@@ -80,8 +86,11 @@ final class HostedReplica implements Replica {
     return hosts != null
         && envelope.replica() < hosts.size()
         && hosts.get(envelope.replica()).equals(host)
-        && own != (envelope.frame() instanceof LinkFrame)
-        && !(own && envelope.replica() == member.self());
+        && switch (envelope.frame()) {
+          case Frame.Hello _, Frame.Peer _ -> own && envelope.replica() != member.self();
+          case Frame.Relayed relayed -> !own && relayed.speaker() < hosts.size();
+          case LinkFrame _ -> !own;
+        };
   }
 
   void receive(Envelope envelope) {
@@ -94,12 +103,28 @@ final class HostedReplica implements Replica {
           receive(sender, frame.message());
         }
       }
-      case LinkFrame frame -> {
-        Leadership leading = leadership();
-        if (leading != null) {
-          leading.receive(envelope.from(), sender, frame, loop.nowMillis());
+      case Frame.Relayed relayed -> {
+        int leader = member.readyLeader();
+        if (leader != Vote.NOBODY) {
+          withRelay(envelope.from(), relay -> relay.carryIn(leader, sender, relayed));
         }
       }
+      case LinkFrame frame ->
+          receive(envelope.from(), new Path(member.self(), sender), sender, frame);
+    }
+  }
+
+  private void receive(LedgerName neighbour, Path path, int speaker, LinkFrame frame) {
+    Leadership leading = leadership();
+    if (leading != null && neighbours.containsKey(neighbour)) {
+      leading.receive(neighbour, path, speaker, frame, loop.nowMillis());
+    }
+  }
+
+  private void withRelay(LedgerName neighbour, Consumer<Relay> action) {
+    Relay relay = neighbours.get(neighbour);
+    if (relay != null) {
+      action.accept(relay);
     }
   }
 
@@ -110,6 +135,10 @@ final class HostedReplica implements Replica {
       case PeerMessage.CopyPart part -> member.receive(part);
       case PeerMessage.Overloaded refusal -> submissions.receive(refusal);
       case PeerMessage.Barrier barrier -> reads.receive(barrier);
+      case PeerMessage.Outward outward ->
+          withRelay(outward.neighbour(), relay -> relay.carryOut(peer, outward));
+      case PeerMessage.Inward(LedgerName neighbour, int far, Frame.Relayed relayed) ->
+          receive(neighbour, new Path(peer, far), relayed.speaker(), relayed.frame());
       case PeerMessage.Forward batch -> {
         Leadership leading = leadership();
         if (leading != null) {

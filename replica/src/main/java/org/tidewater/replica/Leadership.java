@@ -10,13 +10,14 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.link.LinkEnd;
 import org.tidewater.replica.link.LinkEnds;
+import org.tidewater.replica.link.Path;
+import org.tidewater.replica.link.Relay;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.member.Member;
 import org.tidewater.replica.read.Barriers;
 import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.Peers;
-import org.tidewater.replica.wire.Route;
 import org.tidewater.replica.write.Intake;
 
 /** All that a replica does as leader of one term. None of it is needed by the next leader. */
@@ -40,7 +41,7 @@ final class Leadership {
       Member member,
       Loop loop,
       Peers peers,
-      Map<LedgerName, Route> neighbours,
+      Map<LedgerName, Relay> neighbours,
       Function<LedgerName, RandomGenerator> nonces) {
     this.member = member;
     this.raft = member.raft();
@@ -57,11 +58,12 @@ final class Leadership {
     return member.readyLeader() != member.self() || member.raft().term() != term;
   }
 
-  void receive(LedgerName neighbour, int replica, LinkFrame frame, long nowMillis) {
+  void receive(LedgerName neighbour, Path path, int replica, LinkFrame frame, long nowMillis) {
     LinkEnd end = links.to(neighbour);
     switch (frame) {
       case LinkFrame.Messages messages -> end.receive(replica, messages, nowMillis);
       case LinkFrame.Resume resume -> end.receive(replica, resume, nowMillis);
+      case LinkFrame.Probe probe -> end.receive(path, replica, probe, nowMillis);
       case LinkFrame.Sync sync -> barriers.receive(end, replica, sync);
       case LinkFrame.Synced synced -> barriers.receive(end, synced);
     }

@@ -93,7 +93,7 @@ class ReadTest {
     rig.drop =
         frame ->
             frame.to().ledger().equals(to)
-                && frame.envelope().frame() instanceof LinkFrame.Messages batch
+                && frame.content() instanceof LinkFrame.Messages batch
                 && batch.messages().stream().anyMatch(type::isInstance);
     return rig.drop;
   }

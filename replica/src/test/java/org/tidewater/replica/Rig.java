@@ -53,8 +53,13 @@ final class Rig {
       return envelope.frame() instanceof Frame.Peer peer ? peer.message() : null;
     }
 
+    /** The frame, whether or not it is relayed. */
+    Frame content() {
+      return envelope.frame() instanceof Frame.Relayed relayed ? relayed.frame() : envelope.frame();
+    }
+
     boolean is(Class<?> type) {
-      return type.isInstance(envelope.frame()) || type.isInstance(peerMessage());
+      return type.isInstance(content()) || type.isInstance(peerMessage());
     }
 
     boolean touches(Machine machine) {

@@ -156,6 +156,9 @@ class PrivacyTest {
         crash.heal();
         sim.runFor(2_000);
       }
+      if (deals.indexOf(deal) == DEALS - 2) {
+        sim.faults().cutUplink(sim.leader("alice"), sim.cluster().machines(), true, true);
+      }
     }
     sim.runFor(12_000);
     assertThat(deals).allMatch(Deal::isSettled);

@@ -13,6 +13,8 @@ enum FaultKind {
   ONE_WAY,
   /** Two replicas lose each other, and both still reach the rest. */
   CUT_PAIR,
+  /** A minority, most often with the leader, reaches its own group but no neighbour. */
+  CUT_UPLINK,
   WIPE_DISK,
   ROLL_BACK_DISK,
 
@@ -22,8 +24,6 @@ enum FaultKind {
   /** A ledger loses a parent, in one direction or both. */
   CUT_PARENT_LINK,
   CUT_ROOTS_LINK,
-  /** One replica, most often the leader, reaches its own group but no neighbour. */
-  CUT_UPLINK,
   /** Every replica is killed at once, and one comes back with an earlier copy of its disk. */
   POWER_CUT_OLD_DISK,
   POWER_CUT_EMPTY_DISK;

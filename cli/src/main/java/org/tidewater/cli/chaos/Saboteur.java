@@ -69,7 +69,7 @@ record Saboteur(
       case ROLL_BACK_DISK -> rollBack(one);
       case POWER_CUT_OLD_DISK -> powerCut(group, true, random);
       case CUT_PAIR -> cut(one, group.subList(1, 2), random.nextBoolean(), random);
-      case CUT_UPLINK -> cutUplink(group, random);
+      case CUT_UPLINK -> cutUplink(minority, group, random);
       case ISOLATE_REPLICA -> cut(minority, network.processes(), false, random);
       case ONE_WAY -> cut(minority, network.processes(), true, random);
       case ISOLATE_LEDGER -> cut(group, network.processes(), false, random);
@@ -165,11 +165,11 @@ record Saboteur(
         });
   }
 
-  /** Only a leader speaks to neighbours, so this takes out the links of the whole ledger. */
-  private Harm cutUplink(List<NodeProcess> group, SplittableRandom random) {
+  private Harm cutUplink(
+      List<NodeProcess> victims, List<NodeProcess> group, SplittableRandom random) {
     List<NodeProcess> others =
         network.processes().stream().filter(process -> !group.contains(process)).toList();
-    return new Harm(group, false, cut(group.subList(0, 1), others, false, random).undo());
+    return cut(victims, others, random.nextBoolean(), random);
   }
 
   private static Harm pause(List<NodeProcess> victims) throws IOException, InterruptedException {

@@ -9,7 +9,6 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.wire.LinkFrame;
-import org.tidewater.replica.wire.Route;
 
 /**
  * A leader's end of one link. Positions and the outbox are in the ledger; all that is here can be
@@ -32,7 +31,7 @@ public final class LinkEnd {
 
   private final Ledger ledger;
   private final Link link;
-  private final Route route;
+  private final Pathfinder paths;
   private int leader = Vote.NOBODY;
 
   // Outward.
@@ -50,16 +49,16 @@ public final class LinkEnd {
   private long ackAt = NEVER;
   private long gapReportedAfter = -1;
 
-  LinkEnd(Ledger ledger, Link link, Route route) {
+  LinkEnd(Ledger ledger, Link link, Relay relay) {
     this.ledger = ledger;
     this.link = link;
-    this.route = route;
+    this.paths = new Pathfinder(relay);
     acknowledged = link.acknowledged();
     sent = acknowledged;
     stalled = link.isStalled();
     held = link.received();
     toldReceived = held;
-    seekLeader();
+    announce();
   }
 
   public Link link() {
@@ -67,21 +66,25 @@ public final class LinkEnd {
   }
 
   /** Tells every replica there who leads here. Only a leader replies. */
-  public void seekLeader() {
-    for (int replica = 0; replica < route.replicas(); replica++) {
-      route.send(replica, new LinkFrame.Resume(link.received(), held, true));
-    }
+  private void announce() {
+    paths.broadcast(new LinkFrame.Resume(link.received(), held, true));
+  }
+
+  /** Asks who leads there, and returns when other paths will be tried if nobody says. */
+  public long seekLeader(long nowMillis) {
+    announce();
+    return paths.awaitAnswer(nowMillis);
   }
 
   /** Sends to the replica that last spoke for the neighbour, if any has. */
   public void sendToLeader(LinkFrame frame) {
     if (leader != Vote.NOBODY) {
-      route.send(leader, frame);
+      paths.send(leader, frame);
     }
   }
 
   public void reply(int replica, LinkFrame frame) {
-    route.send(replica, frame);
+    paths.send(replica, frame);
   }
 
   public void receive(int replica, LinkFrame.Resume resume, long nowMillis) {
@@ -89,6 +92,14 @@ public final class LinkEnd {
     sent = Math.clamp(resume.held(), acknowledged, link.sent());
     if (resume.wantsReply()) {
       sendResume();
+    } else {
+      paths.answered();
+    }
+  }
+
+  public void receive(Path path, int replica, LinkFrame.Probe probe, long nowMillis) {
+    if (paths.receive(path, replica, probe, nowMillis)) {
+      seekLeader(nowMillis);
     }
   }
 
@@ -144,6 +155,7 @@ public final class LinkEnd {
     }
     watch(nowMillis);
     long due = Math.min(ackAt, Math.min(retryAt, stalled ? NEVER : stallAt));
+    due = Math.min(due, paths.step(nowMillis));
     return logAckAt > nowMillis ? Math.min(due, logAckAt) : due;
   }
 
@@ -167,7 +179,7 @@ public final class LinkEnd {
     stalled |= nowMillis >= stallAt;
     if (nowMillis >= retryAt) {
       retryAt = nowMillis + RETRY_MILLIS;
-      seekLeader();
+      seekLeader(nowMillis);
     }
   }
 

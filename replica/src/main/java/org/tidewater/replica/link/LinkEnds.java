@@ -8,7 +8,6 @@ import java.util.Objects;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.log.EntryBody;
-import org.tidewater.replica.wire.Route;
 
 /** A leader's ends of all its ledger's links. */
 public final class LinkEnds {
@@ -18,9 +17,9 @@ public final class LinkEnds {
   private boolean needsEntry;
 
   /** Announces the new leader to every neighbour. */
-  public LinkEnds(Ledger ledger, Map<LedgerName, Route> routes) {
-    routes.forEach((neighbour, route) -> {
-      LinkEnd end = new LinkEnd(ledger, ledger.links().get(neighbour), route);
+  public LinkEnds(Ledger ledger, Map<LedgerName, Relay> relays) {
+    relays.forEach((neighbour, relay) -> {
+      LinkEnd end = new LinkEnd(ledger, ledger.links().get(neighbour), relay);
       byNeighbour.put(neighbour, end);
       ends.add(end);
     });

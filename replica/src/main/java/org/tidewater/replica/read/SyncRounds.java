@@ -78,11 +78,12 @@ final class SyncRounds {
     if (rounds.isEmpty()) {
       return Long.MAX_VALUE;
     }
+    long due = retryMillis();
     if (nowMillis >= nextSeekMillis()) {
       soughtMillis = nowMillis;
-      end.seekLeader();
+      due = Math.min(due, end.seekLeader(nowMillis));
     }
-    return Math.min(retryMillis(), nextSeekMillis());
+    return Math.min(due, nextSeekMillis());
   }
 
   private long retryMillis() {

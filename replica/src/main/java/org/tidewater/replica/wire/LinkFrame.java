@@ -24,4 +24,13 @@ public sealed interface LinkFrame extends Frame {
   record Sync(Tree tree, long nonce) implements LinkFrame {}
 
   record Synced(long nonce, long position) implements LinkFrame {}
+
+  /** The three steps by which two leaders agree on a path between them. */
+  enum Probe implements LinkFrame {
+    /** "Answer by the path that this came by." */
+    CALL,
+    ECHO,
+    /** "This path works both ways: use it." */
+    CHOSEN
+  }
 }

@@ -3,9 +3,7 @@ package org.tidewater.replica.wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import org.tidewater.protocol.message.MessageCodec;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
@@ -68,18 +66,8 @@ public final class PacketCodec {
       }
       case Frame.Peer peer ->
           PeerCodec.write(peer.message(), out.writeByte(2).writeInt(peer.token()));
-      case LinkFrame.Messages m ->
-          out.writeByte(3)
-              .writeLong(m.acknowledged())
-              .writeLong(m.firstPosition())
-              .writeList(m.messages(), MessageCodec::write);
-      case LinkFrame.Resume m ->
-          out.writeByte(4)
-              .writeLong(m.acknowledged())
-              .writeLong(m.held())
-              .writeBoolean(m.wantsReply());
-      case LinkFrame.Sync m -> out.writeByte(5).writeEnum(m.tree()).writeLong(m.nonce());
-      case LinkFrame.Synced m -> out.writeByte(6).writeLong(m.nonce()).writeLong(m.position());
+      case Frame.Relayed relayed -> LinkCodec.writeRelayed(relayed, out.writeByte(8));
+      case LinkFrame link -> LinkCodec.write(link, out);
     }
   }
 
@@ -94,19 +82,8 @@ public final class PacketCodec {
               in.readBoolean(),
               new Standing(in.readInt(), Position.read(in), in.readInt(), in.readBoolean()));
       case 2 -> new Frame.Peer(in.readInt(), PeerCodec.read(in));
-      case 3 -> new LinkFrame.Messages(position(in), position(in), in.readList(MessageCodec::read));
-      case 4 -> new LinkFrame.Resume(position(in), position(in), in.readBoolean());
-      case 5 -> new LinkFrame.Sync(Tree.read(in), in.readLong());
-      case 6 -> new LinkFrame.Synced(in.readLong(), position(in));
-      default -> throw new MalformedException("no such frame: " + tag);
+      case 8 -> LinkCodec.readRelayed(in);
+      default -> LinkCodec.read(tag, in);
     };
-  }
-
-  private static long position(ByteReader in) {
-    long position = in.readLong();
-    if (position < 0) {
-      throw new MalformedException("a link's position is not negative");
-    }
-    return position;
   }
 }

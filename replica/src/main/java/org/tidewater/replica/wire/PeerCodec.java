@@ -2,6 +2,7 @@ package org.tidewater.replica.wire;
 
 import java.util.EnumSet;
 import java.util.Set;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -53,6 +54,14 @@ final class PeerCodec {
         out.writeByte(11).writeLong(m.id()).writeLong(m.edition());
         out.writeInt(m.part()).writeInt(m.parts()).writeBytes(m.bytes());
       }
+      case PeerMessage.Outward m -> {
+        m.neighbour().write(out.writeByte(12));
+        LinkCodec.write(m.frame(), out.writeByte(m.far()));
+      }
+      case PeerMessage.Inward m -> {
+        m.neighbour().write(out.writeByte(13));
+        LinkCodec.writeRelayed(m.relayed(), out.writeByte(m.far()));
+      }
     }
   }
 
@@ -90,6 +99,11 @@ final class PeerCodec {
       case 11 ->
           new PeerMessage.CopyPart(
               in.readLong(), in.readLong(), in.readInt(), in.readInt(), in.readBytes());
+      case 12 ->
+          new PeerMessage.Outward(
+              LedgerName.read(in), in.readByte(), LinkCodec.read(in.readByte(), in));
+      case 13 ->
+          new PeerMessage.Inward(LedgerName.read(in), in.readByte(), LinkCodec.readRelayed(in));
       default -> throw new MalformedException("no such peer message: " + tag);
     };
   }

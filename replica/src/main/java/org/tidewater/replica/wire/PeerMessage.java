@@ -1,6 +1,7 @@
 package org.tidewater.replica.wire;
 
 import java.util.Set;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Requests;
@@ -47,6 +48,12 @@ public sealed interface PeerMessage {
   record BarrierRequest(long id, Set<Tree> trees) implements PeerMessage {}
 
   record Barrier(long id, long index) implements PeerMessage {}
+
+  /** A leader's frame, for the receiver to take to replica {@code far} of a neighbour. */
+  record Outward(LedgerName neighbour, int far, LinkFrame frame) implements PeerMessage {}
+
+  /** What replica {@code far} of a neighbour gave the sender for its leader. */
+  record Inward(LedgerName neighbour, int far, Frame.Relayed relayed) implements PeerMessage {}
 
   /** Asks for one part of a copy of all that follows {@code applied}. */
   record CopyRequest(long id, Position applied, int part) implements PeerMessage {}

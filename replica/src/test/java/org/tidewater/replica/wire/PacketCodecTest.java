@@ -41,6 +41,8 @@ class PacketCodecTest {
                 new PeerMessage.Overloaded(1, 2),
                 new PeerMessage.BarrierRequest(1, Set.of(Tree.CASH)),
                 new PeerMessage.Barrier(1, 2),
+                new PeerMessage.Outward(FUND, 1, LinkFrame.Probe.ECHO),
+                new PeerMessage.Inward(FUND, 1, new Frame.Relayed(2, LinkFrame.Probe.CHOSEN)),
                 new PeerMessage.CopyRequest(1, position, 4),
                 new PeerMessage.CopyPart(1, 2, 3, 4, new byte[] {5}))
             .map(message -> new Frame.Peer(9, message));
@@ -49,6 +51,7 @@ class PacketCodecTest {
             new Frame.Hello(1, 2, 3, true, new Standing(4, position, Vote.NOBODY, false)),
             new LinkFrame.Messages(
                 1, 2, List.of(new Message.Wanted(new Secret(1, 2, 3, 4).hash()))),
+            new Frame.Relayed(2, LinkFrame.Probe.CALL),
             new LinkFrame.Resume(1, 2, true),
             new LinkFrame.Sync(Tree.CASH, 1),
             new LinkFrame.Synced(1, 2));

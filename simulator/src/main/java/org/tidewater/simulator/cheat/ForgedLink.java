@@ -40,6 +40,9 @@ final class ForgedLink {
   /** From the cheater to its neighbour. */
   LinkFrame outward(LinkFrame frame) {
     return switch (frame) {
+      // An earlier frame was lost on its way to a relay, and will be sent again.
+      case LinkFrame.Messages m when m.firstPosition() > forgedEnds.size() ->
+          messagesAfter(forged.size(), m.acknowledged());
       case LinkFrame.Messages(long acknowledged, long first, List<Message> messages) -> {
         for (int i = (int) (forgedEnds.size() - first); i < messages.size(); i++) {
           forged.addAll(rewrite.apply(messages.get(i)));
@@ -50,7 +53,7 @@ final class ForgedLink {
       case LinkFrame.Synced(long nonce, long position) ->
           new LinkFrame.Synced(
               nonce, forgedEnds.get((int) Math.min(position, forgedEnds.size() - 1)));
-      case LinkFrame.Resume _, LinkFrame.Sync _ -> frame;
+      case LinkFrame.Resume _, LinkFrame.Sync _, LinkFrame.Probe _ -> frame;
     };
   }
 
@@ -61,7 +64,7 @@ final class ForgedLink {
           new LinkFrame.Messages(acknowledge(acknowledged), first, messages);
       case LinkFrame.Resume(long acknowledged, long held, boolean wantsReply) ->
           new LinkFrame.Resume(acknowledge(acknowledged), honestPosition(held), wantsReply);
-      case LinkFrame.Sync _, LinkFrame.Synced _ -> frame;
+      case LinkFrame.Sync _, LinkFrame.Synced _, LinkFrame.Probe _ -> frame;
     };
   }
 

@@ -3,6 +3,7 @@ package org.tidewater.simulator.cheat;
 import java.util.function.UnaryOperator;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.wire.Envelope;
+import org.tidewater.replica.wire.Frame;
 import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.replica.wire.PacketCodec;
 import org.tidewater.simulator.layout.Cluster;
@@ -17,10 +18,8 @@ public final class Interception {
       Cluster cluster, LedgerName from, LedgerName to, UnaryOperator<LinkFrame> change) {
     UnaryOperator<Envelope> edit =
         envelope ->
-            envelope.from().equals(from)
-                    && envelope.to().equals(to)
-                    && envelope.frame() instanceof LinkFrame frame
-                ? new Envelope(to, from, envelope.replica(), change.apply(frame))
+            envelope.from().equals(from) && envelope.to().equals(to)
+                ? new Envelope(to, from, envelope.replica(), rewrite(envelope.frame(), change))
                 : envelope;
     UnaryOperator<byte[]> step =
         packet -> PacketCodec.encode(PacketCodec.decode(packet).stream().map(edit).toList());
@@ -29,5 +28,14 @@ public final class Interception {
         cluster.world().wires().between(sender.id(), receiver.id()).tamper(step);
       }
     }
+  }
+
+  private static Frame rewrite(Frame frame, UnaryOperator<LinkFrame> change) {
+    return switch (frame) {
+      case LinkFrame direct -> change.apply(direct);
+      case Frame.Relayed(int speaker, LinkFrame inner) ->
+          new Frame.Relayed(speaker, change.apply(inner));
+      case Frame.Hello _, Frame.Peer _ -> frame;
+    };
   }
 }

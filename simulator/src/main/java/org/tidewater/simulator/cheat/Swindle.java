@@ -20,6 +20,7 @@ import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.Replica;
+import org.tidewater.replica.wire.Frame;
 import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.client.Deal;
@@ -160,6 +161,8 @@ public final class Swindle {
         to, cheater.name(), new LinkFrame.Resume(Long.MAX_VALUE, Long.MAX_VALUE, true));
     cheater.sendFrame(to, cheater.name(), new LinkFrame.Sync(tree(), dice.nextLong()));
     cheater.sendFrame(to, cheater.name(), new LinkFrame.Synced(dice.nextLong(), Long.MAX_VALUE));
+    LinkFrame probe = dice.pick(List.of(LinkFrame.Probe.values()));
+    cheater.sendFrame(to, cheater.name(), new Frame.Relayed(dice.nextInt(6), probe));
     cheater.sendPacket(to, noise);
   }
 

@@ -110,6 +110,17 @@ public final class Faults {
     return cut(FaultKind.REPLICA_PARTITION, machine, List.of(machine), wires);
   }
 
+  /** Parts a machine from those outsiders, in either direction or both, but not from its peers. */
+  public Fault cutUplink(Machine machine, List<Machine> outsiders, boolean out, boolean in) {
+    List<Machine> others = new ArrayList<>(outsiders);
+    machine.config().replicas().forEach(replica -> others.removeAll(cluster.group(replica.name())));
+    List<Machine> victim = List.of(machine);
+    List<Wire> wires = new ArrayList<>(out ? wires(victim, others) : List.of());
+    wires.addAll(in ? wires(others, victim) : List.of());
+    String arrow = (in ? " <" : " ") + "-" + (out ? "> " : " ");
+    return cut(FaultKind.UPLINK_PARTITION, machine + arrow + others, victim, wires);
+  }
+
   /** From its neighbours. Its replicas still reach each other. */
   public Fault isolate(LedgerName ledger) {
     List<Machine> others = new ArrayList<>(cluster.machines());

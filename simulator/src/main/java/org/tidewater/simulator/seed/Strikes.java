@@ -59,6 +59,7 @@ final class Strikes {
         faults::fillDisk,
         this::loseDisk,
         faults::isolate,
+        this::cutUplink,
         machine -> oneWay(List.of(machine), cluster.machines()),
         this::jumpClock);
   }
@@ -168,6 +169,15 @@ final class Strikes {
     groupJumpMillisLeft -= Math.abs(millis);
     return Fault.allOf(
         cluster.group(ledger).stream().map(m -> faults.shiftClock(m, millis)).toList());
+  }
+
+  /** From every neighbour or from one. */
+  private Fault cutUplink(Machine machine) {
+    LedgerName ledger = dice.pick(machine.config().replicas()).name();
+    List<Machine> outsiders =
+        dice.percent(70) ? cluster.machines() : cluster.group(neighbour(ledger));
+    boolean out = dice.percent(70);
+    return faults.cutUplink(machine, outsiders, out, !out || dice.nextBoolean());
   }
 
   private Fault oneWay(List<Machine> side, List<Machine> other) {

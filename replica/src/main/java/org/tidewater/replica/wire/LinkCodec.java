@@ -1,0 +1,57 @@
+package org.tidewater.replica.wire;
+
+import org.tidewater.protocol.message.MessageCodec;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
+
+/** Encodes the frames between neighbours. Their tags are among those of {@link PacketCodec}. */
+final class LinkCodec {
+  private LinkCodec() {}
+
+  static void write(LinkFrame frame, ByteWriter out) {
+    switch (frame) {
+      case LinkFrame.Messages m ->
+          out.writeByte(3)
+              .writeLong(m.acknowledged())
+              .writeLong(m.firstPosition())
+              .writeList(m.messages(), MessageCodec::write);
+      case LinkFrame.Resume m ->
+          out.writeByte(4)
+              .writeLong(m.acknowledged())
+              .writeLong(m.held())
+              .writeBoolean(m.wantsReply());
+      case LinkFrame.Sync m -> out.writeByte(5).writeEnum(m.tree()).writeLong(m.nonce());
+      case LinkFrame.Synced m -> out.writeByte(6).writeLong(m.nonce()).writeLong(m.position());
+      case LinkFrame.Probe probe -> out.writeByte(7).writeEnum(probe);
+    }
+  }
+
+  static LinkFrame read(int tag, ByteReader in) {
+    return switch (tag) {
+      case 3 -> new LinkFrame.Messages(position(in), position(in), in.readList(MessageCodec::read));
+      case 4 -> new LinkFrame.Resume(position(in), position(in), in.readBoolean());
+      case 5 -> new LinkFrame.Sync(Tree.read(in), in.readLong());
+      case 6 -> new LinkFrame.Synced(in.readLong(), position(in));
+      case 7 -> in.readEnum(LinkFrame.Probe.values());
+      default -> throw new MalformedException("no such frame: " + tag);
+    };
+  }
+
+  static void writeRelayed(Frame.Relayed relayed, ByteWriter out) {
+    write(relayed.frame(), out.writeByte(relayed.speaker()));
+  }
+
+  static Frame.Relayed readRelayed(ByteReader in) {
+    return new Frame.Relayed(in.readByte(), read(in.readByte(), in));
+  }
+
+  private static long position(ByteReader in) {
+    long position = in.readLong();
+    if (position < 0) {
+      throw new MalformedException("a link's position is not negative");
+    }
+    return position;
+  }
+}
