@@ -30,3 +30,9 @@ there is no churn to rule out, and a neighbour can influence only the path of it
 
 A failover mends all of a ledger's links at once, while each detour is found only when its link is used, after 450 ms. If all seven
 links of a descent need one, that adds up to 3.2 s, of the ladder's allowance of 4 s.
+
+## A wrong guess
+
+Adding the fault to the simulator's mix looked like enough. With the search for detours removed, 600 seeds still passed, since
+brief cuts fit inside the allowance. Some seeds now keep uplinks cut to the end, and the same removal then failed 10 of the
+first 159 seeds to finish. With the search, 4,000 passed.

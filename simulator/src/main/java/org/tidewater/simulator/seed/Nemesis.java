@@ -58,8 +58,16 @@ final class Nemesis {
     skewClocks((int) cluster.layout().ladder().skewMillis() / 2);
     List<Function<Machine, Fault>> repertoire = someOf(strikes.onOneMachine());
     int gapMillis = WAVE_GAP_MILLIS + AMBUSH_MILLIS;
-    for (int at = dice.nextInt(2_000); at < lastDeadlineMillis - gapMillis; at += gapMillis) {
-      ambush(at, ledger -> wave(ledger, repertoire));
+    int at = dice.nextInt(2_000);
+    if (dice.percent(30)) {
+      // No election ends a lost uplink, and only one that lasts can cost a deadline.
+      ambush(at, ledger -> wave(ledger, strikes::cutUplink));
+      at += gapMillis;
+    }
+    Consumer<Machine> brief =
+        machine -> healAfter(dice.pick(repertoire).apply(machine), dice.anyScale(20, 10_000));
+    for (; at < lastDeadlineMillis - gapMillis; at += gapMillis) {
+      ambush(at, ledger -> wave(ledger, brief));
     }
     return lastDeadlineMillis;
   }
@@ -102,12 +110,12 @@ final class Nemesis {
     return dice.shuffled(kinds).subList(0, dice.between(2, kinds.size()));
   }
 
-  private void wave(LedgerName first, List<Function<Machine, Fault>> repertoire) {
+  private void wave(LedgerName first, Consumer<Machine> strike) {
     LedgerName ledger = first;
     for (int left = dice.between(1, 8); left > 0; left--) {
       Machine machine = victim(ledger);
       if (!faults.hasFailed(machine) && cluster.tolerates(machine, faults::hasFailed)) {
-        healAfter(dice.pick(repertoire).apply(machine), dice.anyScale(20, 10_000));
+        strike.accept(machine);
       }
       ledger = dice.percent(30) ? ledger : anyLedger();
     }

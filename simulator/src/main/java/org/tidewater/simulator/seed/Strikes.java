@@ -172,7 +172,7 @@ final class Strikes {
   }
 
   /** From every neighbour or from one. */
-  private Fault cutUplink(Machine machine) {
+  Fault cutUplink(Machine machine) {
     LedgerName ledger = dice.pick(machine.config().replicas()).name();
     List<Machine> outsiders =
         dice.percent(70) ? cluster.machines() : cluster.group(neighbour(ledger));
