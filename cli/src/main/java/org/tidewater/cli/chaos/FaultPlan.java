@@ -73,6 +73,10 @@ final class FaultPlan {
     if (deck.isEmpty()) {
       Stream.of(FaultKind.values()).filter(kind -> kind.isOutage() == outage).forEach(deck::add);
       Collections.shuffle(deck, random);
+      // A short run deals only part of a deck, and must not miss the hardest test of rejoining.
+      if (outage && steps.stream().noneMatch(step -> step.kind().isOutage())) {
+        Collections.swap(deck, deck.indexOf(FaultKind.POWER_CUT_OLD_DISK), deck.size() - 1);
+      }
     }
     FaultKind kind = deck.removeLast();
     Duration length = Duration.ofMillis(kind == FaultKind.RESTART ? 0 : lengthMillis);
