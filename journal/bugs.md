@@ -25,6 +25,7 @@ checks, are in [planted/](../planted). "Reading" means that no run had failed; a
 | Timeouts counted a host's own stall, so one stall shared by a group's hosts unseated its leader. | `bench`, on the overloaded full network | `a27c961` |
 | A replica that heard nothing after installing a copy was never visited again, so its timers stopped. | Reading; `RejoinTest` | `028b7ea` |
 | A parent far ahead of a child dropped that child's logged messages while its leader counted them as held. The link stayed deaf, even to claims, until the next election. | Reading; `LinkTest` | `6bcacd7` |
+| A leader that reached its group but no neighbour kept the lead, so one replica's fault cut off its whole ledger. | Writing the chaos faults; `DetourTest` reproduces it | `d7a6e50` |
 
 ## The API and the commands
 

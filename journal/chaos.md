@@ -31,6 +31,5 @@ greeting was then refused by everybody, which would otherwise have passed as per
 
 ## What it showed
 
-No run broke a promise. One fault points to a limit: a leader that loses its neighbours but not its followers keeps the lead, and
-only leaders speak on links. We saw it keep the lead through cuts of up to 2.4 s. No long cut happened to hit a leader, so that
-trades behind one would be late is reasoned, not measured.
+No run broke a promise. One fault pointed to a bug: a leader that lost its neighbours but not its followers kept the lead, and
+only leaders spoke on links. We saw it keep the lead through cuts of up to 2.4 s. [Lost uplinks](lost-uplinks.md) has the fix.
