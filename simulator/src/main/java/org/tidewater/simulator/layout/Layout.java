@@ -56,10 +56,6 @@ public record Layout(
     return new Layout(topology, hosts, other, ladder, limits);
   }
 
-  public Layout with(Ladder other) {
-    return new Layout(topology, hosts, tuning, other, limits);
-  }
-
   public Layout with(Limits other) {
     return new Layout(topology, hosts, tuning, ladder, other);
   }
