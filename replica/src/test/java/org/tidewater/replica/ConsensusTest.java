@@ -47,6 +47,18 @@ class ConsensusTest {
   }
 
   @Test
+  void aNewLeaderCommitsThoughItsOnlyFollowerGotTheFirstEntryInACopy() {
+    rig.drop = frame -> frame.touches(second);
+    Orders.write(rig, leader, "missed", 100);
+    leader.cutPower();
+    rig.drop = _ -> false;
+
+    assertThat(rig.leader(Rig.CSD)).isEqualTo(first);
+    assertThat(rig.commit(first, Orders.issue("after", Orders.SHARE)))
+        .isInstanceOf(Result.Accepted.class);
+  }
+
+  @Test
   void twoReplicasElectThoughOneHasTheBetterLogAndTheOtherTheHigherTerm() {
     rig.drop = frame -> frame.touches(second);
     Orders.write(rig, leader, "kept", 1);

@@ -216,6 +216,13 @@ public final class RaftGroup {
 
   /** Ends a turn, and returns when {@link #runTimers} is next due. */
   public long flush(long nowMillis) {
+    // The library counts the leader's own log only once it has sent it. A follower may get it in a
+    // copy instead.
+    if (isLeader() && state.leaderState().flushedLogIndex() < log.lastLogOrSnapshotIndex()) {
+      node.submitLeaderFlushTask(state.leaderState());
+      time.runSubmitted();
+    }
+
     if (isLeader() && state.commitIndex() != newestCommitted) {
       newestCommitted = state.commitIndex();
       announceMillis = nowMillis + LULL_MILLIS;
