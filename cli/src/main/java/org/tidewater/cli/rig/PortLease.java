@@ -14,12 +14,13 @@ import org.tidewater.server.config.Address;
 
 /**
  * Loopback ports that no other rig will take, even while their process is down. A rig claims a
- * block by listening on its first port. All lie below the ports that the system hands out itself.
+ * block by listening on its first port. All lie below the ports that a system hands out itself,
+ * which may start as low as 16384.
  */
 final class PortLease implements Closeable {
-  private static final int FIRST_PORT = 17_000;
+  private static final int FIRST_PORT = 10_000;
   private static final int BLOCK = 64;
-  private static final int BLOCKS = (32_768 - FIRST_PORT) / BLOCK;
+  private static final int BLOCKS = (16_384 - FIRST_PORT) / BLOCK;
 
   private final List<ServerSocket> claims = new ArrayList<>();
   private final Queue<Address> free = new ArrayDeque<>();
