@@ -44,7 +44,9 @@ public final class Bench {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
   private static final ClientOptions PATIENT =
       ClientOptions.DEFAULT.withTimeout(Duration.ofMinutes(2));
-  private static final int CORES_A_CLIENT_LOOP = 8;
+
+  /** One loop drives about 20,000 trades a second. */
+  private static final int MOST_CLIENT_LOOPS = 4;
 
   /** What is done with a network while it runs. */
   public interface Use<T> {
@@ -145,7 +147,7 @@ public final class Bench {
 
   public static Connector newConnector() {
     return new Connector(
-        Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_A_CLIENT_LOOP));
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MOST_CLIENT_LOOPS));
   }
 
   public static Clients newClients(Connector connector, Map<LedgerName, ClientProfile> profiles) {
