@@ -5,9 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Agenda;
@@ -38,7 +36,7 @@ final class Matcher {
   private final Map<HashLock, Offer> offers = new LinkedHashMap<>();
   private final Agenda<HashLock> expiries = new Agenda<>();
   private final NavigableMap<Attempt, Kind> matches = new TreeMap<>();
-  private final NavigableSet<Attempt> used = new TreeSet<>();
+  private final UsedAttempts used = new UsedAttempts();
   private int boundOffers;
   private int tradeMatches;
 
@@ -143,9 +141,7 @@ final class Matcher {
     while (nextCutoffMillis() <= decidingMillis) {
       refund(matches.firstKey());
     }
-    while (!used.isEmpty() && used.first().cutoff().hasPassed(decidingMillis)) {
-      used.removeFirst();
-    }
+    used.forgetUpTo(decidingMillis);
   }
 
   /** An EXPECT holds nothing, so any clock may end it. */
@@ -182,7 +178,7 @@ final class Matcher {
       attempt.write(out);
       out.writeEnum(kind);
     });
-    out.writeList(used, Attempt::write);
+    used.write(out);
   }
 
   void restore(ByteReader in) {
@@ -192,6 +188,6 @@ final class Matcher {
     for (int left = in.readCount(); left > 0; left--) {
       addMatch(Attempt.read(in), Kind.read(in));
     }
-    used.addAll(in.readList(Attempt::read));
+    used.restore(in);
   }
 }

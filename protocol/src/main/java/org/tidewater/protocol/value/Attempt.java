@@ -14,6 +14,16 @@ public record Attempt(HashLock hash, Cutoff cutoff) implements Comparable<Attemp
     return new Attempt(HashLock.read(in), Cutoff.read(in));
   }
 
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Attempt that && compareTo(that) == 0;
+  }
+
+  @Override
+  public int hashCode() {
+    return hash.hashCode() ^ Long.hashCode(cutoff.epochMillis());
+  }
+
   /** Earliest cut-off first. */
   @Override
   public int compareTo(Attempt other) {

@@ -14,6 +14,18 @@ public record HashLock(long word0, long word1, long word2, long word3)
     return new HashLock(in.readLong(), in.readLong(), in.readLong(), in.readLong());
   }
 
+  // Written out because a record's own versions, which go through method handles, took an eighth of
+  // a root's time.
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof HashLock that && compareTo(that) == 0;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(word0 ^ word1 ^ word2 ^ word3);
+  }
+
   /** Also keeps hash tables fast when a neighbour picks hashes that collide in them. */
   @Override
   public int compareTo(HashLock other) {
