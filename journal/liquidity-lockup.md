@@ -15,7 +15,7 @@ the winner. Each loser is a patch in `experiments/liquidity`. Unless a line says
 experiments/liquidity/run shipped 3 11 16      # or lock-at-once, wake-all, no-earmarks, no-turns, eager-turns
 ```
 
-The replay has since changed the order in which it draws the hops' delays, so today's figures differ a little. The worst cases move
+The replay has since changed the order in which it draws the hops' delays, so today's figures differ. The worst cases move
 most: on the same seeds, the large trade in `starvation` waits 701 ms, not 311, and `thin-market`'s p95 is 183 ms, not 231.
 [The manual](../docs/liquidity.md) have the figures from real processes.
 
