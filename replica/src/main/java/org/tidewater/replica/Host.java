@@ -26,7 +26,7 @@ import org.tidewater.replica.wire.PacketCodec;
  *
  * <p>Its driver, on one thread, feeds it packets, client calls and background completions, and then
  * calls {@link #turn}. A turn writes one batch to the shared log, syncs once, and only then lets
- * out messages and answers.
+ * out answers and the messages that rest on that batch.
  */
 public final class Host implements AutoCloseable {
   /** Turns of twice this length cost a host its leaderships. */
@@ -123,6 +123,7 @@ public final class Host implements AutoCloseable {
       }
       long now = loop.nowMillis();
       loop.agenda().visit(now, number -> replicas.get(number).step(now));
+      loop.outgoing().releaseEarly(this::send);
       long syncStart = loop.nowMillis();
       loop.store().sync();
       long syncEnd = loop.nowMillis();
