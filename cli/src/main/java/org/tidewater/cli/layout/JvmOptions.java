@@ -1,5 +1,7 @@
 package org.tidewater.cli.layout;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -18,6 +20,10 @@ public final class JvmOptions {
   /** The share of a machine's memory that all its large heaps together may grow to. */
   private static final int HEAP_PERCENT = 70;
 
+  private static final double MAX_INITIAL_PERCENT = 5;
+  private static final int MAX_COLLECTORS = 8;
+  private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage");
+
   private JvmOptions() {}
 
   /** For one of many on a machine: one collector thread, and only the quick compiler. */
@@ -29,6 +35,26 @@ public final class JvmOptions {
   public static List<String> large(int processes) {
     int memoryPercent = Math.max(1, HEAP_PERCENT / processes);
     return with("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50", "-XX:MaxRAMPercentage=" + memoryPercent);
+  }
+
+  /**
+   * For one of this many packed processes on this machine. Left to meet a pause goal, G1 shrinks the
+   * young generation until it copies the trades in flight over and over, so here its size is fixed.
+   */
+  public static List<String> packed(int processes) {
+    double memoryPercent = (double) HEAP_PERCENT / processes;
+    int collectors = Math.min(MAX_COLLECTORS, Runtime.getRuntime().availableProcessors());
+    List<String> options =
+        with(
+            "-XX:+UseG1GC",
+            "-XX:ParallelGCThreads=" + collectors,
+            "-XX:InitialRAMPercentage=" + Math.min(MAX_INITIAL_PERCENT, 0.55 * memoryPercent),
+            "-XX:MaxRAMPercentage=" + memoryPercent,
+            "-XX:NewRatio=2",
+            "-XX:MaxTenuringThreshold=1");
+    return Files.isDirectory(HUGE_PAGES)
+        ? Stream.concat(options.stream(), Stream.of("-XX:+UseTransparentHugePages")).toList()
+        : options;
   }
 
   private static List<String> with(String... options) {

@@ -73,7 +73,7 @@ public final class LocalNetwork implements AutoCloseable {
       List<String> jvm =
           packing.operators().size() == topology.members().size()
               ? JvmOptions.small()
-              : JvmOptions.large(plan.processes().size());
+              : JvmOptions.packed(plan.processes().size());
 
       new Provisioner(folder, topology, plan, settings, null).write(_ -> jvm);
       return new LocalNetwork(folder, ports);
