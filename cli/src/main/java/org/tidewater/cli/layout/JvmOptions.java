@@ -38,8 +38,9 @@ public final class JvmOptions {
   }
 
   /**
-   * For one of this many packed processes on this machine. Left to meet a pause goal, G1 shrinks the
-   * young generation until it copies the trades in flight over and over, so here its size is fixed.
+   * For one of this many packed processes on this machine. Left to meet a pause goal, G1 shrinks
+   * the young generation until it copies the trades in flight over and over, so here its size is
+   * fixed.
    */
   public static List<String> packed(int processes) {
     double memoryPercent = (double) HEAP_PERCENT / processes;
