@@ -7,7 +7,7 @@ paid downstream by then, so a lost secret is lost money. Here it has paid nothin
 
 1. *Ask the neighbour again.* Not built: the neighbour may be gone, which is the case that matters.
 2. *Store the secret, and have the leader pass it on from memory.* This is what any design amounts to if the duty to send is not itself saved.
-   It is built as the planted bug `snapshot-loses-the-outbox`, and the simulator caught it on its third seed, as a trade that never ended.
+   It is built as the planted bug `snapshot-loses-the-outbox`, and the simulator catches it within a few seeds, as a trade that never ended.
 3. *Make the outbox part of the replicated state.* The secret and the duty to pass it on are one log entry. There is no recovery code for secrets.
 
 **Chosen: 3.** On real processes all 39 trials pass. After a leader is killed the trade waits only for the election, and after all
