@@ -122,7 +122,7 @@ final class Admission {
 
   void claimed(HashLock hash) {
     Place place = running.get(hash);
-    window.claimed(place != null && ageMillis(place) < context.ladder().promptMillis());
+    window.claimed(place == null ? Long.MAX_VALUE : ageMillis(place), running.size());
     ended(hash);
     claimsSinceTurn = Math.min(claimsSinceTurn + 1, CLAIMS_A_TURN);
   }

@@ -15,6 +15,9 @@ final class AttemptWindow {
   /** So few attempts cannot be why claims are slow, and fewer would only waste the batching. */
   private static final int NARROWEST = 4_096;
 
+  /** So many slow claims, less three for each prompt one among them, are no accident. */
+  private static final int SLOW_RUN = 256;
+
   private final Ladder ladder;
   private final int widest;
   private final int narrowest;
@@ -23,6 +26,8 @@ final class AttemptWindow {
   private long roundEndMillis;
   private int claims;
   private int promptClaims;
+  private int quickClaims;
+  private int slowRun;
   private int lapses;
 
   /** The most claims in any recent round, fading. One slow round says little about capacity. */
@@ -45,9 +50,20 @@ final class AttemptWindow {
     return patienceMillis;
   }
 
-  void claimed(boolean promptly) {
+  /**
+   * A flood does not wait for the round to end: each second of it lets in seconds of work. The
+   * backlog after a failover is slow too, but it is less than two rounds' worth.
+   */
+  void claimed(long tookMillis, int running) {
+    boolean prompt = tookMillis < ladder.promptMillis();
     claims++;
-    promptClaims += promptly ? 1 : 0;
+    promptClaims += prompt ? 1 : 0;
+    quickClaims += tookMillis < ladder.promptMillis() / 2 ? 1 : 0;
+    slowRun = Math.clamp(slowRun + (prompt ? -3L : 1L), 0, SLOW_RUN);
+    int carried = Math.max(narrowest, Math.max(bestClaims, claims));
+    if (slowRun == SLOW_RUN && running > 2L * carried) {
+      size = Math.min(size, carried);
+    }
   }
 
   void lapsed(int attempts) {
@@ -63,6 +79,7 @@ final class AttemptWindow {
       roundEndMillis = nowMillis + ladder.promptMillis();
       claims = 0;
       promptClaims = 0;
+      quickClaims = 0;
       lapses = 0;
     }
   }
@@ -73,11 +90,12 @@ final class AttemptWindow {
     } else if (idle && lapses == 0) {
       return widest;
     } else if (isMostlySlow()) {
-      // Little's law: this many in flight take a round and a half at the best recent rate.
-      return 3L * bestClaims / 2;
+      // Little's law: this many in flight take a round at the best recent rate. More would add
+      // no throughput, only live records for every collection to copy.
+      return bestClaims;
     }
     // Silence widens it too, or a window full of idle attempts would never let a claim through.
-    return isMostlyPrompt() ? 2L * size : size + size / 8L;
+    return isMostlyQuick() ? 2L * size : size + size / 8L;
   }
 
   private long nextPatienceMillis() {
@@ -97,9 +115,14 @@ final class AttemptWindow {
     return 4L * promptClaims >= 3L * claims;
   }
 
+  private boolean isMostlyQuick() {
+    return 4L * quickClaims >= 3L * claims;
+  }
+
   void write(ByteWriter out) {
     out.writeInt(size).writeLong(patienceMillis).writeLong(roundEndMillis);
     out.writeInt(claims).writeInt(promptClaims).writeInt(lapses).writeInt(bestClaims);
+    out.writeInt(quickClaims).writeInt(slowRun);
   }
 
   void restore(ByteReader in) {
@@ -110,5 +133,7 @@ final class AttemptWindow {
     promptClaims = in.readInt();
     lapses = in.readInt();
     bestClaims = in.readInt();
+    quickClaims = in.readInt();
+    slowRun = in.readInt();
   }
 }
