@@ -30,6 +30,9 @@ final class Records {
   private int expects;
   private int withParent;
 
+  /** No open lock has an earlier cut-off. It only saves a search, so it is not stored. */
+  private long earliestMillis = Long.MAX_VALUE;
+
   Records(Predicate<Terms> goesToParent) {
     this.goesToParent = goesToParent;
   }
@@ -57,6 +60,9 @@ final class Records {
             : outgoing.put(attempt(hash, record), record);
     Invariant.check(replaced == null, "the first record wins");
     count(hash, record, 1);
+    if (record.cutoff != null) {
+      earliestMillis = Math.min(earliestMillis, record.cutoff.epochMillis());
+    }
   }
 
   void remove(HashLock hash, Direction direction, Passed record) {
@@ -98,7 +104,19 @@ final class Records {
     return outgoing.size() + incoming.size() - expects;
   }
 
-  Stream<Cutoff> cutoffs() {
+  /** Counts the locks that are late. If a cut-off is late, every earlier one must be. */
+  int countLate(Predicate<Cutoff> isLate) {
+    if (mayBeLate(isLate)) {
+      earliestMillis = cutoffs().mapToLong(Cutoff::epochMillis).min().orElse(Long.MAX_VALUE);
+    }
+    return mayBeLate(isLate) ? (int) cutoffs().filter(isLate).count() : 0;
+  }
+
+  private boolean mayBeLate(Predicate<Cutoff> isLate) {
+    return earliestMillis != Long.MAX_VALUE && isLate.test(new Cutoff(earliestMillis));
+  }
+
+  private Stream<Cutoff> cutoffs() {
     return Stream.concat(outgoing.values().stream(), incoming.values().stream())
         .flatMap(record -> Stream.ofNullable(record.cutoff));
   }

@@ -292,8 +292,8 @@ public final class Relay {
   public record Tally(int expects, int locks, int overdue, long settled, long refunded) {}
 
   public Tally tally(long wallMillis) {
-    long overdue = records.cutoffs().filter(cutoff -> wallMillis > rungMillis(cutoff)).count();
-    return new Tally(records.expectCount(), records.lockCount(), (int) overdue, settled, refunded);
+    int overdue = records.countLate(cutoff -> wallMillis > rungMillis(cutoff));
+    return new Tally(records.expectCount(), records.lockCount(), overdue, settled, refunded);
   }
 
   public void write(ByteWriter out) {

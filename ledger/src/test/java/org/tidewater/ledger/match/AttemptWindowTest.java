@@ -83,6 +83,22 @@ class AttemptWindowTest {
   }
 
   @Test
+  void aFloodIsCalledCrowdedWithinTwoSeconds() {
+    run(2, 45_000, 0, 15_000, 300);
+
+    assertThat(crowded).isPositive();
+  }
+
+  @Test
+  void theBacklogOfAFailoverIsNotAFlood() {
+    run(5, 25_000, 0, UNLIMITED, 300);
+    run(1, 25_000, 0, 0, 300);
+    run(5, 25_000, 0, 50_000, 300);
+
+    assertThat(List.of(mostQueued, crowded)).containsOnly(0);
+  }
+
+  @Test
   void aBurstAfterAnOverloadFindsTheWindowOpenAgain() {
     run(4, 15_000, 0, 5_000, 300);
     run(12, 0, 0, 5_000, 300);
