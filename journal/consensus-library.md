@@ -38,7 +38,7 @@ MicroRaft 0.9, pinned, and used for elections and log matching only. It is thinl
 | Limits an append by count, not size | Cut it at 1 MiB | `anAppendIsLimitedInBytes` |
 | Spends eight messages on a commit | Four; six if a client may be waiting or nothing follows within 40 ms | `aCommitTakesTwoAppends…` |
 | Leaves a new entry unsent until the next heartbeat if a read confirmation was in flight | Send after every reply | `aWriteJustAfterARead…` |
-| Expects each flush to be real | Flushes only fill a batch, and all output waits for the turn's sync | `nothingLeavesAHostWhoseSyncFailed` |
+| Expects each flush to be real | Flushes only fill a batch, and whatever vouches for the disk waits for the turn's sync | `aFollowerWhoseSyncFailed…`, `aLeaderWhoseSyncFails…` |
 | Swallows a state machine's exceptions | Entries are queued, and applied outside it | `anEntryThatCannotBeAppliedHaltsTheHost` |
 | Mishandles learners | There are none | `aGroupHasThreeOrFiveVoters…` |
 

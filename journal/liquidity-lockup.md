@@ -96,3 +96,19 @@ notice passed down the tree would stop them outright, but it is a new message, a
 - `thin-market` has no margin. Over 40 seeds its mean is 100.2% and its worst 98.9%; without turns, 100.3% and 99.0%.
   At 10 ms a hop one seed fell to 98.35%. We found no policy that narrows this, since the order of near-simultaneous
   trades decides it.
+
+## The stall scenario on a busy machine
+
+The first five runs shared a 32-core machine with other work, and two failed the check on the wait. So did two of three later ones, one of them
+from a bug in the attempt window (`8765710`). Five runs on idle machines all passed.
+
+| Run | p99 before | While locks piled up | While they were held | Settled a second then | As the backlog cleared |
+|---|---|---|---|---|---|
+| 1 | 222 ms | 225 ms | 275 ms | 497 | 2.2 s |
+| 2 (failed) | 466 ms | 557 ms | 1,916 ms | 501 | 4.0 s |
+| 3 | 131 ms | 348 ms | 186 ms | 498 | 2.5 s |
+| 4 | 343 ms | 292 ms | 270 ms | 498 | 2.0 s |
+| 5 (failed) | 173 ms | 337 ms | 1,872 ms | 471 | 8.0 s |
+
+In run 5 unrelated work took the processors: the nodes got half their usual CPU time from the 40th second on. Run 2 slowed for
+three seconds, and its scheduling was not recorded. The check on the wait needs a machine with cores to spare.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -163,7 +164,7 @@ class ConsensusTest {
   }
 
   @Test
-  void nothingLeavesAHostWhoseSyncFailed() {
+  void aFollowerWhoseSyncFailedAcknowledgesNothing() {
     first.disk.failing = true;
     second.disk.failing = true;
     long index = leader.status().lastIndex();
@@ -172,6 +173,21 @@ class ConsensusTest {
     assertThat(first.haltedBy).isInstanceOf(IOException.class);
     assertThat(rig.sent)
         .noneMatch(f -> f.peerMessage() instanceof PeerMessage.Appended ack && ack.index() > index);
+  }
+
+  @Test
+  void aLeaderWhoseSyncFailsAfterItsAppendHasLeftCommitsNothing() {
+    long index = leader.status().lastIndex();
+    leader.disk.failing = true;
+    List<Object> answers = new ArrayList<>();
+    leader.replica().submit(List.of(Orders.open("a")), answers::add);
+    rig.run(500);
+
+    assertThat(leader.haltedBy).isInstanceOf(IOException.class);
+    assertThat(first.status().lastIndex()).isEqualTo(index + 1);
+    assertThat(List.of(first.status().appliedIndex(), second.status().appliedIndex()))
+        .containsOnly(index);
+    assertThat(answers).isEmpty();
   }
 
   @Test

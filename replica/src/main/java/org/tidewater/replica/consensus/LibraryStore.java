@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.tidewater.replica.log.Vote;
 
-/** MicroRaft's store. It only adds to the turn's batch: the host syncs before anything leaves. */
+/** MicroRaft's store. It only adds to the turn's batch: the host syncs before it acknowledges. */
 final class LibraryStore implements RaftStore {
   private final Consumer<Vote> votes;
   private final Consumer<List<LogEntry>> entries;

@@ -4,6 +4,6 @@ package org.tidewater.replica.wire;
 public interface Route {
   int replicas();
 
-  /** The frame leaves after this turn's sync. */
+  /** The frame leaves in this turn, after the sync if it vouches for the disk. */
   void send(int replica, Frame frame);
 }
