@@ -27,6 +27,7 @@ checks, are in [planted/](../planted). "Reading" means that no run had failed; a
 | A replica that heard nothing after installing a copy was never visited again, so its timers stopped. | Reading; `RejoinTest` | `028b7ea` |
 | A parent far ahead of a child dropped that child's logged messages while its leader counted them as held. The link stayed deaf, even to claims, until the next election. | Reading; `LinkTest` | `6bcacd7` |
 | A leader that reached its group but no neighbour kept the lead, so one replica's fault cut off its whole ledger. | Writing the chaos faults; `DetourTest` reproduces it | `d7a6e50` |
+| With one replica down, a new leader whose only follower got the term's first entry in a copy never committed it, so the ledger stopped until the third returned. | The simulator, on one seed in 28,000; `ConsensusTest` | `9f84c17` |
 
 ## The API and the commands
 
@@ -38,4 +39,5 @@ checks, are in [planted/](../planted). "Reading" means that no run had failed; a
 | `follow` never ended when its reader, such as `head`, had gone. | Running it | `e25207c` |
 | `down` returned while a killed process still held its ports and its lock. | `UpAndDownTest` | `816dcc5` |
 | A replica restarted by hand with `node` was unknown to `up` and `down`, so `down` left it running. | `UpAndDownTest` reproduces it | `f1b37b1` |
+| Local networks took ports that some systems hand out themselves, so nodes failed to start. | `chaos`, on other machines | `353fac2` |
 | `bench` met a holding with a wrong check digit only after starting the network, and named no row. | Running it on such a workload | `64f5356` |
