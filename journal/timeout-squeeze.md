@@ -53,6 +53,36 @@ attempts leave after a second while others are prompt, and its floor is 4,096 an
 that we did not find. In a third, run beside `fixed-window` on the same seed, both passed and other trades' waits were alike: p99 466 ms
 against 480 ms while the locks were held.
 
+## On faster machines
+
+The 118% above, and a later 110%, came from busy cores that carried under 5,000 trades a second. On quiet 8-core machines three runs
+settled 75%, 90% and 62% of capacity. **We have not closed that gap.** These runs used eight shared cores and 3.8 GB heaps. Identical
+runs differ by more than most of the variants do, so the table does not rank them.
+
+| Window | Collector | Overloads a run | Capacity | Settled under 3x |
+|---|---|---|---|---|
+| Reviewed each second, 1.5 s of work | G1, 50 ms goal | 1 | 13,061 | 89% |
+| The same | G1, fixed young generation | 1 | 15,255 | 84% |
+| Narrows at once, 1 s of work | G1, 50 ms goal; profiled | 1 | 11,918 | 87% |
+| The same | G1, fixed young generation | 1 | 15,891 | 91% |
+| The same, with the cheaper status (kept) | The same | 2 | 14,890, 15,535, 22,796 | 88%, 83%, 55% |
+| The same, and a clear READY earns 1.25 sales | The same, four threads, `G1MixedGCCountTarget=2` | 2 | 15,636 | 82% |
+| The same | Parallel, tenuring threshold 2 | 2 | 12,895 | 94% |
+
+We kept the earlier narrowing because at like capacities less was open at the peak: 3.3 to 4.2 s of work against 5.1 and 5.9.
+It did not measurably raise the rate. Parallel's one pass came with a lower capacity and a lower rate under overload, so it proves
+nothing. The gentler pace left p99 above 13 s in all four rounds.
+
+- **The collapse comes with a full heap.** A packed node holds a replica of 14 ledgers, and 1.5 to 2.7 GB stayed live after a full
+  collection. A third of the heap is young, and trades that wait seconds are all promoted. In the 55% run's first overload, pauses
+  took 23% of the time, against 6% at capacity. The rig gives every process an equal share of memory, though the stalled root's
+  three use under 1 GB each. A larger share for the busy ones is the next thing to try.
+- **In that round the pace did not hold.** C's queue grew from 26,000 to 154,000 in the ten seconds after the window had narrowed.
+  We did not find why. Buyers delayed in the driver, and credit saved from clear READYs, are both possible.
+- **Growing the heap stalls a node.** In the two logs that we read, every young pause over 400 ms, up to a second, came as the heap grew.
+- **Refusing is not free.** The HTTP layer was a tenth of a loop's samples, and most of what it read was refused.
+- **Status was 3% of them**, because it walked every open lock. It now does so only when one may be overdue.
+
 ## Margins
 
 The first guesses, 250 ms a hop and 1.5 s a failover, survived measurement. A quiet network would allow less, but nothing would be gained
