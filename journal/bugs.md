@@ -3,6 +3,11 @@
 Each real bug that was found, what found it, and the commit that fixed it. Bugs that were put in on purpose, to test the
 checks, are in [planted/](../planted). "Reading" means that no run had failed; a test named with it reproduces the bug.
 
+## Still open
+
+On fast machines `scenario squeeze` misses its rate, and the cash root's queue can grow despite pacing.
+[Timeout squeeze](timeout-squeeze.md) says what is known.
+
 ## The ledger
 
 | Bug | Found by | Fixed in |
@@ -11,6 +16,7 @@ checks, are in [planted/](../planted). "Reading" means that no run had failed; a
 | A fund's read during an internal trade made its institution send a SYNC to its custodian or bank, if it had an unrelated record open there. That was a trace of the trade outside. | Reading the code against the model; `TradeTest` | `1057757` |
 | Three times its capacity collapsed the network: most attempts lapsed, and parties were told after their deadlines ([timeout squeeze](timeout-squeeze.md)). | `scenario squeeze` | `f6829f3` |
 | Attempts into a stalled branch could latch the cash root's narrowed window shut. | `scenario stalled-custodian`, then reading | `8765710` |
+| The window took about four seconds to notice a flood, and every status call walked all open locks. | `scenario squeeze` on faster machines, and a profile | `6a84501`, `d3555a6` |
 | For ten seconds after a crowded READY, an idle ledger refused funded sales that were due in ten seconds. A wait added to the test hid it at first. | The simulator's closing trade; `AdmissionTest` | `cd982c8` |
 | The depository's outbox grew without bound while the cash root was down, by a WANTED and an UNWANTED for each buyer. | Reading; `BoundsTest` | `5eb9278` |
 | One instruction with a far deadline kept all of its client's later outcomes for up to 32 days, until the ledger refused all work. | Reading; `BoundsTest` | `86fa955` |
