@@ -20,6 +20,7 @@ wrong. Figures here date from the decision, and [docs/](../docs) describes the p
 | [Processes and connections](processes-and-connections.md) | Who does a certificate speak for, and how are 2,001 replicas packed? |
 | [Overlapping the sync](overlapping-the-sync.md) | Which frames may leave before the sync, and how is the collector sized? |
 | [Client connections](client-connections.md) | How does a client tell a paused replica from a slow one? |
+| [First settlement](first-settlement.md) | Which commit is the baseline, and what did it do? |
 | **The checks** | |
 | [The simulator](simulator.md) | Do its faults reach the dangerous states, and would its oracle notice? |
 | [Chaos runs](chaos.md) | How are real processes judged from what clients saw? |
