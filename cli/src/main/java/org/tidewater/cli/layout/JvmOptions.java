@@ -1,5 +1,7 @@
 package org.tidewater.cli.layout;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,9 +20,9 @@ public final class JvmOptions {
           "-Dio.netty.leakDetection.level=disabled");
 
   /** The share of a machine's memory that all its large heaps together may grow to. */
-  private static final int HEAP_PERCENT = 70;
+  private static final int HEAP_PERCENT = 80;
 
-  private static final double MAX_INITIAL_PERCENT = 5;
+  private static final long MAX_INITIAL_MIB = 4_096;
   private static final int MAX_COLLECTORS = 8;
   private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage");
 
@@ -38,20 +40,24 @@ public final class JvmOptions {
   }
 
   /**
-   * For one of this many packed processes on this machine. Left to meet a pause goal, G1 shrinks
-   * the young generation until it copies the trades in flight over and over, so here its size is
-   * fixed.
+   * For a packed process on this machine, whose share of memory is its share of the loops. Left to
+   * meet a pause goal, G1 shrinks the young generation until it copies the trades in flight over
+   * and over, so here its size is fixed.
    */
-  public static List<String> packed(int processes) {
-    double memoryPercent = (double) HEAP_PERCENT / processes;
+  public static List<String> packed(ProcessPlan process, Plan plan) {
+    long machineMib =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    int loops = plan.processes().stream().mapToInt(each -> each.loops().size()).sum();
+    long heapMib = machineMib * HEAP_PERCENT / 100 * process.loops().size() / loops;
+    long initialMib = Math.min(MAX_INITIAL_MIB, heapMib * 3 / 5);
     int collectors = Math.min(MAX_COLLECTORS, Runtime.getRuntime().availableProcessors());
     List<String> options =
         with(
             "-XX:+UseG1GC",
             "-XX:ParallelGCThreads=" + collectors,
-            "-XX:InitialRAMPercentage=" + Math.min(MAX_INITIAL_PERCENT, 0.55 * memoryPercent),
-            "-XX:MaxRAMPercentage=" + memoryPercent,
-            "-XX:NewRatio=2",
+            "-Xms" + initialMib + "m",
+            "-Xmx" + heapMib + "m",
+            "-Xmn" + initialMib / 2 + "m",
             "-XX:MaxTenuringThreshold=1");
     return Files.isDirectory(HUGE_PAGES)
         ? Stream.concat(options.stream(), Stream.of("-XX:+UseTransparentHugePages")).toList()

@@ -70,12 +70,9 @@ public final class LocalNetwork implements AutoCloseable {
     try {
       ports.take(packing.portsNeeded());
       Plan plan = packing.plan((_, _) -> ports.next());
-      List<String> jvm =
-          packing.operators().size() == topology.members().size()
-              ? JvmOptions.small()
-              : JvmOptions.packed(plan.processes().size());
-
-      new Provisioner(folder, topology, plan, settings, null).write(_ -> jvm);
+      boolean unpacked = packing.operators().size() == topology.members().size();
+      new Provisioner(folder, topology, plan, settings, null)
+          .write(process -> unpacked ? JvmOptions.small() : JvmOptions.packed(process, plan));
       return new LocalNetwork(folder, ports);
     } catch (IOException | RuntimeException e) {
       ports.close();
