@@ -5,7 +5,7 @@ checks, are in [planted/](../planted). "Reading" means that no run had failed; a
 
 ## Still open
 
-On fast machines `scenario squeeze` misses its rate, and the cash root's queue can grow despite pacing.
+On fast machines `scenario squeeze` misses its rate in about a third of its runs, and the cash root's queue can grow despite pacing.
 [Timeout squeeze](timeout-squeeze.md) says what is known.
 
 ## The ledger

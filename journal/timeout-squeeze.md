@@ -56,7 +56,7 @@ against 480 ms while the locks were held.
 ## On faster machines
 
 The 118% above, and a later 110%, came from busy cores that carried under 5,000 trades a second. On quiet 8-core machines three runs
-settled 75%, 90% and 62% of capacity. **We have not closed that gap.** These runs used eight shared cores and 3.8 GB heaps. Identical
+settled 75%, 90% and 62% of capacity. **We have narrowed that gap, not closed it.** These runs used eight shared cores and 3.8 GB heaps. Identical
 runs differ by more than most of the variants do, so the table does not rank them.
 
 | Window | Collector | Overloads a run | Capacity | Settled under 3x |
@@ -76,12 +76,25 @@ nothing. The gentler pace left p99 above 13 s in all four rounds.
 - **The collapse comes with a full heap.** A packed node holds a replica of 14 ledgers, and 1.5 to 2.7 GB stayed live after a full
   collection. A third of the heap is young, and trades that wait seconds are all promoted. In the 55% run's first overload, pauses
   took 23% of the time, against 6% at capacity. The rig gives every process an equal share of memory, though the stalled root's
-  three use under 1 GB each. A larger share for the busy ones is the next thing to try.
+  three use under 1 GB each. The next table tries a larger share.
 - **In that round the pace did not hold.** C's queue grew from 26,000 to 154,000 in the ten seconds after the window had narrowed.
   We did not find why. Buyers delayed in the driver, and credit saved from clear READYs, are both possible.
 - **Growing the heap stalls a node.** In the two logs that we read, every young pause over 400 ms, up to a second, came as the heap grew.
 - **Refusing is not free.** The HTTP layer was a tenth of a loop's samples, and most of what it read was refused.
 - **Status was 3% of them**, because it walked every open lock. It now does so only when one may be overdue.
+
+Then five runs each, side by side on idle 8-core, 32 GB machines, at `a9e14cc`:
+
+| Heap | Settled under 3x | Passed |
+|---|---|---|
+| Equal shares, 3.8 GB | 79%, 79%, 81%, 85%, 85% | 0 |
+| 4 to 7 GB, of which 2 GB young | 93%, 94%, 94%, 97%, 98% | 5 |
+| The same, with larger survivor spaces and six tenurings | 84%, 94%, 97%, 100%, 101% | 4 |
+| The same, Parallel collector | 83%, 90%, 90%, 92%, 105%; one run told parties late, and in one a node ended | 2 |
+
+7 GB for every process would overcommit the machine, so `46b6fce` shares 80% of memory by loops, which gives the busy ones about 6.3 GB. That passed
+ten runs of sixteen (82% to 107%), so five of five had been partly luck. What is left to try: find why the pace lets C's queue grow, and refuse a
+paced sale before its JSON is parsed.
 
 ## Margins
 
