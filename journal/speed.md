@@ -1,7 +1,7 @@
 # Where the speed stops
 
 **Problem.** We aimed at 25,000 trades a second on one 32-core machine and 50,000 on several, with a p99
-wait within a second, and missed both. This page has what we tried after
+wait within a second, and reached the first on one of two machines. This page has what we tried after
 [overlapping the sync](overlapping-the-sync.md). The current figures are in
 [the manual](../docs/benchmarks.md#results).
 
@@ -37,6 +37,21 @@ packed for three quarters of the cores, at 17,000/s for 15 s. Cells are the medi
 Fewer loops took 8% less CPU, which is outside the ranges. The wait, which was to decide, did not clearly
 improve: in the one slow run of 33 loops the cores waited 200 s for their host, and the other two pairs
 went one each way. So the packing stayed. We did not try 24 loops at a higher rate, where the spare CPU might count.
+
+## Another machine
+
+The tables above made 25,000/s look out of reach. On a second 32-core machine, once it was idle, `46b6fce` held every rate that we offered. These are
+single runs, and the manual has three at 28,000/s. We tried no higher rate.
+
+| Offered | Settled a second | p50, ms | p99, ms | CPU a trade, ms |
+|---|---|---|---|---|
+| 5,000/s for 30 s | 4,721 | 80 | 193 | 3.09 |
+| 14,000/s for 20 s | 13,087 | 118 | 238 | 1.57 |
+| 20,000/s for 20 s | 18,686 | 168 | 345 | 1.18 |
+| 25,000/s for 20 s | 23,358 | 200 | 406 | 0.99 |
+
+CPU a trade is the same on both machines at like rates, but waits here are about half. Machine and commit both differ, so we do not know the cause.
+Our wrong guess was to take CPU a trade as fixed: it falls as batches grow.
 
 ## Separate machines
 
