@@ -74,8 +74,8 @@ class AuditTest {
       Auditor auditor = new Auditor(ledger.export(), List.of());
       for (Heading.Parent parent : auditor.heading().parents()) {
         assertThat(
-                auditor.reconcile(statement(parent.name().value(), name, 0, _ -> {})).uncovered())
-            .isZero();
+                auditor.reconcile(statement(parent.name().value(), name, 0, _ -> {})).isComplete())
+            .isTrue();
       }
       assertThat(auditor.findings().failed()).as(name).isEmpty();
     });
@@ -92,8 +92,18 @@ class AuditTest {
     Auditor auditor = new Auditor(export, List.of());
 
     assertThat(auditor.reconcile(statement("cust1", "alpha", laterMillis, _ -> {})))
-        .isEqualTo(new Reconciliation(5, 1 + TRADES - 5));
+        .isEqualTo(new Reconciliation(5, 1 + TRADES - 5, false));
     assertThat(auditor.findings().failed()).isEmpty();
+  }
+
+  @Test
+  void aStatementFromBeforeTheExportIsNotComplete() {
+    ParentStatement early = statement("cust1", "alpha", 0, _ -> {});
+    net.buy("beta", net.sell("alpha", 3, 7));
+    net.pass(10);
+    Auditor auditor = new Auditor(net.ledgers.get("alpha").export(), List.of());
+
+    assertThat(auditor.reconcile(early)).isEqualTo(new Reconciliation(1 + TRADES, 1, false));
   }
 
   @Test

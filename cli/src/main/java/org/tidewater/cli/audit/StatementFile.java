@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Statement;
@@ -32,6 +33,8 @@ final class StatementFile implements Closeable {
   private static final ObjectReader PARTS =
       Json.MAPPER.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
+  private static final Pattern HASH = Pattern.compile("[0-9a-f]{64}");
+
   private final JsonParser parser;
 
   StatementFile(Path path) throws IOException {
@@ -40,12 +43,13 @@ final class StatementFile implements Closeable {
 
   ParentStatement read() {
     expect(parser.nextToken() == JsonToken.START_OBJECT, "it is not a JSON object");
-    Statement.Heading heading = field("heading").forType(Statement.Heading.class).readValue(parser);
+    enter("heading", JsonToken.START_OBJECT);
+    Statement.Heading heading = PARTS.forType(Statement.Heading.class).readValue(parser);
     expect(
         heading.version() == Statement.VERSION,
         "it has version " + heading.version() + ", and this release reads " + Statement.VERSION);
     Map<Asset, Long> opening = balances("opening");
-    field("movements");
+    enter("movements", JsonToken.START_ARRAY);
     parser.nextToken();
     return new ParentStatement(
         new LedgerName(present(heading.ledger(), "it names no ledger")),
@@ -58,18 +62,20 @@ final class StatementFile implements Closeable {
         () -> balances("closing"));
   }
 
-  /** Moves to the value of the next field, which must have this name. */
-  private ObjectReader field(String name) {
-    expect(name.equals(parser.nextName()), "\"" + name + "\" is not where the API puts it");
-    parser.nextToken();
-    return PARTS;
+  /** Moves to the value of the next field, which must have this name and start so. */
+  private void enter(String name, JsonToken start) {
+    expect(
+        name.equals(parser.nextName()) && parser.nextToken() == start,
+        "\"" + name + "\" is not where the API puts it");
   }
 
   private Map<Asset, Long> balances(String name) {
-    Statement.Balance[] listed = field(name).forType(Statement.Balance[].class).readValue(parser);
+    enter(name, JsonToken.START_ARRAY);
+    Statement.Balance[] listed = PARTS.forType(Statement.Balance[].class).readValue(parser);
     Map<Asset, Long> balances = new TreeMap<>();
     for (Statement.Balance held : listed) {
-      Asset asset = Asset.of(present(held.asset(), "a balance has no asset"));
+      Asset asset =
+          Asset.of(present(present(held, "a balance is null").asset(), "a balance has no asset"));
       balances.merge(asset, units(asset, held.balance()), Long::sum);
     }
     return balances;
@@ -111,14 +117,18 @@ final class StatementFile implements Closeable {
       if (!hasNext()) {
         throw new NoSuchElementException();
       }
+      expect(parser.currentToken() == JsonToken.START_OBJECT, "a movement is not an object");
       Statement.Movement movement = reader.readValue(parser);
       parser.nextToken();
       Asset asset = Asset.of(present(movement.asset(), "a movement has no asset"));
+      String hash = present(movement.hash(), "a movement has no hash");
+      // The report quotes it, and must not be given lines by the parent.
+      expect(HASH.matcher(hash).matches(), "a hash is 64 hexadecimal digits");
       return new ParentStatement.Settlement(
           present(movement.childPosition(), "it is not of a child's omnibus"),
           asset,
           units(asset, movement.amount()),
-          present(movement.hash(), "a movement has no hash"));
+          hash);
     }
   }
 }

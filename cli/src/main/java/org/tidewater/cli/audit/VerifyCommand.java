@@ -78,7 +78,9 @@ final class VerifyCommand extends Subcommand {
               : " (" + result.uncovered() + " more lie outside its period)";
       reconciled.add(
           result.compared() + " settlements" + limit + " with " + statement.parent() + rest);
-      unreconciled.remove(statement.parent());
+      if (result.isComplete()) {
+        unreconciled.remove(statement.parent());
+      }
     } catch (JacksonException | IllegalArgumentException e) {
       String reason =
           e instanceof JacksonException json ? json.getOriginalMessage() : e.getMessage();
@@ -107,7 +109,9 @@ final class VerifyCommand extends Subcommand {
     String caveat =
         unreconciled.isEmpty()
             ? ""
-            : ", but not reconciled with "
+            : ", but not "
+                + (statements.isEmpty() ? "" : "wholly ")
+                + "reconciled with "
                 + String.join(" or ", unreconciled.stream().map(LedgerName::value).toList());
     out.println(findings.failed().isEmpty() ? "VERIFIED" + caveat : "FAILED");
     out.flush();
@@ -119,7 +123,10 @@ final class VerifyCommand extends Subcommand {
       case BALANCES -> auditor.balances() + " recomputed";
       case CONSERVATION -> "postings inside the ledger net to nothing";
       case SECRETS -> auditor.secrets() + " open their hashes";
-      case PARENT -> reconciled.isEmpty() ? "no statement given" : String.join("; ", reconciled);
+      case PARENT ->
+          auditor.heading().parents().isEmpty()
+              ? "the export is a root's, with no parent"
+              : reconciled.isEmpty() ? "no statement given" : String.join("; ", reconciled);
     };
   }
 }

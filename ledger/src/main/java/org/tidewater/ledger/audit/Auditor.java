@@ -2,9 +2,9 @@ package org.tidewater.ledger.audit;
 
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.posting.Line;
+import org.tidewater.ledger.posting.Lines;
 import org.tidewater.protocol.value.Asset;
 
 /**
@@ -19,9 +19,8 @@ public final class Auditor {
   private final Heading heading;
 
   /** The ledger's total in each asset where the export begins, which is its omnibus there. */
-  private final Map<Asset, Long> openingTotals = new TreeMap<>();
+  private final Map<Asset, Long> openingTotals;
 
-  private final Map<Asset, Long> unbalanced = new TreeMap<>();
   private final int balances;
   private long postings;
   private long secrets;
@@ -34,38 +33,40 @@ public final class Auditor {
     ExportReader reader = new ExportReader(export, known, findings);
     heading = reader.heading();
     Recount recount = new Recount(!heading.isWhole(), findings);
-    reader
-        .lines()
-        .forEachRemaining(line -> {
-          recount.read(line);
-          if (line instanceof Line.Posting posting) {
-            read(posting);
-          }
-        });
+    Conservation conservation = new Conservation(heading.parents(), findings);
+    long believedThrough = 0;
+    for (Lines lines = reader.lines(); lines.hasNext(); ) {
+      Line line = lines.next();
+      if (recount.isOpening()) {
+        believedThrough = lines.address();
+      }
+      recount.read(line);
+      if (line instanceof Line.Posting posting) {
+        postings++;
+        conservation.read(posting);
+        checkSecret(posting);
+      }
+    }
     reader.finish();
+    requireCovered(known, believedThrough);
     recount.close(reader.closingBalances());
     balances = reader.closingBalances().size();
-    reader
-        .closingBalances()
-        .forEach(line -> openingTotals.merge(line.asset(), line.balance(), Long::sum));
-    unbalanced.forEach((asset, sum) -> {
-      if (sum != 0) {
-        findings.fault(
-            Findings.Check.CONSERVATION,
-            "postings inside the ledger change its " + asset + " by " + sum + " units");
-      }
-    });
+    openingTotals = conservation.close(reader.closingBalances());
   }
 
-  private void read(Line.Posting posting) {
-    postings++;
-    Cause cause = posting.cause();
-    boolean isSupply = cause.kind() == Cause.Kind.ISSUE || cause.kind() == Cause.Kind.REDEEM;
-    if (cause.parentPosition() > 0) {
-      openingTotals.merge(posting.asset(), -posting.amount(), Long::sum);
-    } else if (!isSupply || !heading.parents().isEmpty()) {
-      unbalanced.merge(posting.asset(), posting.amount(), Long::sum);
+  /**
+   * The opening balances are believed, so a head from before their end would not vouch for them.
+   */
+  private void requireCovered(List<ChainHead> known, long believedThrough) {
+    for (ChainHead head : known) {
+      if (head.end() < believedThrough || head.end() > heading.head().end()) {
+        findings.fault(Findings.Check.CHAIN, "this export does not cover the head " + head);
+      }
     }
+  }
+
+  private void checkSecret(Line.Posting posting) {
+    Cause cause = posting.cause();
     if (cause.kind() == Cause.Kind.TRADE || cause.kind() == Cause.Kind.TRANSFER) {
       secrets++;
       Cause.Proof proof = cause.proof();

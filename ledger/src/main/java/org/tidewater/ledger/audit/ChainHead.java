@@ -2,6 +2,8 @@ package org.tidewater.ledger.audit;
 
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.tidewater.ledger.tape.Page;
 import org.tidewater.protocol.wire.Sha256;
 
@@ -12,6 +14,12 @@ import org.tidewater.protocol.wire.Sha256;
  * @param digest SHA-256, in hexadecimal
  */
 public record ChainHead(long end, String digest) {
+  private static final Pattern TEXT = Pattern.compile("([0-9]{1,18}):([0-9a-f]{64})");
+
+  public ChainHead {
+    var _ = match(end + ":" + digest);
+  }
+
   static ChainHead of(long end, byte[] page, int pageBytes) {
     int used = (int) (end % Page.payloadBytes(pageBytes));
     MessageDigest sha256 = Sha256.newDigest();
@@ -22,11 +30,16 @@ public record ChainHead(long end, String digest) {
 
   /** Reads what {@link #toString} gives. */
   public static ChainHead parse(String text) {
-    if (!text.matches("[0-9]{1,18}:[0-9a-f]{64}")) {
+    Matcher parts = match(text);
+    return new ChainHead(Long.parseLong(parts.group(1)), parts.group(2));
+  }
+
+  private static Matcher match(String text) {
+    Matcher parts = TEXT.matcher(text);
+    if (!parts.matches()) {
       throw new IllegalArgumentException("a head is a number, a colon and 64 hexadecimal digits");
     }
-    int colon = text.indexOf(':');
-    return new ChainHead(Long.parseLong(text.substring(0, colon)), text.substring(colon + 1));
+    return parts;
   }
 
   @Override

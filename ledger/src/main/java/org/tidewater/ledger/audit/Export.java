@@ -40,9 +40,7 @@ public final class Export implements Iterable<byte[]> {
         account = book.accountAfter(account.path())) {
       AccountPath path = account.path();
       account.forEachBalance((asset, balance) -> {
-        path.write(block);
-        asset.write(block);
-        block.writeLong(balance);
+        writeBalance(new Line.Carried(path, asset, balance), block);
         if (block.size() >= BLOCK_BYTES) {
           front.add(block.toArray());
           block.clear();
@@ -66,6 +64,12 @@ public final class Export implements Iterable<byte[]> {
       blocks.writeInt(block.length);
       blocks.write(block);
     }
+  }
+
+  static void writeBalance(Line.Carried line, ByteWriter out) {
+    line.account().write(out);
+    line.asset().write(out);
+    out.writeLong(line.balance());
   }
 
   static Line.Carried readBalance(ByteReader in) {

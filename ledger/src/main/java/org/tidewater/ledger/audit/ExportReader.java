@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.posting.Line;
-import org.tidewater.ledger.posting.Postings;
+import org.tidewater.ledger.posting.Lines;
 import org.tidewater.ledger.tape.FrozenTape;
 import org.tidewater.ledger.tape.Page;
 import org.tidewater.protocol.wire.ByteReader;
@@ -26,7 +26,7 @@ final class ExportReader {
   private long nextPage;
   private byte @Nullable [] page;
 
-  /** {@code known} are heads from earlier, which this journal must continue. */
+  /** The chain must pass through each of the {@code known} heads that lies on one of its pages. */
   ExportReader(Iterable<byte[]> export, List<ChainHead> known, Findings findings) {
     this.blocks = export.iterator();
     this.findings = findings;
@@ -39,11 +39,6 @@ final class ExportReader {
     tape = new FrozenTape(this::turnTo, heading.pageBytes(), heading.head().end());
     nextPage = tape.pageOf(heading.start().address());
     heads = Stream.concat(known.stream(), Stream.of(heading.head())).toList();
-    for (ChainHead head : known) {
-      if (head.end() > tape.end() || tape.pageOf(head.end()) < nextPage) {
-        findings.fault(Findings.Check.CHAIN, "this export does not cover the head " + head);
-      }
-    }
   }
 
   Heading heading() {
@@ -55,8 +50,8 @@ final class ExportReader {
     return balances;
   }
 
-  Iterator<Line> lines() {
-    return new Postings(tape, List.of(heading.start())).linesFrom(heading.start());
+  Lines lines() {
+    return new Lines(tape, heading.start());
   }
 
   /** Checks the pages that no line has needed, and that nothing follows them. */

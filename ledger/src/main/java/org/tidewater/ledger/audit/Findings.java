@@ -18,7 +18,7 @@ public final class Findings {
     CHAIN,
     /** Postings add up to each balance that a posting, a checkpoint or the books state. */
     BALANCES,
-    /** What no parent booked, and was not issued or redeemed, nets to nothing in each asset. */
+    /** What no parent booked, and was not issued or redeemed, nets to nothing at each moment. */
     CONSERVATION,
     /** Each trade and transfer has a secret that opens its hash. */
     SECRETS,

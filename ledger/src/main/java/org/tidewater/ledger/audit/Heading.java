@@ -66,6 +66,7 @@ public record Heading(
             new ChainHead(in.readLong(), in.readString()));
     if (Page.payloadBytes(heading.pageBytes) <= 0
         || heading.start.address() < 0
+        || (heading.isWhole() && heading.start.address() > 0)
         || heading.start.address() > heading.head.end()) {
       throw new MalformedException("its heading is impossible");
     }

@@ -40,6 +40,10 @@ public record ParentStatement(
           proof == null ? "" : proof.hash().toString());
     }
 
+    boolean isOfSameBlock(Settlement other) {
+      return position == other.position && asset.equals(other.asset) && hash.equals(other.hash);
+    }
+
     @Override
     public String toString() {
       return amount + " units of " + asset + " at link position " + position + " under " + hash;

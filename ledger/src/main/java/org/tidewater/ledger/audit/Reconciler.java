@@ -23,6 +23,10 @@ final class Reconciler {
   private @Nullable Settlement unjoined;
   private @Nullable Settlement ours;
   private @Nullable Settlement theirs;
+
+  /** The last position on the link for which the statement answers. */
+  private long theirReach;
+
   private long compared;
   private long uncovered;
 
@@ -40,6 +44,7 @@ final class Reconciler {
     ourOmnibus.putAll(openingTotals);
     ourOmnibus.keySet().removeIf(asset -> !isCovered(asset));
     theirOmnibus = new TreeMap<>(statement.opening());
+    theirReach = statement.sent();
   }
 
   Reconciliation run() {
@@ -49,7 +54,7 @@ final class Reconciler {
               + heading.ledger()
               + " for @"
               + heading.ledger());
-      return new Reconciliation(0, 0);
+      return new Reconciliation(0, 0, false);
     }
     long received = links.getFirst().received();
     unjoined = nextPosting();
@@ -73,7 +78,8 @@ final class Reconciler {
     if (!nonZero(theirOmnibus).equals(nonZero(statement.closing().get()))) {
       fault("its opening balances and movements do not add up to its closing balances");
     }
-    return new Reconciliation(compared, uncovered);
+    return new Reconciliation(
+        compared, uncovered, statement.asset() == null && uncovered == 0 && theirReach >= received);
   }
 
   private void skipToCommonStart(long received) {
@@ -116,6 +122,9 @@ final class Reconciler {
   /** Books the settlement in hand, takes up the next, and returns the one that was booked. */
   private @Nullable Settlement passTheirs() {
     Settlement passed = book(theirs, theirOmnibus);
+    if (passed != null) {
+      theirReach = Math.max(theirReach, passed.position());
+    }
     theirs = statement.movements().hasNext() ? statement.movements().next() : null;
     return passed;
   }
@@ -125,10 +134,13 @@ final class Reconciler {
     Settlement passed = book(ours, ourOmnibus);
     ours = unjoined;
     unjoined = nextPosting();
-    while (ours != null && unjoined != null && unjoined.position() == ours.position()) {
+    while (ours != null && unjoined != null && unjoined.isOfSameBlock(ours)) {
       ours =
           new Settlement(
-              ours.position(), ours.asset(), ours.amount() + unjoined.amount(), ours.hash());
+              ours.position(),
+              ours.asset(),
+              Conservation.add(ours.amount(), unjoined.amount()),
+              ours.hash());
       unjoined = nextPosting();
     }
     return passed;

@@ -30,6 +30,10 @@ final class Recount {
     this.findings = findings;
   }
 
+  boolean isOpening() {
+    return opening;
+  }
+
   void read(Line line) {
     switch (line) {
       case Line.Posting posting -> post(posting);
@@ -49,7 +53,8 @@ final class Recount {
     long before =
         held.getOrDefault(posting.asset(), unknown ? posting.balance() - posting.amount() : 0);
     long after = before + posting.amount();
-    if (after != posting.balance() || after < 0) {
+    requireNotNegative(posting.account(), posting.asset(), Math.min(before, after));
+    if (after != posting.balance()) {
       differ(
           "posting " + posting.sequence(),
           posting.account(),
@@ -78,6 +83,9 @@ final class Recount {
 
   /** Compares all with the ledger's own books. */
   void close(List<Line.Carried> stated) {
+    if (opening) {
+      throw new MalformedException("the checkpoint with which it begins never ends");
+    }
     compare("the books", balances, stated);
   }
 
@@ -86,6 +94,7 @@ final class Recount {
     Map<AccountPath, Map<Asset, Long>> rest = new TreeMap<>();
     counted.forEach((account, held) -> rest.put(account, new TreeMap<>(held)));
     for (Line.Carried line : stated) {
+      requireNotNegative(line.account(), line.asset(), line.balance());
       Long sum = rest.computeIfAbsent(line.account(), _ -> new TreeMap<>()).remove(line.asset());
       if (sum == null || sum != line.balance()) {
         differ(source, line.account(), line.asset(), line.balance(), sum == null ? 0 : sum);
@@ -101,6 +110,14 @@ final class Recount {
 
   private Map<Asset, Long> held(AccountPath account) {
     return balances.computeIfAbsent(account, _ -> new TreeMap<>());
+  }
+
+  private void requireNotNegative(AccountPath account, Asset asset, long units) {
+    if (units < 0) {
+      findings.fault(
+          Findings.Check.BALANCES,
+          "%s has %d units of %s, which is below zero".formatted(account, units, asset));
+    }
   }
 
   private void differ(String source, AccountPath account, Asset asset, long stated, long sum) {

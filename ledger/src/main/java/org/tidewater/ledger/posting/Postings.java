@@ -1,10 +1,7 @@
 package org.tidewater.ledger.posting;
 
-import java.util.Iterator;
 import java.util.List;
-import java.util.NoSuchElementException;
 import org.tidewater.ledger.tape.FrozenTape;
-import org.tidewater.ledger.tape.TapeReader;
 
 /**
  * A ledger's journal up to some moment. Reading it touches the disk and not the ledger, so it
@@ -24,24 +21,5 @@ public record Postings(FrozenTape tape, List<Checkpoint> checkpoints) {
         .filter(checkpoint -> checkpoint.fromMillis() <= fromMillis)
         .findFirst()
         .orElseThrow();
-  }
-
-  public Iterator<Line> linesFrom(Checkpoint checkpoint) {
-    TapeReader records = tape.readFrom(checkpoint.address());
-    LineCodec codec = new LineCodec();
-    return new Iterator<>() {
-      @Override
-      public boolean hasNext() {
-        return records.hasNext();
-      }
-
-      @Override
-      public Line next() {
-        if (!hasNext()) {
-          throw new NoSuchElementException();
-        }
-        return records.next().read(codec::decode);
-      }
-    };
   }
 }

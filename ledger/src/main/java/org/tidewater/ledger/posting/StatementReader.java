@@ -21,7 +21,7 @@ public final class StatementReader {
   public StatementReader(Postings postings, StatementQuery query) {
     this.query = query;
     Checkpoint checkpoint = postings.checkpointFor(query.fromMillis());
-    lines = postings.linesFrom(checkpoint);
+    lines = new Lines(postings.tape(), checkpoint);
     if (checkpoint.fromMillis() > 0) {
       readCheckpoint();
     }

@@ -57,6 +57,11 @@ public final class TapeReader {
     return new ByteReader(whole);
   }
 
+  /** How far it has read. */
+  public long address() {
+    return address;
+  }
+
   /** The page on which the next record starts. */
   public long nextPage() {
     return address / payloadBytes;
