@@ -23,6 +23,7 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Closures;
@@ -208,6 +209,11 @@ public final class Ledger {
 
   public Closures closures() {
     return context.closures();
+  }
+
+  /** Rises when alarms are cleared, and when one is raised that was not. */
+  public Revision alarmRevision() {
+    return context.alarmRevision();
   }
 
   /** A child's open EXPECTs and locks, in both trees. */

@@ -13,6 +13,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.BalanceQuery;
@@ -190,7 +191,7 @@ class CheatTest {
 
     net.release();
     assertThat(buyer.status()).as("outcomes still flow").isEqualTo(Status.SETTLED);
-    net.apply("beta", new Command.ClearAlarms());
+    net.apply("beta", new Command.ClearAlarms(Revision.ANY));
     assertThat(net.ledgers.get("beta").balances(all)).isInstanceOf(Balances.Page.class);
   }
 }

@@ -25,6 +25,7 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Standing.Cause;
@@ -91,7 +92,8 @@ class ControlTest {
     net.buy("beta", seller);
     net.hold(hop -> hop.from().equals("beta") && hop.message() instanceof Message.Lock);
     net.run();
-    assertThat(hold(seller, true).standing()).isEqualTo(new Standing(Cause.NETWORK, true, 1, 0));
+    assertThat(hold(seller, true).standing())
+        .isEqualTo(new Standing(Cause.NETWORK, true, new Revision(1), 0, Revision.FIRST));
 
     net.pass(11_000);
     net.release();
@@ -151,7 +153,7 @@ class ControlTest {
     net.buy("beta", large);
     assertThat(cause(large)).isEqualTo(Cause.OWN_SECURITIES);
 
-    net.apply("gamma", new Control.Prioritise(CLIENT, large.first.reference(), 5));
+    net.apply("gamma", new Control.Prioritise(CLIENT, large.first.reference(), 5, Revision.ANY));
     net.restoreTwin("gamma");
     net.fund("gamma", SHARE, 100);
 
@@ -168,7 +170,8 @@ class ControlTest {
     assertThat(
             outside(order -> {
               Handle buyer = net.instruct("beta", order.deferred(0, true));
-              net.apply("beta", new Control.Prioritise(CLIENT, buyer.first.reference(), 9));
+              net.apply(
+                  "beta", new Control.Prioritise(CLIENT, buyer.first.reference(), 9, Revision.ANY));
               return () -> hold(buyer, false);
             }))
         .isEqualTo(late);

@@ -27,6 +27,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
@@ -88,7 +89,7 @@ class CredentialsTest {
     assertThat(
             Stream.of(
                 signed(reader, new Command.Open(MAIN)),
-                signed(desk, new Command.ClearAlarms()),
+                signed(desk, new Command.ClearAlarms(Revision.ANY)),
                 signed(desk, new Access.Revoke(reader.name())),
                 signed(desk, new Command.Instruct(CLIENT, REFERENCE, order, null))))
         .extracting(CredentialsTest::reason)

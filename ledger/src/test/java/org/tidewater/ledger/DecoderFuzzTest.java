@@ -13,6 +13,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommandCodec;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
@@ -42,7 +43,7 @@ class DecoderFuzzTest {
                 new Command.Instruct(
                     TestNetwork.CLIENT, new Reference("f" + i), order, net.drawSecret());
             case 1 -> new Command.Open(TestNetwork.MAIN);
-            case 2 -> new Command.ClearAlarms();
+            case 2 -> new Command.ClearAlarms(Revision.ANY);
             default ->
                 new Command.Deliver(
                     parent, next, List.of(messages.get(random.nextInt(messages.size()))), 0);

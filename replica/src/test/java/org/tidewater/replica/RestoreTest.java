@@ -21,6 +21,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
@@ -60,7 +61,7 @@ class RestoreTest {
     assertThat(recovery(Rig.SELLER).comparison(Rig.CSD))
         .isEqualTo(gap)
         .matches(Command.Compared::isGap);
-    assertThat(rig.submit(rig.leader(Rig.SELLER), new Command.ClearAlarms()))
+    assertThat(rig.submit(rig.leader(Rig.SELLER), new Command.ClearAlarms(Revision.ANY)))
         .isEqualTo(Rig.failed(Failure.WITHHELD));
   }
 
@@ -146,7 +147,7 @@ class RestoreTest {
     say(liar, root, new LinkFrame.Positions(enquiry.nonce(), 9_999, 0));
     rig.run(100);
 
-    rig.commit(root, new Command.ClearAlarms());
+    rig.commit(root, new Command.ClearAlarms(Revision.ANY));
     assertThat(root.replica().inspect().health(0).alarms()).containsOnlyKeys(Alarm.CHILD_AHEAD);
     Orders.expectInVain(rig, Rig.SELLER, "heard", 600_000);
     Orders.expectInVain(rig, Rig.BUYER, "unheard", 600_000);
@@ -154,7 +155,7 @@ class RestoreTest {
     assertThat(root.replica().inspect().recordsOf(Rig.SELLER)).isOne();
     assertThat(root.replica().inspect().recordsOf(Rig.BUYER)).isZero();
 
-    rig.commit(root, new Command.Restrict(Rig.BUYER, false));
+    rig.commit(root, new Command.Restrict(Rig.BUYER, false, Revision.ANY));
     trade();
   }
 

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.fault.Fault;
@@ -70,7 +71,8 @@ class ClosureTest {
 
   private void restrict(String ledger, String child, boolean closed) {
     List<Result> results = new ArrayList<>();
-    var command = new Command.Restrict(child == null ? null : sim.ledger(child), closed);
+    var command =
+        new Command.Restrict(child == null ? null : sim.ledger(child), closed, Revision.ANY);
     sim.clients().submit(sim.ledger(ledger), List.of(command), results::addAll);
     sim.runUntil("the operator is answered", () -> !results.isEmpty());
     assertThat(results).containsOnly(Result.DONE);

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.view.Alarm;
@@ -65,7 +66,7 @@ class RestoreTest {
     sim.faults().cutPower(dice.pick(group)).heal();
     awaitStage(Recovery.Stage.SERVING);
     assertThat(sim.health(victim.value()).alarms()).containsOnlyKeys(Alarm.RESTORED);
-    sim.clients().submit(victim, List.of(new Command.ClearAlarms()), _ -> {});
+    sim.clients().submit(victim, List.of(new Command.ClearAlarms(Revision.ANY)), _ -> {});
     sim.runUntil("the alarm is cleared", () -> sim.health(victim.value()).alarms().isEmpty());
     sim.finish();
   }
@@ -174,7 +175,7 @@ class RestoreTest {
             replica -> {
               answers.add(replica.readAsItStands(_ -> 0));
               replica.readFresh(Set.of(), _ -> 0, answers::add);
-              replica.submit(List.of(new Command.ClearAlarms()), answers::add);
+              replica.submit(List.of(new Command.ClearAlarms(Revision.ANY)), answers::add);
             });
     sim.runUntil("it has answered", () -> answers.size() == 3);
     assertThat(answers)

@@ -14,7 +14,12 @@ import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.PriorityChange;
 import tools.jackson.databind.ObjectReader;
 
-/** Controls and lists one ledger's open instructions. {@link LedgerClient#desk} gives one. */
+/**
+ * Controls and lists one ledger's open instructions. {@link LedgerClient#desk} gives one.
+ *
+ * <p>A hold, a release and a change of priority each look the instruction up and name the revision
+ * that they found, so a copy that arrives late undoes nothing.
+ */
 public final class DeskClient {
   private static final ObjectReader STATE = Json.MAPPER.readerFor(InstructionState.class);
   private static final ObjectReader INSTRUCTIONS = Json.MAPPER.readerFor(InstructionPage.class);
@@ -48,7 +53,14 @@ public final class DeskClient {
   }
 
   public CompletableFuture<InstructionState> prioritise(String reference, int priority) {
-    return ledger.post(path(reference, "/priority"), new PriorityChange(priority), STATE);
+    return lookUp(reference)
+        .thenCompose(found ->
+            ledger.post(
+                query(reference, "/priority")
+                    .with("priority_revision", found.priorityRevision())
+                    .toString(),
+                new PriorityChange(priority),
+                STATE));
   }
 
   /** Ends an instruction now if it holds no lock, and otherwise if its attempt fails. */
@@ -75,7 +87,6 @@ public final class DeskClient {
     return ledger.get(request.lane(), request.query("locks").toString(), LOCKS);
   }
 
-  /** Names the revision that it found, so that a copy which arrives late undoes nothing. */
   private CompletableFuture<InstructionState> changeHold(String reference, String action) {
     return lookUp(reference)
         .thenCompose(found ->

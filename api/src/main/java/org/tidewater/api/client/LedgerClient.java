@@ -166,10 +166,6 @@ public final class LedgerClient implements AutoCloseable {
     return get(Session.Lane.WRITES, "health", DONE);
   }
 
-  public CompletableFuture<Done> clearAlarms() {
-    return post("alarms/clear", Map.of(), DONE);
-  }
-
   /**
    * An operator's word that the pinned replica's disk is the one that it last wrote, so that it may
    * vote although a peer is gone for good. If the disk is older, acknowledged writes may be lost.

@@ -2,15 +2,23 @@ package org.tidewater.api.client;
 
 import java.io.InputStream;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Condition;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.Done;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Procedure;
 import tools.jackson.databind.ObjectReader;
 
-/** An operator's procedures on one ledger. {@link LedgerClient#operator} gives one. */
+/**
+ * An operator's procedures on one ledger. {@link LedgerClient#operator} gives one.
+ *
+ * <p>Suspending, draining, resuming and clearing alarms each read the fresh condition and name the
+ * revision that they found, so a copy that arrives late undoes nothing.
+ */
 public final class OperatorClient {
   private static final ObjectReader DONE = Json.MAPPER.readerFor(Done.class);
   private static final ObjectReader CONDITION = Json.MAPPER.readerFor(Condition.class);
@@ -38,21 +46,66 @@ public final class OperatorClient {
 
   /** Refuses the child's new work. Its claims and outcomes still flow. */
   public CompletableFuture<Done> suspend(String child) {
-    return ledger.post("suspend", new Procedure.Child(child), DONE);
+    return restrict("suspend", child);
   }
 
   /** Refuses new instructions, and every child's new work. */
   public CompletableFuture<Done> drain() {
-    return ledger.post("drain", Map.of(), DONE);
+    return restrict("drain", null);
   }
 
   /** Ends a child's suspension or, given null, a drain. */
   public CompletableFuture<Done> resume(@Nullable String child) {
-    return ledger.post("resume", new Procedure.Child(child), DONE);
+    return restrict("resume", child);
+  }
+
+  /**
+   * Gives the names of the alarms that were raised. One that is raised meanwhile is not cleared
+   * unseen.
+   */
+  public CompletableFuture<Set<String>> clearAlarms() {
+    return freshCondition()
+        .thenCompose(found ->
+            ledger
+                .post(
+                    new Query("alarms/clear")
+                        .with("alarm_revision", found.alarmRevision())
+                        .toString(),
+                    Map.of(),
+                    DONE)
+                .thenApply(_ -> found.alarms().keySet()));
   }
 
   /** The whole ledger, secrets included. The stream blocks, and throws if it is cut short. */
   public CompletableFuture<InputStream> backUp() {
     return Download.start(session, "backup");
+  }
+
+  private CompletableFuture<Condition> freshCondition() {
+    return ledger.get(
+        Session.Lane.LOOKUPS,
+        new Query("condition").with("consistency", Consistency.FRESH).toString(),
+        CONDITION);
+  }
+
+  private CompletableFuture<Done> restrict(String action, @Nullable String child) {
+    return freshCondition()
+        .thenCompose(found -> {
+          Query query =
+              child == null
+                  ? new Query(action).with("drain_revision", found.drainRevision())
+                  : new Query(action).with("suspension_revision", suspensionRevision(found, child));
+          return ledger.post(query.toString(), new Procedure.Child(child), DONE);
+        });
+  }
+
+  /** A child that has yet to join will start at 0. */
+  private static long suspensionRevision(Condition condition, String child) {
+    return condition.links().stream()
+        .filter(link -> link.neighbour().equals(child))
+        .map(Condition.LinkCondition::suspensionRevision)
+        .filter(Objects::nonNull)
+        .findAny()
+        .orElse(0L);
   }
 }

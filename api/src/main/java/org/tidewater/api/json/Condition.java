@@ -2,6 +2,7 @@ package org.tidewater.api.json;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param startedAt when this replica's process began to serve
  * @param booksAt the time of the last entry that the books reflect
+ * @param drainRevision rises with each drain, and each resumption of the whole ledger
+ * @param alarms how often each has been raised since they were last cleared
+ * @param alarmRevision rises when they are cleared, and when one is raised that was not
  * @param openRecords EXPECTs and locks, its own and its children's
  */
 public record Condition(
@@ -18,6 +22,9 @@ public record Condition(
     Instant booksAt,
     Stage stage,
     boolean draining,
+    long drainRevision,
+    Map<String, Long> alarms,
+    long alarmRevision,
     int openInstructions,
     int openRecords,
     List<LinkCondition> links) {
@@ -37,7 +44,8 @@ public record Condition(
   /**
    * One link. Positions count messages since it began.
    *
-   * @param suspended absent unless the neighbour is a child, as is {@code openRecords}
+   * @param suspended absent unless the neighbour is a child, as are the next two
+   * @param suspensionRevision rises each time that the child is suspended or resumed
    * @param gap absent until the neighbour has answered a ledger that is not serving, or a child has
    *     claimed to be ahead of one that is
    */
@@ -47,6 +55,7 @@ public record Condition(
       long acknowledged,
       long received,
       @Nullable Boolean suspended,
+      @Nullable Long suspensionRevision,
       @Nullable Integer openRecords,
       @Nullable Gap gap) {}
 

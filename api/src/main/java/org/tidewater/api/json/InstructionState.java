@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param held true from a hold on, though an attempt that already holds a lock may still settle
  * @param holdRevision while it is open: rises with each hold and release
  * @param priority as it is now; absent, as is {@code waiting}, once it has its outcome
+ * @param priorityRevision while it is open: rises with each change of priority
  * @param ticket for a trade's seller and a transfer's receiver
  * @param dueAt while it holds a lock, when it becomes overdue
  * @param event the number of its outcome, once it has one
@@ -22,6 +23,7 @@ public record InstructionState(
     boolean held,
     @Nullable Long holdRevision,
     @Nullable Integer priority,
+    @Nullable Long priorityRevision,
     @Nullable Waiting waiting,
     @Nullable Timeline timeline,
     @Nullable String ticket,

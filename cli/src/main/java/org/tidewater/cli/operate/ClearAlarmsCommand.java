@@ -2,6 +2,7 @@ package org.tidewater.cli.operate;
 
 import java.util.Set;
 import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.Done;
 import org.tidewater.cli.client.LedgerCommand;
 import picocli.CommandLine.Command;
 
@@ -14,9 +15,9 @@ import picocli.CommandLine.Command;
 public final class ClearAlarmsCommand extends LedgerCommand {
   @Override
   protected boolean run(LedgerClient client) {
-    Set<String> raised = client.status(false).join().alarms().keySet();
+    Set<String> raised = client.operator().clearAlarms().join();
     print(
-        client.clearAlarms().join(),
+        new Done(true),
         raised.isEmpty() ? "no alarm was raised" : "cleared " + String.join(", ", raised));
     return true;
   }

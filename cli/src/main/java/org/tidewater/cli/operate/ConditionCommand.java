@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "condition",
     description = {
-      "Shows a ledger's links, and what a restored ledger is missing.",
+      "Shows a ledger's links and alarms, and what a restored ledger is missing.",
       "Exits 0 if it serves. Needs an operator's credential."
     })
 public final class ConditionCommand extends LedgerCommand {
@@ -54,7 +54,7 @@ public final class ConditionCommand extends LedgerCommand {
               Long.toString(link.acknowledged()),
               Long.toString(link.received())));
     }
-    print(now, Lines.table(rows, 2) + "\n" + verdict(now));
+    print(now, Lines.table(rows, 2) + "\n" + verdict(now) + alarms(now));
     return now.stage() == Condition.Stage.SERVING;
   }
 
@@ -90,6 +90,17 @@ public final class ConditionCommand extends LedgerCommand {
               " is frozen: its books are from %s, and it has lost messages since. Only a later disk or backup can bring it back; see docs/runbooks/restore.md"
                   .formatted(now.booksAt());
         };
+  }
+
+  private static String alarms(Condition now) {
+    if (now.alarms().isEmpty()) {
+      return "";
+    }
+    return "\nalarms: "
+        + String.join(", ", now.alarms().keySet())
+        + (now.alarms().containsKey("restored")
+            ? "\nIt was restored from a backup: changes since then that no neighbour saw are lost, instructions that were open were put on hold, and issued credentials were revoked; see docs/runbooks/restore.md"
+            : "");
   }
 
   private static String silent(Condition now) {

@@ -118,6 +118,10 @@ class ConsoleTest {
     browser.eventually(() ->
         assertThat(live.client(ALDER).desk().of("control").lookUp("a-funded").join().priority())
             .isEqualTo(7));
+    browser.press(Keys.ARROW_UP, Keys.ARROW_UP);
+    browser.eventually(() ->
+        assertThat(live.client(ALDER).desk().of("control").lookUp("a-funded").join().priority())
+            .isEqualTo(5));
     browser.press(Keys.ESCAPE);
     assertThat(browser.focus().getText()).isEqualTo("a-funded");
 

@@ -178,7 +178,7 @@ class WriteSamples {
       save(ledger + "/api/credentials.json", client.credentials().list());
       live.succeed("backup --ledger " + ledger + " --to", path(ledger + "/backup.twb"));
       // A log records how far it is committed only with its next entry.
-      client.clearAlarms().join();
+      client.operator().clearAlarms().join();
       leaders.put(ledger, live.network().leader(new LedgerName(ledger)).orElseThrow());
     }
     String cursor = live.client(ALDER).desk().open(InstructionFilter.ALL, null, 1).join().next();

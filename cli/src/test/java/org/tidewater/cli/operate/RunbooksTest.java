@@ -202,7 +202,8 @@ class RunbooksTest {
         .contains("confirmed their links: harbor-custody");
     assertServesNothing();
 
-    assertThat(follow("restore", "Hear from the neighbours")).contains("alder is draining");
+    assertThat(follow("restore", "Hear from the neighbours"))
+        .contains("alder is draining", "alarms: restored", "restored from a backup");
     assertThat(live.client(ALDER).credentials().list().join().credentials())
         .allMatch(issued -> issued.revokedAt() != null)
         .hasSize(1);

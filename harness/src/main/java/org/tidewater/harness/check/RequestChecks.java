@@ -130,7 +130,7 @@ record RequestChecks(Facts facts, Verdict verdict) {
   private boolean explains(Request request, ErrorCode code) {
     if (request instanceof Controlled control) {
       // Only a hold that was given up on can land between a release's look-up and its write.
-      return code == ErrorCode.HOLD_CONFLICT
+      return code == ErrorCode.REVISION_CONFLICT
           && control.change() == Change.RELEASE
           && facts.find(control.call().ledger(), control.reference()).stream()
               .flatMap(operation -> operation.calls(Change.HOLD))

@@ -189,7 +189,8 @@ class CheckerTest {
   void onlyAnEarlierUnansweredHoldExplainsAConflictAndOnlyOfARelease(
       ErrorCode holdsError, double heldAt, Change refused, boolean explained) {
     story.add(new Controlled(failed("birch", heldAt, holdsError), "buy", Change.HOLD, null));
-    story.add(new Controlled(failed("birch", 16, ErrorCode.HOLD_CONFLICT), "buy", refused, null));
+    story.add(
+        new Controlled(failed("birch", 16, ErrorCode.REVISION_CONFLICT), "buy", refused, null));
     assertThat(judge().broken().contains(Rule.ERRORS_HAVE_CAUSE)).isEqualTo(!explained);
   }
 

@@ -200,6 +200,7 @@ final class Story {
             null,
             null,
             null,
+            null,
             "t3",
             null,
             event,

@@ -42,11 +42,13 @@ public sealed interface Command {
    * An operator stops new work, or lets it in again.
    *
    * @param child whom to suspend, or null to drain the whole ledger
+   * @param revision of that suspension or of the drain, as the sender last saw it
    */
-  record Restrict(@Nullable LedgerName child, boolean closed) implements Request {}
+  record Restrict(@Nullable LedgerName child, boolean closed, Revision revision)
+      implements Request {}
 
   /** An operator clears the ledger's alarms, which also ends a freeze. */
-  record ClearAlarms() implements Request {}
+  record ClearAlarms(Revision revision) implements Request {}
 
   /**
    * Messages from a neighbour. Those already applied are skipped, and a gap drops them all.

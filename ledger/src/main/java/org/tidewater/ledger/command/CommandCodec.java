@@ -23,7 +23,7 @@ public final class CommandCodec {
       }
       case Control control -> DeskCodec.write(control, out.writeByte(3));
       case Access access -> DeskCodec.write(access, out.writeByte(50));
-      case Command.ClearAlarms _ -> out.writeByte(4);
+      case Command.ClearAlarms clear -> clear.revision().write(out.writeByte(4));
       case Command.Deliver deliver -> {
         deliver.from().write(out.writeByte(5));
         out.writeLong(deliver.firstPosition()).writeList(deliver.messages(), MessageCodec::write);
@@ -35,10 +35,10 @@ public final class CommandCodec {
       }
       case Command.Admit admit -> admit.child().write(out.writeByte(20));
       case Command.Tick _ -> out.writeByte(7);
-      case Command.Restrict restrict ->
-          out.writeByte(30)
-              .writeNullable(restrict.child(), LedgerName::write)
-              .writeBoolean(restrict.closed());
+      case Command.Restrict restrict -> {
+        out.writeByte(30).writeNullable(restrict.child(), LedgerName::write);
+        restrict.revision().write(out.writeBoolean(restrict.closed()));
+      }
       case Command.Restored _ -> out.writeByte(31);
       case Command.Unheard unheard -> unheard.neighbour().write(out.writeByte(33));
       case Command.Compared comparison -> comparison.write(out.writeByte(32));
@@ -62,14 +62,16 @@ public final class CommandCodec {
               in.readNullable(Secret::read));
       case 3 -> DeskCodec.readControl(in);
       case 50 -> DeskCodec.readAccess(in);
-      case 4 -> new Command.ClearAlarms();
+      case 4 -> new Command.ClearAlarms(Revision.read(in));
       case 5 ->
           new Command.Deliver(
               LedgerName.read(in), in.readLong(), in.readList(MessageCodec::read), in.readLong());
       case 6 -> new Command.LinkState(LedgerName.read(in), in.readBoolean());
       case 7 -> new Command.Tick();
       case 20 -> new Command.Admit(Newcomer.read(in));
-      case 30 -> new Command.Restrict(in.readNullable(LedgerName::read), in.readBoolean());
+      case 30 ->
+          new Command.Restrict(
+              in.readNullable(LedgerName::read), in.readBoolean(), Revision.read(in));
       case 31 -> new Command.Restored();
       case 32 -> Command.Compared.read(in);
       case 33 -> new Command.Unheard(LedgerName.read(in));

@@ -11,18 +11,18 @@ public sealed interface Control extends Command.Request
   /**
    * Puts an instruction on hold, or releases it. An attempt that holds a lock runs to its end.
    *
-   * @param revision of its hold as the sender last saw it; at any other, this changes nothing
+   * @param revision of its hold, as the sender last saw it
    */
-  record Hold(ClientId client, Reference reference, boolean held, long revision)
+  record Hold(ClientId client, Reference reference, boolean held, Revision revision)
       implements Control {
-    public static final long ANY_REVISION = -1;
-
     public Hold(ClientId client, Reference reference, boolean held) {
-      this(client, reference, held, ANY_REVISION);
+      this(client, reference, held, Revision.ANY);
     }
   }
 
-  record Prioritise(ClientId client, Reference reference, int priority) implements Control {
+  /** {@code revision} is of its priority, as the sender last saw it. */
+  record Prioritise(ClientId client, Reference reference, int priority, Revision revision)
+      implements Control {
     public Prioritise {
       Order.Settle.checkPriority(priority);
     }

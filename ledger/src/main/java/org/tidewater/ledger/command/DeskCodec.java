@@ -13,9 +13,9 @@ final class DeskCodec {
     control.reference().write(out);
     switch (control) {
       case Command.Cancel _ -> out.writeByte(1);
-      case Control.Hold hold ->
-          out.writeByte(2).writeBoolean(hold.held()).writeLong(hold.revision());
-      case Control.Prioritise change -> out.writeByte(3).writeByte(change.priority());
+      case Control.Hold hold -> hold.revision().write(out.writeByte(2).writeBoolean(hold.held()));
+      case Control.Prioritise change ->
+          change.revision().write(out.writeByte(3).writeByte(change.priority()));
     }
   }
 
@@ -24,8 +24,8 @@ final class DeskCodec {
     Reference reference = Reference.read(in);
     return switch (in.readByte()) {
       case 1 -> new Command.Cancel(client, reference);
-      case 2 -> new Control.Hold(client, reference, in.readBoolean(), in.readLong());
-      case 3 -> new Control.Prioritise(client, reference, in.readByte());
+      case 2 -> new Control.Hold(client, reference, in.readBoolean(), Revision.read(in));
+      case 3 -> new Control.Prioritise(client, reference, in.readByte(), Revision.read(in));
       default -> throw new MalformedException("no such change to an instruction");
     };
   }

@@ -36,8 +36,7 @@ public enum Refusal {
   OUTSIDE_SUBTREE("the account is outside this credential's sub-tree"),
   HELD_FROM_ABOVE(
       "a credential with a wider sub-tree put it on hold, and only one as wide releases it"),
-  HOLD_CONFLICT(
-      "another hold or release has come since; look the instruction up, and decide again"),
+  REVISION_CONFLICT("another change has come since; look at how things stand, and decide again"),
   UNKNOWN_CREDENTIAL("no issued credential has this name"),
   CREDENTIAL_CONFLICT("this is in use for a different credential"),
   CLIENT_CONFLICT("this client has another sub-tree, and a client's sub-tree never changes"),

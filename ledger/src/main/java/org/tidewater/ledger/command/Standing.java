@@ -4,9 +4,9 @@ package org.tidewater.ledger.command;
  * What an open instruction waits for, and its controls as they are now.
  *
  * @param held true from the hold on, though an attempt that already holds a lock may still settle
- * @param holdRevision rises with each hold and release
  */
-public record Standing(Cause cause, boolean held, long holdRevision, int priority) {
+public record Standing(
+    Cause cause, boolean held, Revision holdRevision, int priority, Revision priorityRevision) {
   /** Only this side's reasons have names. Why the other side is late is not known here. */
   public enum Cause {
     OWN_SECURITIES,

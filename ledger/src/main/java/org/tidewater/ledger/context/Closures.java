@@ -1,46 +1,73 @@
 package org.tidewater.ledger.context;
 
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /** Where an operator has stopped new work: from some children, or from all children and clients. */
 public final class Closures {
-  private final SortedSet<LedgerName> suspended = new TreeSet<>();
-  private boolean draining;
+  /** One child's suspension, or the drain. */
+  public record Closure(boolean closed, Revision revision) {
+    private static final Closure NEVER_CLOSED = new Closure(false, Revision.FIRST);
+
+    private void write(ByteWriter out) {
+      revision.write(out.writeBoolean(closed));
+    }
+
+    private static Closure read(ByteReader in) {
+      return new Closure(in.readBoolean(), Revision.read(in));
+    }
+  }
+
+  /** A child that is resumed stays here, for its revision. */
+  private final Map<LedgerName, Closure> suspensions = new TreeMap<>();
+
+  private Closure drain = Closure.NEVER_CLOSED;
+
+  /** A child's suspension or, given null, the drain. */
+  public Closure of(@Nullable LedgerName child) {
+    return child == null ? drain : suspensions.getOrDefault(child, Closure.NEVER_CLOSED);
+  }
 
   public boolean isDraining() {
-    return draining;
+    return drain.closed();
   }
 
   public boolean isSuspended(LedgerName child) {
-    return suspended.contains(child);
+    return of(child).closed();
   }
 
   public boolean shutsOut(LedgerName child) {
-    return draining || isSuspended(child);
+    return isDraining() || isSuspended(child);
   }
 
-  public void setDraining(boolean draining) {
-    this.draining = draining;
-  }
-
-  public void setSuspended(LedgerName child, boolean wanted) {
-    if (wanted) {
-      suspended.add(child);
+  public void set(@Nullable LedgerName child, boolean closed) {
+    Closure next = new Closure(closed, of(child).revision().next());
+    if (child == null) {
+      drain = next;
     } else {
-      suspended.remove(child);
+      suspensions.put(child, next);
     }
   }
 
   void write(ByteWriter out) {
-    out.writeBoolean(draining).writeList(suspended, LedgerName::write);
+    drain.write(out);
+    out.writeList(
+        suspensions.entrySet(),
+        (entry, to) -> {
+          entry.getKey().write(to);
+          entry.getValue().write(to);
+        });
   }
 
   void restore(ByteReader in) {
-    draining = in.readBoolean();
-    suspended.addAll(in.readList(LedgerName::read));
+    drain = Closure.read(in);
+    for (int left = in.readCount(); left > 0; left--) {
+      suspensions.put(LedgerName.read(in), Closure.read(in));
+    }
   }
 }

@@ -4,6 +4,9 @@ import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Queue;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.view.Alarm;
@@ -19,6 +22,7 @@ public final class Context {
   private final Map<Alarm, Long> alarms = new EnumMap<>(Alarm.class);
   private final Queue<Runnable> errands = new ArrayDeque<>();
   private final Closures closures = new Closures();
+  private Revision alarmRevision = Revision.FIRST;
   private long nowMillis;
   private long messagePosition;
 
@@ -78,15 +82,29 @@ public final class Context {
   }
 
   public void raise(Alarm alarm) {
-    alarms.merge(alarm, 1L, Long::sum);
+    // Only a new kind counts, or a neighbour that kept misbehaving could stop every clearing.
+    if (alarms.merge(alarm, 1L, Long::sum) == 1) {
+      alarmRevision = alarmRevision.next();
+    }
   }
 
   public Map<Alarm, Long> alarms() {
     return new EnumMap<>(alarms);
   }
 
-  public void clearAlarms() {
-    alarms.clear();
+  public Revision alarmRevision() {
+    return alarmRevision;
+  }
+
+  public Result clearAlarms(Revision seen) {
+    return alarmRevision.guard(
+        seen,
+        alarms.isEmpty(),
+        Field.ALARM_REVISION,
+        () -> {
+          alarms.clear();
+          alarmRevision = alarmRevision.next();
+        });
   }
 
   public void setAwaitingParent(boolean awaitingParent) {
@@ -100,6 +118,7 @@ public final class Context {
 
   public void write(ByteWriter out) {
     closures.write(out.writeLong(nowMillis));
+    alarmRevision.write(out);
     out.writeList(
         alarms.entrySet(), (alarm, to) -> to.writeEnum(alarm.getKey()).writeLong(alarm.getValue()));
   }
@@ -107,6 +126,7 @@ public final class Context {
   public void restore(ByteReader in) {
     nowMillis = in.readLong();
     closures.restore(in);
+    alarmRevision = Revision.read(in);
     for (int left = in.readCount(); left > 0; left--) {
       alarms.put(in.readEnum(ALARMS), in.readLong());
     }

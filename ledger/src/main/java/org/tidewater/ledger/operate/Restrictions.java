@@ -1,10 +1,12 @@
 package org.tidewater.ledger.operate;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
@@ -27,24 +29,30 @@ public final class Restrictions {
 
   public Result change(Command.Restrict request) {
     LedgerName child = request.child();
-    if (child == null) {
-      context.closures().setDraining(request.closed());
-    } else if (links.find(child) == null || context.config().trusts(child)) {
+    if (child != null && (links.find(child) == null || context.config().trusts(child))) {
       return new Result.Refused(Refusal.NOT_A_CHILD, Field.CHILD);
-    } else {
-      context.closures().setSuspended(child, request.closed());
-      if (!request.closed()) {
-        recovery.endDispute(child);
-      }
     }
-    if (request.closed()) {
+    Closures.Closure now = context.closures().of(child);
+    boolean endsDispute = child != null && !request.closed() && recovery.comparison(child) != null;
+    return now.revision()
+        .guard(
+            request.revision(),
+            now.closed() == request.closed() && !endsDispute,
+            child == null ? Field.DRAIN_REVISION : Field.SUSPENSION_REVISION,
+            () -> set(child, request.closed()));
+  }
+
+  private void set(@Nullable LedgerName child, boolean closed) {
+    context.closures().set(child, closed);
+    if (closed) {
       // An EXPECT that stayed would draw attempts, and lock the other party's leg for nothing.
       for (Link link : links.all()) {
         if (child == null || child.equals(link.neighbour())) {
           withdrawExpects.accept(link.neighbour());
         }
       }
+    } else if (child != null) {
+      recovery.endDispute(child);
     }
-    return Result.DONE;
   }
 }

@@ -86,10 +86,7 @@ public final class Desk {
                 requireNonNull(credentials.find(signed.signer())).grant().subtree());
       }
       case Command.Restrict restrict -> restrictions.change(restrict);
-      case Command.ClearAlarms _ -> {
-        context.clearAlarms();
-        yield Result.DONE;
-      }
+      case Command.ClearAlarms clear -> context.clearAlarms(clear.revision());
     };
   }
 
@@ -205,16 +202,17 @@ public final class Desk {
   private Result control(Control request, Subtree sender) {
     Party party = parties.find(request.client(), request.reference());
     if (party != null) {
-      switch (request) {
-        case Command.Cancel _ -> party.cancel();
-        case Control.Prioritise change -> party.prioritise(change.priority());
-        case Control.Hold change -> {
-          Result.Refused refused = party.hold().check(change, sender);
-          if (refused != null) {
-            return refused;
-          }
-          party.setHold(party.hold().after(change, sender));
-        }
+      Result result =
+          switch (request) {
+            case Command.Cancel _ -> {
+              party.cancel();
+              yield Result.DONE;
+            }
+            case Control.Prioritise change -> party.prioritise(change);
+            case Control.Hold change -> party.hold().change(change, sender, party::setHold);
+          };
+      if (result instanceof Result.Refused) {
+        return result;
       }
       context.runErrands();
     }

@@ -6,7 +6,11 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.Stake;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Timeline;
@@ -44,6 +48,7 @@ final class Party implements Holder.Owner {
   private boolean cancelRequested;
   private HoldState hold = HoldState.NEVER_HELD;
   private int priority;
+  private Revision priorityRevision = Revision.FIRST;
 
   /**
    * Its ticket was taken by a client that its own may not know of. It waits as it would at any
@@ -279,7 +284,16 @@ final class Party implements Holder.Owner {
     advance();
   }
 
-  void prioritise(int next) {
+  Result prioritise(Control.Prioritise change) {
+    return priorityRevision.guard(
+        change.revision(),
+        change.priority() == priority,
+        Field.PRIORITY_REVISION,
+        () -> setPriority(change.priority()));
+  }
+
+  private void setPriority(int next) {
+    priorityRevision = priorityRevision.next();
     if (next != priority) {
       parties.room().leave(number());
       priority = next;
@@ -300,7 +314,12 @@ final class Party implements Holder.Owner {
   Instruction view() {
     Status status = status();
     Standing standing =
-        new Standing(parties.cause(brief, status), hold.isHeld(), hold.revision(), priority);
+        new Standing(
+            parties.cause(brief, status),
+            hold.isHeld(),
+            hold.revision(),
+            priority,
+            priorityRevision);
     return new Instruction(
         brief.reference(),
         brief.order(),
@@ -374,6 +393,7 @@ final class Party implements Holder.Owner {
 
     hold.write(out);
     timeline.write(out.writeBoolean(shadowed).writeByte(priority));
+    priorityRevision.write(out);
   }
 
   void restore(ByteReader in) {
@@ -392,5 +412,6 @@ final class Party implements Holder.Owner {
     shadowed = in.readBoolean();
     priority = in.readByte();
     timeline = Timeline.read(in);
+    priorityRevision = Revision.read(in);
   }
 }

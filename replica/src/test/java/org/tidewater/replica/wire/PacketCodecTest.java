@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.protocol.message.Message;
@@ -30,7 +31,7 @@ class PacketCodecTest {
 
   static List<Envelope> oneOfEach() {
     Position position = new Position(2, 3);
-    Requests requests = Requests.of(List.of(new Command.ClearAlarms()));
+    Requests requests = Requests.of(List.of(new Command.ClearAlarms(Revision.ANY)));
     Run run = new Run(position, List.of(new Entry(2, 4, new byte[] {5})));
     Stream<Frame> peers =
         Stream.of(

@@ -9,6 +9,8 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.Locks;
@@ -29,7 +31,7 @@ final class DeskEndpoints {
   }
 
   static void hold(Request request, boolean held, Reply reply) {
-    long revision = request.number("hold_revision", 0, Long.MAX_VALUE, Control.Hold.ANY_REVISION);
+    Revision revision = request.revision(Field.HOLD_REVISION);
     Write.submit(
         request.caller(),
         new Control.Hold(request.client(), request.reference(), held, revision),
@@ -38,11 +40,13 @@ final class DeskEndpoints {
 
   static void prioritise(Request request, ByteBuf body, Reply reply) {
     PriorityChange change = Documents.read(PriorityChange.class, body);
+    Revision revision = request.revision(Field.PRIORITY_REVISION);
     Control command =
         Fields.required(
             "priority",
             change.priority(),
-            priority -> new Control.Prioritise(request.client(), request.reference(), priority));
+            priority ->
+                new Control.Prioritise(request.client(), request.reference(), priority, revision));
     Write.submit(request.caller(), command, reply);
   }
 

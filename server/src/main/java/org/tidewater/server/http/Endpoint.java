@@ -139,7 +139,12 @@ enum Endpoint {
 
   List<String> parameters() {
     return switch (this) {
-      case LOOK_UP, CANCEL, PRIORITISE -> List.of("client");
+      case LOOK_UP, CANCEL -> List.of("client");
+      case PRIORITISE -> List.of("client", "priority_revision");
+      case SUSPEND -> List.of("suspension_revision");
+      case DRAIN -> List.of("drain_revision");
+      case RESUME -> List.of("suspension_revision", "drain_revision");
+      case CLEAR_ALARMS -> List.of("alarm_revision");
       case HOLD, RELEASE -> List.of("client", "hold_revision");
       case OPEN_INSTRUCTIONS ->
           List.of("status", "account", "asset", "side", "client", "cursor", "limit");
@@ -154,7 +159,7 @@ enum Endpoint {
       case HOLDINGS -> List.of("account", "cursor", "limit");
       case ALIAS -> List.of("account");
       case STATEMENT -> List.of("account", "asset", "from", "to", "format", "consistency");
-      case AUDIT -> List.of("consistency");
+      case AUDIT, CONDITION -> List.of("consistency");
       case STATUS -> List.of("hash");
       default -> List.of();
     };

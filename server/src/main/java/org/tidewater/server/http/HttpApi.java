@@ -15,7 +15,6 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Function;
-import org.tidewater.ledger.command.Command;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
 
@@ -107,13 +106,13 @@ public final class HttpApi {
       case CREDENTIALS -> CredentialEndpoints.list(caller, reply);
       case ISSUE_CREDENTIAL -> CredentialEndpoints.issue(caller, body, reply);
       case REVOKE_CREDENTIAL -> CredentialEndpoints.revoke(caller, body, reply);
-      case CONDITION -> procedures.condition(caller, reply);
+      case CONDITION -> procedures.condition(request, reply);
       case BACKUP -> ProcedureEndpoints.backUp(caller, reply);
       case HAND_OVER -> ProcedureEndpoints.handOver(caller, body, reply);
-      case SUSPEND -> ProcedureEndpoints.suspend(caller, body, reply);
-      case DRAIN -> ProcedureEndpoints.drain(caller, reply);
-      case RESUME -> ProcedureEndpoints.resume(caller, body, reply);
-      case CLEAR_ALARMS -> Write.submit(caller, new Command.ClearAlarms(), reply);
+      case SUSPEND -> ProcedureEndpoints.suspend(request, body, reply);
+      case DRAIN -> ProcedureEndpoints.drain(request, reply);
+      case RESUME -> ProcedureEndpoints.resume(request, body, reply);
+      case CLEAR_ALARMS -> ProcedureEndpoints.clearAlarms(request, reply);
       case UPLOAD -> throw new IllegalStateException("an upload has a body of its own");
       case ADVICE -> IsoReads.advice(request, reply);
       case CONFIRMATION -> IsoReads.confirmation(request, reply);

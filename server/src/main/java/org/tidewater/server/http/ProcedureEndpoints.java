@@ -4,9 +4,13 @@ import io.netty.buffer.ByteBuf;
 import java.time.Instant;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.Done;
+import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Procedure;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.translate.Conditions;
 import org.tidewater.server.translate.Documents;
@@ -17,8 +21,13 @@ final class ProcedureEndpoints {
 
   private final Instant startedAt = Instant.now();
 
-  void condition(Caller caller, Reply reply) {
-    reply.ok(Conditions.of(caller.replica().inspect(), startedAt));
+  /** Unless it is to be fresh, it is answered even while the ledger serves nothing else. */
+  void condition(Request request, Reply reply) {
+    if (request.choice("consistency", Consistency.values()) == Consistency.FRESH) {
+      Reads.fresh(request.caller(), ledger -> Conditions.of(ledger, startedAt), reply, reply::ok);
+    } else {
+      reply.ok(Conditions.of(request.caller().replica().inspect(), startedAt));
+    }
   }
 
   static void handOver(Caller caller, ByteBuf body, Reply reply) {
@@ -43,18 +52,32 @@ final class ProcedureEndpoints {
                 new Download(caller, reply, Download.BINARY, fileName).send(backup::writeTo)));
   }
 
-  static void suspend(Caller caller, ByteBuf body, Reply reply) {
-    LedgerName child = Fields.required("child", child(body), LedgerName::new);
-    Write.submit(caller, new Command.Restrict(child, true), reply);
+  static void suspend(Request request, ByteBuf body, Reply reply) {
+    restrict(request, Fields.required("child", child(body), LedgerName::new), true, reply);
   }
 
-  static void drain(Caller caller, Reply reply) {
-    Write.submit(caller, new Command.Restrict(null, true), reply);
+  static void drain(Request request, Reply reply) {
+    restrict(request, null, true, reply);
   }
 
-  static void resume(Caller caller, ByteBuf body, Reply reply) {
-    LedgerName child = Fields.optional("child", child(body), LedgerName::new);
-    Write.submit(caller, new Command.Restrict(child, false), reply);
+  static void resume(Request request, ByteBuf body, Reply reply) {
+    restrict(request, Fields.optional("child", child(body), LedgerName::new), false, reply);
+  }
+
+  static void clearAlarms(Request request, Reply reply) {
+    Write.submit(
+        request.caller(), new Command.ClearAlarms(request.revision(Field.ALARM_REVISION)), reply);
+  }
+
+  private static void restrict(
+      Request request, @Nullable LedgerName child, boolean closed, Reply reply) {
+    Field own = child == null ? Field.DRAIN_REVISION : Field.SUSPENSION_REVISION;
+    Field other = child == null ? Field.SUSPENSION_REVISION : Field.DRAIN_REVISION;
+    if (!request.revision(other).equals(Revision.ANY)) {
+      throw Fields.invalid(Json.name(other), "this request takes " + Json.name(own) + " instead");
+    }
+    Write.submit(
+        request.caller(), new Command.Restrict(child, closed, request.revision(own)), reply);
   }
 
   private static @Nullable String child(ByteBuf body) {

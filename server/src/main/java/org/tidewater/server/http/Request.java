@@ -15,7 +15,9 @@ import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.server.translate.Documents;
 import org.tidewater.server.translate.Fields;
 
@@ -70,6 +72,11 @@ record Request(
   long number(String name, long least, long most, long otherwise) {
     return Objects.requireNonNullElse(
         parameter(name, text -> parseNumber(text, least, most)), otherwise);
+  }
+
+  /** The revision that the sender last saw, if it names one. */
+  Revision revision(Field field) {
+    return new Revision(number(Json.name(field), 0, Long.MAX_VALUE, Revision.ANY.number()));
   }
 
   <E extends Enum<E>> @Nullable E choice(String name, E[] constants) {

@@ -29,6 +29,9 @@ public final class Conditions {
           case BEHIND -> Condition.Stage.BEHIND;
         },
         ledger.closures().isDraining(),
+        ledger.closures().of(null).revision().number(),
+        LedgerViews.alarms(health),
+        ledger.alarmRevision().number(),
         health.openInstructions(),
         health.expects() + health.locks(),
         ledger.links().all().stream().map(link -> link(ledger, link)).toList());
@@ -44,6 +47,7 @@ public final class Conditions {
         link.acknowledged(),
         link.received(),
         child ? ledger.closures().isSuspended(neighbour) : null,
+        child ? ledger.closures().of(neighbour).revision().number() : null,
         child ? ledger.recordsOf(neighbour) : null,
         gap(ledger.recovery(), neighbour));
   }

@@ -34,8 +34,6 @@ public final class LedgerViews {
 
   public static LedgerStatus status(
       ReplicaStatus replica, Health health, long lastEvent, @Nullable String stateHash) {
-    Map<String, Long> alarms = new TreeMap<>();
-    health.alarms().forEach((alarm, count) -> alarms.put(Json.name(alarm), count));
     return new LedgerStatus(
         replica.ledger().value(),
         replica.replica(),
@@ -46,7 +44,7 @@ public final class LedgerViews {
         replica.backlog(),
         lastEvent,
         health.isFrozen(),
-        alarms,
+        alarms(health),
         health.stalledLinks().stream().map(LedgerName::value).toList(),
         new LedgerStatus.Work(
             health.accounts(),
@@ -63,6 +61,12 @@ public final class LedgerViews {
             health.attempts().opened(),
             health.attempts().lapsed()),
         stateHash);
+  }
+
+  static Map<String, Long> alarms(Health health) {
+    Map<String, Long> alarms = new TreeMap<>();
+    health.alarms().forEach((alarm, count) -> alarms.put(Json.name(alarm), count));
+    return alarms;
   }
 
   private static LedgerStatus.Phase phase(ReplicaStatus.Phase phase) {

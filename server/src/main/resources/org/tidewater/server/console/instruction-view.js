@@ -18,6 +18,8 @@ export class InstructionView {
   #problem = el('p', { class: 'problem', role: 'alert', hidden: true });
   #timeline = el('div', {});
   #message = el('div', { class: 'actions' });
+  #priorityRevision = 0;
+  #prioritising = Promise.resolve();
   /** Drawn apart, so that a ticking clock does not close a menu or drop a selection. */
   parts = [this.#heading, this.#terms, this.#actions, this.#problem, this.#ticket, this.#timeline, this.#message];
 
@@ -41,6 +43,7 @@ export class InstructionView {
   }
 
   draw(state) {
+    this.#notePriority(state);
     redraw(this.#heading, el('div', { class: 'title' }, el('h2', {}, quoted(state.reference)), badge(state.status)), waiting(state));
     redraw(this.#terms, terms(state));
     redraw(this.#actions, this.#session.mayTrade && !state.finished_at && this.#buttons(state));
@@ -59,18 +62,27 @@ export class InstructionView {
 
   #buttons({ held, hold_revision: revision, priority, cancel_requested: cancelling }) {
     const cancel = () => confirm(`Cancel ${this.#reference}? This cannot be undone.`) && this.#act('cancel');
-    const change = ({ target }) => this.#act('priority', { priority: Number(target.value) });
+    const change = ({ target }) => this.#prioritise(Number(target.value));
     return [
-      el('button', { 'data-key': 'hold', 'data-revision': revision, click: () => this.#act(held ? 'release' : 'hold', undefined, revision) }, held ? 'Release' : 'Hold'),
+      el('button', { 'data-key': 'hold', 'data-revision': revision, click: () => this.#act(held ? 'release' : 'hold', { hold_revision: revision }) }, held ? 'Release' : 'Hold'),
       el('label', {}, 'Priority', el('select', { 'data-key': 'priority', change },
         PRIORITIES.map((level) => el('option', { selected: level === (priority ?? 0) }, String(level))))),
       el('button', { class: 'danger', 'data-key': 'cancel', disabled: cancelling, click: cancel }, cancelling ? 'Cancel requested' : 'Cancel'),
     ];
   }
 
-  async #act(action, document, revision) {
+  /** Arrow keys change it several times in a row, so each waits for the revision that the last one made. */
+  #prioritise(priority) {
+    this.#prioritising = this.#prioritising.then(() => this.#act('priority', { priority_revision: this.#priorityRevision }, { priority }));
+  }
+
+  #notePriority({ priority_revision: revision = 0 }) {
+    this.#priorityRevision = Math.max(this.#priorityRevision, revision);
+  }
+
+  async #act(action, revision, document) {
     try {
-      await this.#session.ledger.post(`${instructionPath(this.#reference)}/${action}`, { client: this.#clients[0], hold_revision: revision }, document);
+      this.#notePriority(await this.#session.ledger.post(`${instructionPath(this.#reference)}/${action}`, { client: this.#clients[0], ...revision }, document));
       say(this.#problem, null);
     } catch (error) {
       say(this.#problem, error.message);

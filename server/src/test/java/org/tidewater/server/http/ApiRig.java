@@ -18,12 +18,15 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.ClientId;
@@ -113,6 +116,10 @@ final class ApiRig implements AutoCloseable {
       request.header("Authorization", "Bearer " + token);
     }
     return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  static ErrorCode code(CompletableFuture<?> failing) {
+    return failing.handle((_, failure) -> ApiException.errorOf(failure).code()).join();
   }
 
   ClientProfile reserveProfile(String token) {

@@ -3,11 +3,11 @@ package org.tidewater.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tidewater.server.http.ApiRig.code;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -27,11 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.client.BalanceRequest;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
-import org.tidewater.api.client.DeskClient;
 import org.tidewater.api.client.LedgerClient;
-import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
-import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.MoveRequest;
@@ -41,9 +38,6 @@ import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.Field;
-import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.replica.answer.Failure;
@@ -107,55 +101,6 @@ class ClientFailoverTest {
 
     assertThat(code(client.move(MoveRequest.of("m", "a", "b", SHARES, 1))))
         .isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aLateCopyOfAHoldOrReleaseUndoesNothing(boolean heldAtLast) {
-    Instant deadline = Instant.now().plusSeconds(600);
-    client
-        .instruct(
-            InstructionRequest.receive("in", deadline).leg(SHARES, 1, "a").hold(heldAtLast).build())
-        .join();
-    rig.replicas.getFirst().delaying = true;
-    DeskClient desk = client.desk();
-
-    assertThat((heldAtLast ? desk.release("in") : desk.hold("in")).join().held())
-        .isEqualTo(!heldAtLast);
-    (heldAtLast ? desk.hold("in") : desk.release("in")).join();
-
-    assertThat(rig.replicas.getFirst().deliverDelayed())
-        .containsExactly(new Result.Refused(Refusal.HOLD_CONFLICT, Field.HOLD_REVISION));
-    assertThat(desk.lookUp("in").join().held()).isEqualTo(heldAtLast);
-  }
-
-  @Test
-  void aHoldThatChangesNothingStillShutsOutAnEarlierRelease() {
-    Instant deadline = Instant.now().plusSeconds(600);
-    client
-        .instruct(InstructionRequest.receive("in", deadline).leg(SHARES, 1, "a").hold(true).build())
-        .join();
-    rig.replicas.get(1).delaying = true;
-
-    assertThat(
-            code(client(ClientOptions.DEFAULT.pinnedTo(1).withoutRetries()).desk().release("in")))
-        .isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
-    client.desk().hold("in").join();
-
-    assertThat(rig.replicas.get(1).deliverDelayed()).hasSize(1);
-    assertThat(client.lookUp("in").join().held()).isTrue();
-  }
-
-  @Test
-  void resendsAHoldWhoseAnswerWasLost() throws Exception {
-    Instant deadline = Instant.now().plusSeconds(600);
-    client.instruct(InstructionRequest.receive("in", deadline).leg(SHARES, 1, "a").build()).join();
-
-    for (int copy = 0; copy < 2; copy++) {
-      assertThat(
-              rig.send(ApiRig.OPERATOR, "POST", "instructions/in/hold?hold_revision=0", "").body())
-          .contains("\"held\":true,\"hold_revision\":1");
-    }
   }
 
   @Test
@@ -313,9 +258,5 @@ class ClientFailoverTest {
 
   private static SupplyRequest issue(long number) {
     return SupplyRequest.of("issue-" + number, "a", SHARES, 1);
-  }
-
-  private static ErrorCode code(CompletableFuture<?> failing) {
-    return failing.handle((_, failure) -> ApiException.errorOf(failure).code()).join();
   }
 }

@@ -15,6 +15,7 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.value.Deadline;
@@ -117,9 +118,12 @@ public final class Clients {
     control(party, new Control.Hold(History.client(party.ledger()), party.reference(), false));
   }
 
+  /** Once for a party. Each repeat then finds its revision overtaken, and must still succeed. */
   public void prioritise(Party party, int priority) {
     control(
-        party, new Control.Prioritise(History.client(party.ledger()), party.reference(), priority));
+        party,
+        new Control.Prioritise(
+            History.client(party.ledger()), party.reference(), priority, Revision.FIRST));
   }
 
   private void control(Party party, Control control) {

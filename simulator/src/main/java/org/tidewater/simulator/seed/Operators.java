@@ -1,10 +1,14 @@
 package org.tidewater.simulator.seed;
 
-import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.harness.topology.Topology;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.Replica;
@@ -12,6 +16,7 @@ import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.fault.FaultKind;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Violation.Promise;
 
 /** What a seeded run's operators do meanwhile: hand over, suspend children, and drain. */
 final class Operators {
@@ -20,7 +25,8 @@ final class Operators {
   private final Simulation simulation;
   private final Cluster cluster;
   private final Dice dice;
-  private final List<Closure> closures = new ArrayList<>();
+  private final Set<Closure> closures = new LinkedHashSet<>();
+  private final Set<Closure> ended = new HashSet<>();
 
   Operators(Simulation simulation, Dice dice) {
     this.simulation = simulation;
@@ -38,12 +44,17 @@ final class Operators {
     }
   }
 
-  /** A repeat of a closure may be logged after its end, so each is ended once more. */
-  void reopen() {
-    if (!closures.isEmpty()) {
-      simulation.runUntil("every request is answered", () -> simulation.history().openCalls() == 0);
-      simulation.runFor(Replica.TIMEOUT_MILLIS);
-      closures.forEach(closure -> restrict(closure, false));
+  /** A late copy of a closure may be logged after its end, and must not close it again. */
+  void awaitReopening() {
+    if (closures.isEmpty()) {
+      return;
+    }
+    simulation.runUntil("every closure has ended", () -> ended.size() == closures.size());
+    simulation.runFor(Replica.TIMEOUT_MILLIS);
+    for (Closure closure : closures) {
+      if (cluster.books(closure.ledger()).closures().of(closure.child()).closed()) {
+        throw Promise.CONTROL.broken(closure + " was ended, and is in force again");
+      }
     }
   }
 
@@ -65,18 +76,27 @@ final class Operators {
     List<LedgerName> children = topology.children(ledger, dice.pick(List.of(Tree.values())));
     boolean drain = children.isEmpty() || dice.percent(30);
     Closure closure = new Closure(ledger, drain ? null : dice.pick(children));
-    if (simulation.oracle().trust().protects(ledger)) {
-      closures.add(closure);
+    if (simulation.oracle().trust().protects(ledger) && closures.add(closure)) {
       simulation.faults().count(drain ? FaultKind.DRAIN : FaultKind.SUSPENSION);
-      restrict(closure, true);
-      after(dice.anyScale(5, 10_000), () -> restrict(closure, false));
+      long lastsMillis = dice.anyScale(5, 10_000);
+      Runnable end =
+          () -> restrict(closure, false, Revision.FIRST.next(), () -> ended.add(closure));
+      restrict(closure, true, Revision.FIRST, () -> after(lastsMillis, end));
     }
   }
 
-  private void restrict(Closure closure, boolean closed) {
+  /** {@code then} runs for each copy that succeeds, so the next step is often repeated too. */
+  private void restrict(Closure closure, boolean closed, Revision seen, Runnable then) {
     simulation
         .clients()
-        .submit(closure.ledger(), List.of(new Command.Restrict(closure.child(), closed)), _ -> {});
+        .submit(
+            closure.ledger(),
+            List.of(new Command.Restrict(closure.child(), closed, seen)),
+            results -> {
+              if (results.getFirst().equals(Result.DONE)) {
+                then.run();
+              }
+            });
   }
 
   private void after(long millis, Runnable action) {

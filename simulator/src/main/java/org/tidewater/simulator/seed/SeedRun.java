@@ -77,7 +77,7 @@ public final class SeedRun {
     simulation.runFor(unleashFaults(traffic));
     simulation.faults().healAll();
     simulation.runFor(CLOCK_MEMORY_MILLIS);
-    operators.reopen();
+    operators.awaitReopening();
     simulation.heal();
     if (minorityOnly) {
       traffic.sureDeals().forEach(this::demandSettled);

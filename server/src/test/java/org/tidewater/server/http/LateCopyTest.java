@@ -1,0 +1,216 @@
+package org.tidewater.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.server.http.ApiRig.code;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.api.client.ClientOptions;
+import org.tidewater.api.client.DeskClient;
+import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.client.OperatorClient;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.context.Closures;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.wire.ByteReader;
+
+/** A write that was given up on, and arrives after its sender has gone on to do the opposite. */
+@Timeout(120)
+class LateCopyTest {
+  private static final Asset SHARES = Asset.of(ApiRig.ISIN);
+
+  @TempDir Path folder;
+  private ApiRig rig;
+  private LedgerClient client;
+
+  @BeforeEach
+  void start() throws Exception {
+    rig = new ApiRig(folder, Limits.DEFAULT);
+    client = client(ClientOptions.DEFAULT);
+    client.open("a").join();
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLateCopyOfAHoldOrReleaseUndoesNothing(boolean heldAtLast) {
+    Instant deadline = Instant.now().plusSeconds(600);
+    client
+        .instruct(
+            InstructionRequest.receive("in", deadline).leg(SHARES, 1, "a").hold(heldAtLast).build())
+        .join();
+    rig.replicas.getFirst().delaying = true;
+    DeskClient desk = client.desk();
+
+    assertThat((heldAtLast ? desk.release("in") : desk.hold("in")).join().held())
+        .isEqualTo(!heldAtLast);
+    (heldAtLast ? desk.hold("in") : desk.release("in")).join();
+
+    assertThat(rig.replicas.getFirst().deliverDelayed())
+        .containsExactly(new Result.Refused(Refusal.REVISION_CONFLICT, Field.HOLD_REVISION));
+    assertThat(desk.lookUp("in").join().held()).isEqualTo(heldAtLast);
+  }
+
+  @Test
+  void aHoldThatChangesNothingStillShutsOutAnEarlierRelease() {
+    Instant deadline = Instant.now().plusSeconds(600);
+    client
+        .instruct(InstructionRequest.receive("in", deadline).leg(SHARES, 1, "a").hold(true).build())
+        .join();
+    rig.replicas.get(1).delaying = true;
+
+    assertThat(
+            code(client(ClientOptions.DEFAULT.pinnedTo(1).withoutRetries()).desk().release("in")))
+        .isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
+    client.desk().hold("in").join();
+
+    assertThat(rig.replicas.get(1).deliverDelayed()).hasSize(1);
+    assertThat(client.lookUp("in").join().held()).isTrue();
+  }
+
+  @Test
+  void resendsAHoldWhoseAnswerWasLost() throws Exception {
+    Instant deadline = Instant.now().plusSeconds(600);
+    client.instruct(InstructionRequest.receive("in", deadline).leg(SHARES, 1, "a").build()).join();
+
+    for (int copy = 0; copy < 2; copy++) {
+      assertThat(
+              rig.send(ApiRig.OPERATOR, "POST", "instructions/in/hold?hold_revision=0", "").body())
+          .contains("\"held\":true,\"hold_revision\":1");
+    }
+  }
+
+  @Test
+  void aLateChangeOfPriorityUndoesNothing() {
+    Instant deadline = Instant.now().plusSeconds(600);
+    client.instruct(InstructionRequest.receive("in", deadline).leg(SHARES, 1, "a").build()).join();
+    rig.replicas.getFirst().delaying = true;
+    client.desk().prioritise("in", 9).join();
+    client.desk().prioritise("in", 0).join();
+
+    assertLateCopyIsRefused(Field.PRIORITY_REVISION);
+    assertThat(client.lookUp("in").join().priority()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"child, true", "child, false", ", true", ", false"})
+  void aLateSuspendDrainOrResumeUndoesNothing(String child, boolean closedAtLast) {
+    restrict(child, closedAtLast);
+    rig.replicas.getFirst().delaying = true;
+    restrict(child, !closedAtLast);
+    restrict(child, closedAtLast);
+
+    assertLateCopyIsRefused(child == null ? Field.DRAIN_REVISION : Field.SUSPENSION_REVISION);
+    assertThat(rig.csd.closures().shutsOut(new LedgerName("child"))).isEqualTo(closedAtLast);
+  }
+
+  @Test
+  void aReplicaThatLagsStillGivesTheCurrentRevision() {
+    rig.replicas.getFirst().missed.add(new Command.Restrict(null, true, Revision.ANY));
+    client.operator().resume(null).join();
+
+    assertThat(client.operator().condition().join().draining()).isFalse();
+  }
+
+  @Test
+  void aLateClearingLeavesANewAlarmRaised() {
+    misbehave(1);
+    rig.replicas.getFirst().delaying = true;
+    assertThat(client.operator().clearAlarms().join()).containsExactly("neighbour_misbehaved");
+    misbehave(2);
+
+    assertLateCopyIsRefused(Field.ALARM_REVISION);
+    assertThat(client.operator().condition().join().alarms())
+        .containsOnlyKeys("neighbour_misbehaved");
+  }
+
+  @Test
+  void onlyANewKindOfAlarmStopsAClearing() throws Exception {
+    misbehave(1);
+    assertThat(post("alarms/clear?alarm_revision=0", "")).contains("revision_conflict");
+    misbehave(2);
+    assertThat(post("alarms/clear?alarm_revision=1", "")).doesNotContain("error");
+    assertThat(client.operator().condition().join().alarms()).isEmpty();
+  }
+
+  @Test
+  void eachClosureHasItsOwnRevisionAndARepeatSucceeds() throws Exception {
+    String child = "{\"child\": \"child\"}";
+    for (int copy = 0; copy < 2; copy++) {
+      assertThat(post("drain?drain_revision=0", "")).doesNotContain("error");
+      assertThat(post("suspend?suspension_revision=0", child)).doesNotContain("error");
+    }
+    assertThat(post("resume?drain_revision=1", child))
+        .contains("invalid_value", "takes suspension_revision");
+
+    Ledger restored = Ledger.restore(rig.csd.config(), rig.csd.snapshot(), rig.csd.shelf());
+    assertThat(
+            List.of(restored.closures().of(null), restored.closures().of(new LedgerName("child"))))
+        .containsOnly(new Closures.Closure(true, new Revision(1)));
+  }
+
+  @Test
+  void doesNotCallARevocationRefusedWhileACopyMayStillArrive() {
+    rig.replicas.getFirst().delaying = true;
+
+    assertThat(code(client.credentials().revoke("not-yet"))).isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
+  }
+
+  private void assertLateCopyIsRefused(Field field) {
+    assertThat(rig.replicas.getFirst().deliverDelayed())
+        .containsExactly(new Result.Refused(Refusal.REVISION_CONFLICT, field));
+  }
+
+  private void restrict(String child, boolean closed) {
+    OperatorClient operator = client.operator();
+    if (closed) {
+      (child == null ? operator.drain() : operator.suspend(child)).join();
+    } else {
+      operator.resume(child).join();
+    }
+  }
+
+  /** The child sends what only a parent may. */
+  private void misbehave(long position) {
+    Message gone =
+        new Message.Gone(Tree.SECURITIES, Secret.read(new ByteReader(new byte[32])).hash());
+    synchronized (rig.csd) {
+      rig.csd.apply(
+          System.currentTimeMillis(),
+          new Command.Deliver(new LedgerName("child"), position, List.of(gone), 0));
+    }
+  }
+
+  private String post(String path, String body) throws Exception {
+    return rig.send(ApiRig.OPERATOR, "POST", path, body).body();
+  }
+
+  private LedgerClient client(ClientOptions options) {
+    return rig.connector.client(rig.profile(), options);
+  }
+}
