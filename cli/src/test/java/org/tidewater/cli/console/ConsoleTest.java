@@ -208,6 +208,12 @@ class ConsoleTest {
     browser.click("#accounts", "Next ›");
     browser.sees("#accounts", "000200", "Page 2");
     assertThat(browser.count("#accounts tr")).isLessThan(250);
+    for (int shown = 0; shown < 2; shown++) { // The second time, no row changes.
+      browser.fill("#narrow", "account", "retail/north" + Keys.ENTER);
+      browser.sees("#accounts", "retail/north", "000000", "Page 1");
+    }
+    browser.click("#accounts", "Next ›");
+    browser.sees("#accounts", "000200", "Page 2");
     browser.fill("#narrow", "account", "retail/north/099999", "asset", "usd" + Keys.ENTER);
     browser.sees("#accounts", "retail/north/099999", "10,000.00");
     assertThat(browser.count("#accounts tbody tr")).isOne();

@@ -17,7 +17,7 @@ export class Accounts {
   #session;
   #top;
   #asset;
-  #open;
+  #open = new Map();
   #unabridged = new Set();
 
   constructor(session) {
@@ -35,7 +35,10 @@ export class Accounts {
   #narrow(account, asset) {
     this.#top = account || (this.#session.me.account ?? WHOLE_LEDGER);
     this.#asset = asset;
-    this.#open = new Map([[this.#top, new Pager()]]);
+    // Buttons that look the same are not redrawn, so they must still turn the pager that is in use.
+    const pager = this.#open.get(this.#top) ?? new Pager();
+    pager.reset();
+    this.#open = new Map([[this.#top, pager]]);
   }
 
   #load() {
