@@ -15,7 +15,8 @@ import picocli.CommandLine.Parameters;
 @Command(name = "package", description = "Writes the release archive, and prints its path.")
 public final class PackageCommand implements Callable<Integer> {
   private static final String LAUNCHER = "bin/tidewater";
-  private static final List<String> READING = List.of("README.md", "docs", "journal");
+  private static final List<String> READING =
+      List.of("README.md", "CHANGELOG.md", "docs", "journal");
 
   @Parameters(paramLabel = "DIR", description = "The folder to write it in.")
   Path folder = Path.of("");
