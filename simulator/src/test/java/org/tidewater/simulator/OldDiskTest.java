@@ -98,8 +98,8 @@ class OldDiskTest {
     witness = sim.leader(ROOT);
     forgetful = sim.followers(ROOT).subList(0, replicas / 2);
     List<Machine> behind = sim.followers(ROOT).subList(replicas / 2, replicas - 1);
-    List<Drive.Backup> backups =
-        forgetful.stream().map(machine -> machine.drive().backUp()).toList();
+    List<Drive.Moment> moments =
+        forgetful.stream().map(machine -> machine.drive().remember()).toList();
     Fault partition = Fault.allOf(behind.stream().map(faults::isolate).toList());
     sim.fund(ROOT, SHARES, 7);
 
@@ -111,7 +111,7 @@ class OldDiskTest {
       Machine machine = forgetful.get(i);
       Fault lost =
           switch (loss) {
-            case OLD -> faults.oldDisk(machine, backups.get(i));
+            case OLD -> faults.oldDisk(machine, moments.get(i));
             case EMPTY -> faults.emptyDisk(machine);
             case CORRUPT -> faults.corruptDisk(machine);
           };

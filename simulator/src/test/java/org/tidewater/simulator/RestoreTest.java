@@ -103,12 +103,12 @@ class RestoreTest {
   void oldDirectoriesCopiedBackFreezeBeforeAnythingIsServed(int seed) {
     startTrading(seed);
     Deal later = agreeLaterTrade();
-    List<Drive.Backup> copies = group.stream().map(machine -> machine.drive().backUp()).toList();
+    List<Drive.Moment> copies = group.stream().map(machine -> machine.drive().remember()).toList();
     settle(later);
 
     sim.faults().cutPower(victim);
     for (int replica = 0; replica < group.size(); replica++) {
-      group.get(replica).drive().restore(copies.get(replica));
+      group.get(replica).drive().rollBack(copies.get(replica));
     }
     sim.faults().healAll();
     List<Reading> readings = new ArrayList<>();

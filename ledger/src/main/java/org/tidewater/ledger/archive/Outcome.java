@@ -11,7 +11,6 @@ import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Timeline;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -55,7 +54,8 @@ record Outcome(int client, Instruction instruction) {
             && settle.ticket() != null
             && settle.ticket().equals(instruction.ticket());
     OrderCodec.write(
-        impliesTicket ? withTicket(instruction.order(), null) : instruction.order(), out);
+        impliesTicket ? ((Order.Settle) instruction.order()).withTicket(null) : instruction.order(),
+        out);
     out.writeNullable(instruction.hash(), HashLock::write).writeBoolean(impliesTicket);
     out.writeEnum(instruction.status()).writeBoolean(instruction.cancelRequested());
     long finishedMillis = instruction.finishedMillis();
@@ -74,7 +74,8 @@ record Outcome(int client, Instruction instruction) {
     Order order = OrderCodec.read(in);
     HashLock hash = in.readNullable(HashLock::read);
     if (in.readBoolean()) {
-      order = withTicket(order, ((Order.Settle) order).ticketFor(requireNonNull(hash)));
+      Order.Settle settle = (Order.Settle) order;
+      order = settle.withTicket(settle.ticketFor(requireNonNull(hash)));
     }
     Status status = in.readEnum(STATUSES);
     boolean cancelRequested = in.readBoolean();
@@ -93,20 +94,6 @@ record Outcome(int client, Instruction instruction) {
             finishedMillis,
             timeline,
             null));
-  }
-
-  private static Order withTicket(Order order, @Nullable Ticket ticket) {
-    Order.Settle it = (Order.Settle) order;
-    return new Order.Settle(
-        it.side(),
-        it.securities(),
-        it.cash(),
-        it.deadline(),
-        it.scope(),
-        it.priority(),
-        ticket,
-        it.notBeforeMillis(),
-        it.held());
   }
 
   private static void write(Timeline timeline, long finishedMillis, ByteWriter out) {

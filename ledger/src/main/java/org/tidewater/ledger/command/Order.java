@@ -67,6 +67,11 @@ public sealed interface Order {
           side, securities, cash, deadline, scope, priority, ticket, untilMillis, onHold);
     }
 
+    public Settle withTicket(@Nullable Ticket other) {
+      return new Settle(
+          side, securities, cash, deadline, scope, priority, other, notBeforeMillis, held);
+    }
+
     static void checkPriority(int priority) {
       if (priority < 0 || priority > MAX_PRIORITY) {
         throw new IllegalArgumentException("priority is from 0 to " + MAX_PRIORITY);

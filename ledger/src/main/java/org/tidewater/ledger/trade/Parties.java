@@ -230,10 +230,6 @@ public final class Parties {
     return pacer;
   }
 
-  Stranded stranded() {
-    return stranded;
-  }
-
   public WaitingRoom room() {
     return room;
   }

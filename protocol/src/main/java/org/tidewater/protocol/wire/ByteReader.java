@@ -111,11 +111,6 @@ public final class ByteReader {
     }
   }
 
-  /** The offset of the next byte in the underlying array. */
-  public int position() {
-    return position;
-  }
-
   public int remaining() {
     return end - position;
   }

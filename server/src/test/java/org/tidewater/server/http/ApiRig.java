@@ -16,8 +16,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ssl.SSLContext;
@@ -25,8 +28,10 @@ import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
+import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.ClientId;
@@ -36,6 +41,7 @@ import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.loop.EventLoop;
@@ -167,6 +173,22 @@ final class ApiRig implements AutoCloseable {
         addresses.getLast(),
         channel -> api.configure(channel.pipeline().addLast(tls.newHandler(channel.alloc()))));
     loops.add(loop);
+  }
+
+  /** The instruction with the longest answer: 1,000 allocations, to accounts with long names. */
+  void instructLargestBlock(String reference) {
+    Map<String, Long> shares = new LinkedHashMap<>();
+    for (int i = 0; i < 1_000; i++) {
+      shares.put(("c".repeat(64) + "/").repeat(4) + i, 1L);
+    }
+    LedgerClient client = connector.client(profile());
+    client.open(List.copyOf(shares.keySet())).join();
+    client
+        .instruct(
+            InstructionRequest.receive(reference, Instant.now().plusSeconds(600))
+                .block(Asset.of(ISIN), shares)
+                .build())
+        .join();
   }
 
   private static SSLContext trusting(Authority authority)

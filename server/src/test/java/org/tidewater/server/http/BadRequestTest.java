@@ -11,9 +11,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
@@ -26,13 +24,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.ApiError;
-import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.ledger.config.Limits;
-import org.tidewater.protocol.value.Asset;
 
 /** Whatever is sent, the answer names the fault, and the replica goes on. */
 @Timeout(120)
@@ -236,18 +231,7 @@ class BadRequestTest {
 
   @Test
   void countsLookUpsOfBlocksAgainstTheQuota() throws Exception {
-    Map<String, Long> shares = new LinkedHashMap<>();
-    for (int i = 0; i < 1_000; i++) {
-      shares.put(("c".repeat(64) + "/").repeat(4) + i, 1L);
-    }
-    LedgerClient client = rig.connector.client(rig.profile());
-    client.open(List.copyOf(shares.keySet())).join();
-    client
-        .instruct(
-            InstructionRequest.receive("large", Instant.now().plusSeconds(600))
-                .block(Asset.of(ApiRig.ISIN), shares)
-                .build())
-        .join();
+    rig.instructLargestBlock("large");
 
     // All are admitted before any is answered.
     String lookUp = "GET /v1/ledgers/csd/instructions/large" + HEAD;

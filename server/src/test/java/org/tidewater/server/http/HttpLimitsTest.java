@@ -13,11 +13,8 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -26,10 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tidewater.api.client.LedgerClient;
-import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.ledger.config.Limits;
-import org.tidewater.protocol.value.Asset;
 
 /** What Netty's decoder leaves to its user. These connections have no socket and no TLS. */
 class HttpLimitsTest {
@@ -100,18 +94,7 @@ class HttpLimitsTest {
   @ParameterizedTest
   @ValueSource(strings = {"cancel", "hold", "release"})
   void countsAnswersToControlsOfBlocksAgainstTheQuota(String control) {
-    Map<String, Long> shares = new LinkedHashMap<>();
-    for (int i = 0; i < 1_000; i++) {
-      shares.put(("c".repeat(64) + "/").repeat(4) + i, 1L);
-    }
-    LedgerClient client = rig.connector.client(rig.profile());
-    client.open(List.copyOf(shares.keySet())).join();
-    client
-        .instruct(
-            InstructionRequest.receive(control, Instant.now().plusSeconds(600))
-                .block(Asset.of(ApiRig.ISIN), shares)
-                .build())
-        .join();
+    rig.instructLargestBlock(control);
     EmbeddedChannel channel =
         connect(head("POST instructions/" + control + "/" + control, OPERATOR).repeat(400));
     ChannelOutboundHandlerAdapter stall = stall(channel);

@@ -39,7 +39,7 @@ public final class Cheater {
     this.name = name;
     simulation.oracle().trust().addCheater(name);
     for (LedgerName neighbour : cluster.layout().config(name).neighbours()) {
-      ForgedLink link = new ForgedLink(neighbour, m -> rewrite.apply(new Sending(neighbour, m)));
+      ForgedLink link = new ForgedLink(m -> rewrite.apply(new Sending(neighbour, m)));
       links.put(neighbour, link);
       Interception.place(cluster, name, neighbour, link::outward);
       Interception.place(cluster, neighbour, name, link::inward);

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.wire.LinkFrame;
 
 /**
@@ -12,7 +11,7 @@ import org.tidewater.replica.wire.LinkFrame;
  * the neighbour is sent a forged one, and positions are translated both ways.
  */
 final class ForgedLink {
-  private final LedgerName neighbour;
+
   private final Function<Message, List<Message>> rewrite;
   private final List<Message> forged = new ArrayList<>();
 
@@ -22,13 +21,9 @@ final class ForgedLink {
   private int forgedAcknowledged;
 
   /** It must be in place before the link's first message. */
-  ForgedLink(LedgerName neighbour, Function<Message, List<Message>> rewrite) {
-    this.neighbour = neighbour;
-    this.rewrite = rewrite;
-  }
+  ForgedLink(Function<Message, List<Message>> rewrite) {
 
-  LedgerName neighbour() {
-    return neighbour;
+    this.rewrite = rewrite;
   }
 
   /** Adds a message that the honest ledger never sent, and gives the frame that carries it. */

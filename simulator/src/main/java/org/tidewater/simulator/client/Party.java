@@ -136,19 +136,7 @@ public final class Party {
   }
 
   void takeTicket(Ticket ticket) {
-    if (order instanceof Order.Settle s) {
-      order =
-          new Order.Settle(
-              s.side(),
-              s.securities(),
-              s.cash(),
-              s.deadline(),
-              s.scope(),
-              s.priority(),
-              ticket,
-              s.notBeforeMillis(),
-              s.held());
-    }
+    order = ((Order.Settle) order).withTicket(ticket);
   }
 
   void requested(long micros) {

@@ -102,8 +102,8 @@ public final class Faults {
     return damage(FaultKind.EMPTY_DISK, machine, Drive::wipe);
   }
 
-  public Fault oldDisk(Machine machine, Drive.Backup backup) {
-    return damage(FaultKind.OLD_DISK, machine, drive -> drive.restore(backup));
+  public Fault oldDisk(Machine machine, Drive.Moment moment) {
+    return damage(FaultKind.OLD_DISK, machine, drive -> drive.rollBack(moment));
   }
 
   /** From every other machine, in both directions. Its clients still reach it. */

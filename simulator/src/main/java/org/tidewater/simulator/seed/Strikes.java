@@ -28,7 +28,7 @@ final class Strikes {
   private final Cluster cluster;
   private final Faults faults;
   private final Dice dice;
-  private final Map<Machine, Drive.Backup> backups = new HashMap<>();
+  private final Map<Machine, Drive.Moment> moments = new HashMap<>();
 
   /** Clocks that have been wrong by minutes or years, which only a minority's ever are. */
   private final Set<Machine> wildClocks = new HashSet<>();
@@ -42,10 +42,10 @@ final class Strikes {
     this.faults = simulation.faults();
     this.dice = dice;
     for (Machine machine : cluster.machines()) {
-      Runnable backUp = () -> backups.put(machine, machine.drive().backUp());
-      backUp.run();
+      Runnable remember = () -> moments.put(machine, machine.drive().remember());
+      remember.run();
       for (int left = dice.between(0, 4); left > 0; left--) {
-        after(dice.nextInt(2 * Traffic.BUSY_MILLIS), backUp);
+        after(dice.nextInt(2 * Traffic.BUSY_MILLIS), remember);
       }
     }
   }
@@ -126,7 +126,7 @@ final class Strikes {
     return switch (dice.nextInt(3)) {
       case 0 -> faults.emptyDisk(machine);
       case 1 -> faults.corruptDisk(machine);
-      default -> faults.oldDisk(machine, requireNonNull(backups.get(machine)));
+      default -> faults.oldDisk(machine, requireNonNull(moments.get(machine)));
     };
   }
 

@@ -10,10 +10,10 @@ import java.util.function.Predicate;
 /** A machine's storage, which outlives its processes. */
 public final class Drive {
   /** What was durable at some moment. */
-  public static final class Backup {
+  public static final class Moment {
     private final SortedMap<String, StoredFile> files = new TreeMap<>();
 
-    private Backup() {}
+    private Moment() {}
   }
 
   private final Dice dice;
@@ -29,15 +29,15 @@ public final class Drive {
     this.dice = dice;
   }
 
-  public Backup backUp() {
-    Backup backup = new Backup();
-    files.forEach((name, file) -> backup.files.put(name, file.durableCopy()));
-    return backup;
+  public Moment remember() {
+    Moment moment = new Moment();
+    files.forEach((name, file) -> moment.files.put(name, file.durableCopy()));
+    return moment;
   }
 
-  public void restore(Backup backup) {
+  public void rollBack(Moment moment) {
     wipe();
-    backup.files.forEach((name, file) -> files.put(name, file.durableCopy()));
+    moment.files.forEach((name, file) -> files.put(name, file.durableCopy()));
   }
 
   public void wipe() {

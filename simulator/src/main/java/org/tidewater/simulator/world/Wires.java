@@ -2,7 +2,6 @@ package org.tidewater.simulator.world;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.tidewater.replica.port.HostId;
 
 /** The simulated network: a one-way wire from each host to each other. */
@@ -32,11 +31,6 @@ public final class Wires {
                 dice.fork(from + ">" + to),
                 p -> receiver.receive(from, p),
                 () -> receiver.lost(from)));
-  }
-
-  /** Visits the wires that have been used or faulted. */
-  public void forEach(Consumer<Wire> visitor) {
-    wires.values().forEach(visitor);
   }
 
   void hangUp(HostId from) {
