@@ -1,16 +1,20 @@
 package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommandCodec;
+import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Revision;
@@ -56,6 +60,26 @@ class DecoderFuzzTest {
     }
     assertThat(malformed).isBetween(100, 1_900);
     net.restoreTwin("alpha");
+  }
+
+  /** A neighbour's packet is decoded before anything asks whether it may hold a request. */
+  @Example
+  void signaturesAroundSignaturesAreMalformedAtAnyDepth() {
+    ByteWriter once = new ByteWriter();
+    Command.Open open = new Command.Open(TestNetwork.MAIN);
+    CommandCodec.write(open, once);
+    int requestBytes = once.size();
+    once.clear();
+    CommandCodec.write(new Access.Signed(new CredentialName("desk"), open), once);
+    byte[] signed = once.toArray();
+    ByteWriter nested = new ByteWriter();
+    for (int depth = 0; depth < 100_000; depth++) {
+      nested.writeRaw(signed, 0, signed.length - requestBytes);
+    }
+    nested.writeRaw(signed, 0, signed.length);
+
+    assertThatThrownBy(() -> CommandCodec.read(new ByteReader(nested.toArray())))
+        .isInstanceOf(MalformedException.class);
   }
 
   private static byte[] damage(Command command, Random random) {

@@ -10,6 +10,8 @@ import org.tidewater.protocol.wire.MalformedException;
 
 /** Encodes commands for the log. The log entry around them carries the version. */
 public final class CommandCodec {
+  private static final int ACCESS = 50;
+
   private CommandCodec() {}
 
   public static void write(Command command, ByteWriter out) {
@@ -22,7 +24,7 @@ public final class CommandCodec {
         out.writeNullable(instruct.secret(), Secret::write);
       }
       case Control control -> DeskCodec.write(control, out.writeByte(3));
-      case Access access -> DeskCodec.write(access, out.writeByte(50));
+      case Access access -> DeskCodec.write(access, out.writeByte(ACCESS));
       case Command.ClearAlarms clear -> clear.revision().write(out.writeByte(4));
       case Command.Deliver deliver -> {
         deliver.from().write(out.writeByte(5));
@@ -47,11 +49,16 @@ public final class CommandCodec {
 
   /** Throws {@link MalformedException} for anything but a valid command. */
   public static Command read(ByteReader in) {
-    return in.read(CommandCodec::decode);
+    return in.read(from -> decode(from.readByte(), from));
   }
 
-  private static Command decode(ByteReader in) {
+  /** What a signature covers. It cannot be another, so no bytes make the decoder recurse deeply. */
+  static Command readUnsigned(ByteReader in) {
     int tag = in.readByte();
+    return tag == ACCESS ? DeskCodec.readUnsignedAccess(in.readByte(), in) : decode(tag, in);
+  }
+
+  private static Command decode(int tag, ByteReader in) {
     return switch (tag) {
       case 1 -> new Command.Open(AccountPath.read(in));
       case 2 ->
@@ -61,7 +68,7 @@ public final class CommandCodec {
               OrderCodec.read(in),
               in.readNullable(Secret::read));
       case 3 -> DeskCodec.readControl(in);
-      case 50 -> DeskCodec.readAccess(in);
+      case ACCESS -> DeskCodec.readAccess(in);
       case 4 -> new Command.ClearAlarms(Revision.read(in));
       case 5 ->
           new Command.Deliver(

@@ -41,16 +41,23 @@ final class DeskCodec {
   }
 
   static Access readAccess(ByteReader in) {
-    return switch (in.readByte()) {
+    int tag = in.readByte();
+    return tag == 3
+        ? new Access.Signed(CredentialName.read(in), readRequest(in))
+        : readUnsignedAccess(tag, in);
+  }
+
+  static Access readUnsignedAccess(int tag, ByteReader in) {
+    return switch (tag) {
       case 1 -> new Access.Issue(Grant.read(in));
       case 2 -> new Access.Revoke(CredentialName.read(in));
-      case 3 -> new Access.Signed(CredentialName.read(in), readRequest(in));
+
       default -> throw new MalformedException("no such request about credentials");
     };
   }
 
   private static Command.Request readRequest(ByteReader in) {
-    if (CommandCodec.read(in) instanceof Command.Request request) {
+    if (CommandCodec.readUnsigned(in) instanceof Command.Request request) {
       return request;
     }
     throw new MalformedException("only a request is signed");
