@@ -46,7 +46,15 @@ public final class Tidewater {
   private Tidewater() {}
 
   public static void main(String[] arguments) {
-    System.exit(commandLine().execute(arguments));
+    CommandLine cli = commandLine();
+    int exitCode = cli.execute(arguments);
+    cli.getOut().flush();
+    // The stream swallows its errors, so a statement cut short by a full disk would look whole.
+    if (exitCode == CommandLine.ExitCode.OK && System.out.checkError()) {
+      System.err.println("tidewater: could not write all of its output");
+      exitCode = CommandLine.ExitCode.SOFTWARE;
+    }
+    System.exit(exitCode);
   }
 
   /** The whole CLI, ready to execute. */

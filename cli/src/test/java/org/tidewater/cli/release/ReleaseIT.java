@@ -31,6 +31,8 @@ class ReleaseIT {
           .contains("/bin/tidewater node --config");
       assertThat(terminal.type("ln -s \"$PWD/bin/tidewater\" ../linked && ../linked --version"))
           .isEqualTo(release.getFileName().toString().replaceFirst("-", " ") + "\n");
+      assertThat(terminal.type("./tidewater --version >/dev/full || echo \"exit $?\""))
+          .contains("could not write", "exit 1");
       assertThat(terminal.type("./tidewater package again || echo \"exit $?\""))
           .contains("in a checkout", "exit 1");
     }
