@@ -244,6 +244,11 @@ public final class Simulation {
         .units();
   }
 
+  /** Schedules an action, for when time next passes. */
+  public void after(long millis, Runnable action) {
+    world.timeline().afterMillis(millis, action);
+  }
+
   public void runFor(long millis) {
     cluster.runFor(millis);
   }

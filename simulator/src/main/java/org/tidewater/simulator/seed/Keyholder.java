@@ -56,9 +56,9 @@ final class Keyholder {
           demand(result.equals(Result.DONE), result);
           issued = true;
         });
-    at(dice.nextInt(Traffic.BUSY_MILLIS), this::revoke);
+    simulation.after(dice.nextInt(Traffic.BUSY_MILLIS), this::revoke);
     for (int left = USES; left > 0; left--) {
-      at(dice.nextInt(Traffic.LAST_DEADLINE_MILLIS), this::use);
+      simulation.after(dice.nextInt(Traffic.LAST_DEADLINE_MILLIS), this::use);
     }
   }
 
@@ -105,9 +105,5 @@ final class Keyholder {
     simulation
         .clients()
         .submit(ledger, List.of(request), results -> done.accept(results.getFirst()));
-  }
-
-  private void at(int millis, Runnable action) {
-    simulation.world().timeline().afterMillis(millis, action);
   }
 }

@@ -27,28 +27,24 @@ record Meddling(Simulation simulation, Dice dice) {
       }
       case 1 -> {
         party.defer(0, true);
-        at(laterMillis, () -> clients.release(party));
+        simulation.after(laterMillis, () -> clients.release(party));
         yield laterMillis;
       }
       case 2 -> {
-        at(midFlightMillis, () -> clients.hold(party));
+        simulation.after(midFlightMillis, () -> clients.hold(party));
         if (dice.percent(70)) {
-          at(laterMillis, () -> clients.release(party));
+          simulation.after(laterMillis, () -> clients.release(party));
         }
         yield Integer.MAX_VALUE; // A late copy of the hold may follow the release.
       }
       case 3 -> {
         int priority = dice.between(0, Order.Settle.MAX_PRIORITY);
-        at(
+        simulation.after(
             dice.nextBoolean() ? midFlightMillis : laterMillis,
             () -> clients.prioritise(party, priority));
         yield bothMillis;
       }
       default -> bothMillis;
     };
-  }
-
-  private void at(int millis, Runnable action) {
-    simulation.world().timeline().afterMillis(millis, action);
   }
 }

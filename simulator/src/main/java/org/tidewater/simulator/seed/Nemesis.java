@@ -92,7 +92,7 @@ final class Nemesis {
       new Skirmish(simulation, strikes, besieged.get(), dice).fightFor(2 * busyMillis);
     }
     if (dice.percent(30)) {
-      after(dice.nextInt(busyMillis), this::clogOneByOne);
+      simulation.after(dice.nextInt(busyMillis), this::clogOneByOne);
     }
     if (dice.percent(20)) {
       faults.spoil(cluster.machines(), strikes.weather(10));
@@ -125,7 +125,7 @@ final class Nemesis {
   private void besiege(LedgerName ledger, List<Function<LedgerName, Fault>> kinds, int millis) {
     int longestMillis = dice.pick(List.of(100, 1_000, 3_000));
     for (int left = (int) dice.anyScale(10, 200); left > 0; left--) {
-      after(
+      simulation.after(
           dice.nextInt(2 * millis),
           () -> healAfter(dice.pick(kinds).apply(ledger), dice.anyScale(1, longestMillis)));
     }
@@ -138,7 +138,8 @@ final class Nemesis {
     List<Integer> turns = dice.shuffled(IntStream.range(0, count).boxed().toList());
     for (int i = 0; i < count; i++) {
       long heldMillis = (long) (count - i + turns.get(i)) * gapMillis;
-      after((long) i * gapMillis, () -> healAfter(strikes.clog(anyLedger()), heldMillis));
+      simulation.after(
+          (long) i * gapMillis, () -> healAfter(strikes.clog(anyLedger()), heldMillis));
     }
   }
 
@@ -153,8 +154,8 @@ final class Nemesis {
   /** Strikes at one end of the next delicate message, or anywhere if none comes soon. */
   private void ambush(long millis, Consumer<LedgerName> strike) {
     Ambush ambush = new Ambush(dice.pick(DELICATE), strike);
-    after(millis, () -> ambushes.add(ambush));
-    after(
+    simulation.after(millis, () -> ambushes.add(ambush));
+    simulation.after(
         millis + (dice.percent(70) ? AMBUSH_MILLIS : 0),
         () -> {
           if (ambushes.remove(ambush)) {
@@ -168,7 +169,7 @@ final class Nemesis {
       if (ambush.type.isInstance(sent.message()) && dice.percent(15)) {
         ambushes.remove(ambush);
         LedgerName ledger = dice.nextBoolean() ? sent.from() : sent.to();
-        after(dice.nextInt(4), () -> ambush.strike.accept(ledger));
+        simulation.after(dice.nextInt(4), () -> ambush.strike.accept(ledger));
       }
     }
   }
@@ -185,10 +186,6 @@ final class Nemesis {
   }
 
   private void healAfter(Fault fault, long millis) {
-    after(millis, fault::heal);
-  }
-
-  private void after(long millis, Runnable action) {
-    simulation.world().timeline().afterMillis(millis, action);
+    simulation.after(millis, fault::heal);
   }
 }

@@ -37,10 +37,10 @@ final class Operators {
   /** A closure may cost a funded trade its settlement, so only some runs can have one. */
   void schedule(boolean mayClose) {
     for (int left = dice.percent(50) ? dice.between(1, 12) : 0; left > 0; left--) {
-      after(dice.nextInt(2 * Traffic.BUSY_MILLIS), this::handOver);
+      simulation.after(dice.nextInt(2 * Traffic.BUSY_MILLIS), this::handOver);
     }
     for (int left = mayClose && dice.percent(40) ? dice.between(1, 6) : 0; left > 0; left--) {
-      after(dice.nextInt(Traffic.BUSY_MILLIS), this::close);
+      simulation.after(dice.nextInt(Traffic.BUSY_MILLIS), this::close);
     }
   }
 
@@ -81,7 +81,7 @@ final class Operators {
       long lastsMillis = dice.anyScale(5, 10_000);
       Runnable end =
           () -> restrict(closure, false, Revision.FIRST.next(), () -> ended.add(closure));
-      restrict(closure, true, Revision.FIRST, () -> after(lastsMillis, end));
+      restrict(closure, true, Revision.FIRST, () -> simulation.after(lastsMillis, end));
     }
   }
 
@@ -97,9 +97,5 @@ final class Operators {
                 then.run();
               }
             });
-  }
-
-  private void after(long millis, Runnable action) {
-    simulation.world().timeline().afterMillis(millis, action);
   }
 }

@@ -32,7 +32,7 @@ final class Skirmish {
   /** Starts a round every few seconds, the last of them within this time. */
   void fightFor(int millis) {
     for (int at = dice.nextInt(1_000); at < millis; at += dice.between(1_500, 4_000)) {
-      after(at, this::round);
+      simulation.after(at, this::round);
     }
   }
 
@@ -49,19 +49,21 @@ final class Skirmish {
 
     int turnMillis = dice.nextInt(splitMillis);
     switch (dice.nextInt(3)) {
-      case 0 -> after(turnMillis, strikes.pauseUnderReader(leader)::heal);
+      case 0 -> simulation.after(turnMillis, strikes.pauseUnderReader(leader)::heal);
       case 1 -> block(bridge, List.of(leader), turnMillis + dice.nextInt(100));
-      default -> after(turnMillis, () -> block(List.of(leader), bridge, dice.nextInt(2_000)));
+      default ->
+          simulation.after(turnMillis, () -> block(List.of(leader), bridge, dice.nextInt(2_000)));
     }
     for (Machine machine : bridge) {
-      after(turnMillis + dice.between(-30, 30), () -> restart(machine));
+      simulation.after(turnMillis + dice.between(-30, 30), () -> restart(machine));
     }
     if (dice.nextBoolean()) {
       // About when the bridge has heard from its peers, and before the far side can bring it up.
-      after(turnMillis + dice.between(0, 40), () -> block(far, bridge, dice.nextInt(1_000)));
+      simulation.after(
+          turnMillis + dice.between(0, 40), () -> block(far, bridge, dice.nextInt(1_000)));
     }
     for (int left = dice.nextInt(4); left > 0; left--) {
-      after(dice.nextInt(splitMillis), this::meddle);
+      simulation.after(dice.nextInt(splitMillis), this::meddle);
     }
   }
 
@@ -76,14 +78,11 @@ final class Skirmish {
 
   private void restart(Machine machine) {
     Fault fault = dice.percent(80) ? strikes.loseDisk(machine) : faults.cutPower(machine);
-    after(dice.anyScale(1, 50), fault::heal);
+    simulation.after(dice.anyScale(1, 50), fault::heal);
   }
 
   private void block(List<Machine> from, List<Machine> to, int millis) {
-    after(millis, (dice.nextBoolean() ? faults.clog(from, to) : faults.cutOneWay(from, to))::heal);
-  }
-
-  private void after(long millis, Runnable action) {
-    simulation.world().timeline().afterMillis(millis, action);
+    simulation.after(
+        millis, (dice.nextBoolean() ? faults.clog(from, to) : faults.cutOneWay(from, to))::heal);
   }
 }

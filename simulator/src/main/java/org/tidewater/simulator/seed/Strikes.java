@@ -45,7 +45,7 @@ final class Strikes {
       Runnable remember = () -> moments.put(machine, machine.drive().remember());
       remember.run();
       for (int left = dice.between(0, 4); left > 0; left--) {
-        after(dice.nextInt(2 * Traffic.BUSY_MILLIS), remember);
+        simulation.after(dice.nextInt(2 * Traffic.BUSY_MILLIS), remember);
       }
     }
   }
@@ -113,7 +113,7 @@ final class Strikes {
     Fault pause = faults.pause(machine);
     LedgerName ledger = dice.pick(machine.config().replicas()).name();
     for (int left = 3; left > 0; left--) {
-      after(dice.nextInt(4_000), () -> simulation.clients().read(ledger, machine, null));
+      simulation.after(dice.nextInt(4_000), () -> simulation.clients().read(ledger, machine, null));
     }
     return pause;
   }
@@ -141,7 +141,7 @@ final class Strikes {
   private Fault cutPowerAndLoseDisk(LedgerName ledger) {
     Fault cut = faults.cutPower(ledger);
     for (int left = cluster.group(ledger).size() / 2; left > 0; left--) {
-      after(dice.anyScale(1, 2_000), loseDisk(member(ledger))::heal);
+      simulation.after(dice.anyScale(1, 2_000), loseDisk(member(ledger))::heal);
     }
     return cut;
   }
@@ -196,9 +196,5 @@ final class Strikes {
 
   private LedgerName neighbour(LedgerName ledger) {
     return dice.pick(List.copyOf(cluster.layout().config(ledger).neighbours()));
-  }
-
-  private void after(long millis, Runnable action) {
-    simulation.world().timeline().afterMillis(millis, action);
   }
 }

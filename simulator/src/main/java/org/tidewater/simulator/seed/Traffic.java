@@ -85,7 +85,7 @@ final class Traffic {
     for (int left = dice.between(30, 250); left > 0; left--) {
       bookEntry(ledger, holders.leg(tree), dice.nextInt(2 * BUSY_MILLIS));
       Machine machine = dice.pick(simulation.cluster().group(ledger));
-      at(dice.nextInt(2 * BUSY_MILLIS), () -> clients.read(ledger, machine, tree));
+      simulation.after(dice.nextInt(2 * BUSY_MILLIS), () -> clients.read(ledger, machine, tree));
     }
   }
 
@@ -181,7 +181,7 @@ final class Traffic {
     int freeMillis = Math.max(takerMillis, meddling.meddle(deal, takerMillis));
     if (dice.percent(10)) {
       Party regretful = dice.nextBoolean() ? deal.maker() : deal.taker();
-      at(takerMillis + dice.anyScale(1, 2_000) - 20, () -> clients.cancel(regretful));
+      simulation.after(takerMillis + dice.anyScale(1, 2_000) - 20, () -> clients.cancel(regretful));
     } else if (funded && deadlineMillis - freeMillis >= AMPLE_MILLIS + BUSY_MILLIS / 2) {
       sure.add(deal);
     }
@@ -189,10 +189,11 @@ final class Traffic {
 
   private void instructAt(int millis, Party party) {
     long patienceMillis = dice.percent(15) ? dice.anyScale(1, 20) : 1_000;
-    at(millis, () -> clients.instruct(party, patienceMillis));
+    simulation.after(millis, () -> clients.instruct(party, patienceMillis));
     if (dice.percent(10)) {
       // The same instruction again, long after the first was answered.
-      at(millis + dice.anyScale(10, LAST_DEADLINE_MILLIS - millis), () -> clients.instruct(party));
+      simulation.after(
+          millis + dice.anyScale(10, LAST_DEADLINE_MILLIS - millis), () -> clients.instruct(party));
     }
   }
 
@@ -210,9 +211,5 @@ final class Traffic {
 
   private List<LedgerName> ledgersIn(Tree tree) {
     return topology.names().stream().filter(name -> topology.depth(name, tree) > 0).toList();
-  }
-
-  private void at(long millis, Runnable action) {
-    simulation.world().timeline().afterMillis(millis, action);
   }
 }
