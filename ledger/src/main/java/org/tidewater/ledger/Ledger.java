@@ -50,6 +50,7 @@ import org.tidewater.ledger.view.Exposure;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.ledger.view.Locks;
 import org.tidewater.ledger.view.OpenInstructions;
+import org.tidewater.ledger.view.Scan;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
@@ -244,13 +245,13 @@ public final class Ledger {
   }
 
   /** The locks on accounts in those of the given trees that this ledger is in. */
-  public Locks locks(Locks.Query query, Set<Tree> inTrees) {
+  public Scan<Locks> locks(Locks.Query query, Set<Tree> inTrees) {
     return new Blotter(parties)
         .locks(query, inTrees.stream().filter(config().role()::isIn).toList());
   }
 
   /** Looks at every open instruction. {@code wallMillis} judges what is overdue. */
-  public OpenInstructions openInstructions(OpenInstructions.Query query, long wallMillis) {
+  public Scan<OpenInstructions> openInstructions(OpenInstructions.Query query, long wallMillis) {
     return new Blotter(parties).open(query, wallMillis);
   }
 

@@ -264,7 +264,8 @@ class ControlTest {
                       null,
                       cursor,
                       limit),
-                  net.nowMillis + laterMillis);
+                  net.nowMillis + laterMillis)
+              .finish();
       assertThat(page.counts().values()).containsExactly(1, 1, 1, 1, 1);
       page.rows().forEach(row -> listed.add(row.instruction()));
       cursor = page.next();
@@ -278,6 +279,7 @@ class ControlTest {
         .locks(
             new Locks.Query(Subtree.WHOLE, Subtree.WHOLE, null, null, 10),
             EnumSet.allOf(Tree.class))
+        .finish()
         .rows();
   }
 

@@ -130,7 +130,8 @@ class CredentialsTest {
             .get("beta")
             .locks(
                 new Locks.Query(desk.subtree(), desk.subtree(), null, null, 10),
-                EnumSet.allOf(Tree.class));
+                EnumSet.allOf(Tree.class))
+            .finish();
     assertThat(locks.rows())
         .singleElement()
         .satisfies(lock -> {

@@ -142,9 +142,11 @@ class StoredBooksTest {
   private static void assertSaysTheSame(String name, Ledger ledger) throws IOException {
     var balances = ledger.balances(new BalanceQuery(null, null, null, 5, null, PAGE));
     var locks =
-        ledger.locks(
-            new Locks.Query(Subtree.WHOLE, Subtree.WHOLE, null, null, PAGE),
-            EnumSet.allOf(Tree.class));
+        ledger
+            .locks(
+                new Locks.Query(Subtree.WHOLE, Subtree.WHOLE, null, null, PAGE),
+                EnumSet.allOf(Tree.class))
+            .finish();
     var events = ledger.events(new ClientId("operator"), 0, PAGE);
     var outcomes = events.outcomes().stream().map(InstructionViews::outcome).toList();
     var issued = ledger.credentials().all().stream().map(one -> Grants.view(one, null)).toList();
@@ -167,7 +169,7 @@ class StoredBooksTest {
     var query =
         new OpenInstructions.Query(Subtree.WHOLE, stages, null, null, null, null, after, PAGE);
     return Listings.instructions(
-        ledger.openInstructions(query, ledger.nowMillis()), ledger.nowMillis());
+        ledger.openInstructions(query, ledger.nowMillis()).finish(), ledger.nowMillis());
   }
 
   private static void writeStatement(String name, Ledger ledger, StatementWriter writer)

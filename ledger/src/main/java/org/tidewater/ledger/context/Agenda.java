@@ -113,6 +113,11 @@ public final class Agenda<K extends Comparable<? super K>> {
 
   /** Hands over each key that is due. The action must move that key's timer past now. */
   public void fire(long nowMillis, Consumer<K> action) {
+    while (fireFirst(nowMillis, action) != NEVER) {}
+  }
+
+  /** The same for one key at most. Returns when it was due, or {@link #NEVER} if none is. */
+  long fireFirst(long nowMillis, Consumer<K> action) {
     while (nextMillis <= nowMillis) {
       if (near.isEmpty()) {
         sortFirstSpan();
@@ -121,8 +126,10 @@ public final class Agenda<K extends Comparable<? super K>> {
         long dueMillis = timer.dueMillis;
         action.accept(timer.key);
         Invariant.check(timer.dueMillis != dueMillis, "a timer that fired is still set");
+        return dueMillis;
       }
     }
+    return NEVER;
   }
 
   private void sortFirstSpan() {

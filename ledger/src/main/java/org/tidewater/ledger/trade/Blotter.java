@@ -2,11 +2,16 @@ package org.tidewater.ledger.trade;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Stake;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Subtree;
@@ -14,43 +19,75 @@ import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.view.Locks;
 import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.OpenInstructions.Stage;
+import org.tidewater.ledger.view.Scan;
 import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Tree;
 
-/** Lists a ledger's open work for those who may see it. Each page takes one pass over that work. */
+/**
+ * Lists a ledger's open work for those who may see it. Each page takes one pass over that work, in
+ * short steps.
+ */
 public final class Blotter {
+  private static final int WEIGHT_A_STEP = 5_000;
+
   private final Parties parties;
 
   public Blotter(Parties parties) {
     this.parties = parties;
   }
 
-  /** {@code wallMillis} judges what is overdue. */
-  public OpenInstructions open(OpenInstructions.Query query, long wallMillis) {
-    Shortlist<OpenInstructions.Place, Party> shortlist =
+  /**
+   * Of those that are open now, each is counted and listed as it stands when the scan reaches it.
+   * {@code wallMillis} judges what is overdue.
+   */
+  public Scan<OpenInstructions> open(OpenInstructions.Query query, long wallMillis) {
+    Shortlist<OpenInstructions.Place, Instruction> shortlist =
         new Shortlist<>(query.after(), query.limit());
     Map<Stage, Integer> counts = new EnumMap<>(Stage.class);
-    for (Party party : parties.unfinished()) {
-      Brief brief = party.brief();
-      if (matches(query, brief)) {
-        Stage stage = stage(party, wallMillis);
-        counts.merge(stage, 1, Integer::sum);
-        if (query.stages().contains(stage)) {
-          long deadlineMillis = brief.order().deadline().epochMillis();
-          shortlist.offer(
-              new OpenInstructions.Place(stage, deadlineMillis, brief.client(), brief.reference()),
-              party);
-        }
+    return scan(
+        new ArrayList<>(parties.unfinished()),
+        party -> {
+          Brief brief = party.brief();
+          if (!party.isFinished() && matches(query, brief)) {
+            Stage stage = stage(party, wallMillis);
+            counts.merge(stage, 1, Integer::sum);
+            if (query.stages().contains(stage)) {
+              long deadlineMillis = brief.order().deadline().epochMillis();
+              shortlist.offer(
+                  new OpenInstructions.Place(
+                      stage, deadlineMillis, brief.client(), brief.reference()),
+                  party::view);
+            }
+          }
+          return brief.order().weight();
+        },
+        () -> page(shortlist, counts, query.limit()));
+  }
+
+  /** {@code visit} returns the weight of the item that it was given. */
+  private static <E, T> Scan<T> scan(List<E> items, ToIntFunction<E> visit, Supplier<T> answer) {
+    Iterator<E> rest = items.iterator();
+    return () -> {
+      for (int weight = 0; weight < WEIGHT_A_STEP && rest.hasNext(); ) {
+        weight += visit.applyAsInt(rest.next());
       }
-    }
+      return rest.hasNext() ? Optional.empty() : Optional.of(answer.get());
+    };
+  }
+
+  private static OpenInstructions page(
+      Shortlist<OpenInstructions.Place, Instruction> shortlist,
+      Map<Stage, Integer> counts,
+      int limit) {
     List<OpenInstructions.Row> rows = new ArrayList<>();
     int weight = 0;
-    for (Map.Entry<OpenInstructions.Place, Party> entry : shortlist.page().entrySet()) {
-      if (weight >= Math.max(1, query.limit())) {
+    for (Map.Entry<OpenInstructions.Place, Instruction> entry : shortlist.page().entrySet()) {
+      if (weight >= Math.max(1, limit)) {
         return new OpenInstructions(rows, counts, shortlist.page().lowerKey(entry.getKey()));
       }
-      rows.add(new OpenInstructions.Row(entry.getKey().client(), entry.getValue().view()));
-      weight += entry.getValue().brief().order().weight();
+      rows.add(new OpenInstructions.Row(entry.getKey().client(), entry.getValue()));
+      weight += entry.getValue().order().weight();
     }
     return new OpenInstructions(rows, counts, shortlist.next());
   }
@@ -84,38 +121,44 @@ public final class Blotter {
             || split.allocations().stream().anyMatch(share -> account.contains(share.account())));
   }
 
-  private record Lock(Holder holder, long units) {}
+  private record Payment(Attempt attempt, Holder holder, Stake stake) {}
 
-  public Locks locks(Locks.Query query, List<Tree> trees) {
-    Shortlist<Locks.Place, Lock> shortlist = new Shortlist<>(query.after(), query.limit());
+  /** One snapshot, because nothing that it lists of a lock ever changes. */
+  public Scan<Locks> locks(Locks.Query query, List<Tree> trees) {
+    List<Payment> payments = new ArrayList<>();
     for (Tree tree : trees) {
       parties
           .relay(tree)
-          .forEachPayment((attempt, holder, stake) -> {
-            for (Stake.Share share : stake.shares()) {
-              AccountPath account = share.account().path();
-              if (query.accounts().covers(account)
-                  && (query.asset() == null || query.asset().equals(stake.asset()))) {
-                shortlist.offer(
-                    new Locks.Place(account, stake.asset(), attempt),
-                    new Lock(holder, share.units()));
-              }
-            }
-          });
+          .forEachPayment(
+              (attempt, holder, stake) -> payments.add(new Payment(attempt, holder, stake)));
     }
-    List<Locks.Row> rows = new ArrayList<>();
-    shortlist.page().forEach((place, lock) -> rows.add(row(place, lock, query.viewer())));
-    return new Locks(rows, shortlist.next());
+    Shortlist<Locks.Place, Locks.Row> shortlist = new Shortlist<>(query.after(), query.limit());
+    return scan(
+        payments,
+        payment -> {
+          Stake stake = payment.stake();
+          for (Stake.Share share : stake.shares()) {
+            AccountPath account = share.account().path();
+            if (query.accounts().covers(account)
+                && (query.asset() == null || query.asset().equals(stake.asset()))) {
+              Locks.Place place = new Locks.Place(account, stake.asset(), payment.attempt());
+              shortlist.offer(
+                  place, () -> row(place, payment.holder(), share.units(), query.viewer()));
+            }
+          }
+          return stake.shares().size();
+        },
+        () -> new Locks(List.copyOf(shortlist.page().values()), shortlist.next()));
   }
 
-  private Locks.Row row(Locks.Place place, Lock lock, Subtree viewer) {
+  private Locks.Row row(Locks.Place place, Holder holder, long units, Subtree viewer) {
     Brief brief =
-        lock.holder() instanceof Party party && viewer.covers(party.brief().order())
+        holder instanceof Party party && viewer.covers(party.brief().order())
             ? party.brief()
             : null;
     return new Locks.Row(
         place,
-        new Amount(lock.units()),
+        new Amount(units),
         parties.relay(place.asset().tree()).rungMillis(place.attempt().cutoff()),
         brief == null ? null : brief.client(),
         brief == null ? null : brief.reference());

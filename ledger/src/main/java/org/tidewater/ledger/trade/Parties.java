@@ -20,6 +20,7 @@ import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Timeline;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.Turnstile;
 import org.tidewater.ledger.liquidity.WaitingRoom;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.relay.Relay;
@@ -58,6 +59,10 @@ public final class Parties {
   private final Stranded stranded;
   private final Pacer pacer;
   private final Agenda<Long> timers = new Agenda<>();
+
+  /** A settlement date opens, and its cut-off comes, for every instruction at once. */
+  private final Turnstile<Long> turnstile = new Turnstile<>(timers);
+
   private final Map<Long, Party> byNumber = new LinkedHashMap<>();
   private final Map<Name, Party> unfinished = new LinkedHashMap<>();
 
@@ -248,7 +253,7 @@ public final class Parties {
   }
 
   public void runTimers() {
-    timers.fire(context.nowMillis(), this::advance);
+    turnstile.fire(context.nowMillis(), this::advance);
     room.runTimers();
     stranded.resume(this::advance);
   }
@@ -256,7 +261,7 @@ public final class Parties {
   public long nextTimerMillis() {
     return stranded.canResume()
         ? context.nowMillis()
-        : Math.min(timers.nextMillis(), room.nextTimerMillis());
+        : Math.min(turnstile.nextMillis(), room.nextTimerMillis());
   }
 
   public void write(ByteWriter out) {
@@ -268,6 +273,7 @@ public final class Parties {
     room.write(out);
     stranded.write(out);
     pacer.write(out);
+    turnstile.write(out);
   }
 
   public void restore(ByteReader in) {
@@ -280,5 +286,6 @@ public final class Parties {
     room.restore(in, book);
     stranded.restore(in);
     pacer.restore(in);
+    turnstile.restore(in);
   }
 }

@@ -2,6 +2,7 @@ package org.tidewater.ledger.trade;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Picks one page out of items that come in any order, without sorting them all. */
@@ -16,7 +17,7 @@ final class Shortlist<K extends Comparable<K>, V> {
     this.limit = Math.max(1, limit);
   }
 
-  void offer(K key, V value) {
+  void offer(K key, Supplier<V> value) {
     if (after != null && key.compareTo(after) <= 0) {
       return;
     }
@@ -27,7 +28,7 @@ final class Shortlist<K extends Comparable<K>, V> {
       }
       first.pollLastEntry();
     }
-    first.put(key, value);
+    first.put(key, value.get());
   }
 
   NavigableMap<K, V> page() {

@@ -1,8 +1,6 @@
 package org.tidewater.server.http;
 
 import io.netty.buffer.ByteBuf;
-import org.tidewater.api.json.ApiException;
-import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.PriorityChange;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.ledger.command.AccountPath;
@@ -63,19 +61,18 @@ final class DeskEndpoints {
             request.parameter("client", ClientId::new),
             request.parameter("cursor", Listings::instructionCursor),
             request.pageSize());
+    Lister lister = caller.ledger().lister();
     Reads.fresh(
         caller,
-        ledger ->
-            caller
-                .ledger()
-                .listings()
-                .spend(() -> {
-                  long nowMillis = System.currentTimeMillis();
-                  return Listings.instructions(
-                      ledger.openInstructions(query, nowMillis), nowMillis);
-                }),
+        ledger -> {
+          long nowMillis = System.currentTimeMillis();
+          return lister.begin(() ->
+              ledger
+                  .openInstructions(query, nowMillis)
+                  .map(page -> Listings.instructions(page, nowMillis)));
+        },
         reply,
-        page -> reply.ok(page.orElseThrow(DeskEndpoints::busy)));
+        scan -> lister.finish(scan, reply));
   }
 
   static void locks(Request request, Reply reply) {
@@ -87,15 +84,14 @@ final class DeskEndpoints {
             read.asset(),
             request.parameter("cursor", Listings::lockCursor),
             request.pageSize());
+    Lister lister = read.caller().ledger().lister();
     read.run(
-        ledger -> read.caller().ledger().listings().spend(() -> ledger.locks(query, read.trees())),
+        ledger ->
+            lister.begin(() ->
+                ledger
+                    .locks(query, read.trees())
+                    .map(page -> Listings.locks(page, read.consistency()))),
         reply,
-        page ->
-            reply.ok(Listings.locks(page.orElseThrow(DeskEndpoints::busy), read.consistency())));
-  }
-
-  private static ApiException busy() {
-    return new ApiException(
-        ErrorCode.OVERLOADED, null, "this replica is busy with other listings; try again shortly");
+        scan -> lister.finish(scan, reply));
   }
 }

@@ -27,4 +27,14 @@ final class LoopShare {
     repaidNanos = startNanos + owedNanos + onePartIn * (System.nanoTime() - startNanos);
     return Optional.of(result);
   }
+
+  /** The same for a step that gives nothing. Returns whether it ran. */
+  boolean allow(Runnable step) {
+    return spend(
+            () -> {
+              step.run();
+              return true;
+            })
+        .isPresent();
+  }
 }

@@ -38,12 +38,7 @@ final class Quota {
 
   /** The same for a step that gives nothing. Returns whether it ran. */
   boolean allow(Runnable step) {
-    return spend(
-            () -> {
-              step.run();
-              return true;
-            })
-        .isPresent();
+    return !isFull() && time.allow(step);
   }
 
   static ApiException exceeded() {

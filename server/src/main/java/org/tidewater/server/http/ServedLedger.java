@@ -26,7 +26,7 @@ final class ServedLedger {
   private final Replica replica;
   private final Doorkeeper doorkeeper;
   private final DownloadRoom downloads = new DownloadRoom();
-  private final LoopShare listings = new LoopShare(4);
+  private final Lister lister = new Lister();
   private final List<EventStream> streams = new CopyOnWriteArrayList<>();
 
   ServedLedger(Replica replica, List<Credential> credentials) {
@@ -43,9 +43,8 @@ final class ServedLedger {
     return downloads;
   }
 
-  /** A listing looks at every desk's open work, so all credentials' listings have one share. */
-  LoopShare listings() {
-    return listings;
+  Lister lister() {
+    return lister;
   }
 
   Doorkeeper doorkeeper() {

@@ -12,14 +12,19 @@ import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.api.client.InstructionFilter;
+import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.CredentialRequest;
 import org.tidewater.api.json.CredentialRole;
+import org.tidewater.api.json.InstructionPage;
+import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.PriorityChange;
@@ -80,6 +85,28 @@ class DeskApiTest {
         .isEqualTo("cancelled");
     assertThat(office.succeed("head", "whoami", null).get("clients").toString())
         .isEqualTo("[\"apac\",\"emea\",\"head\"]");
+  }
+
+  @Test
+  void listsMoreThanOneStepsWorthAgainAndAgain() {
+    LedgerClient emea = office.rig.connector.client(office.rig.reserveProfile("emea"));
+    emea.instruct(
+            IntStream.range(0, 12_000)
+                .mapToObj(
+                    i -> office.receipt("in-" + (99_999 - i), "bank/emea/a").hold(true).build())
+                .toList())
+        .join()
+        .forEach(ItemResult::orThrow);
+
+    // More than may be under way at once, so each must give up its place.
+    Stream.generate(() -> emea.desk().open(InstructionFilter.ALL, null, 1))
+        .limit(12)
+        .toList()
+        .forEach(listing -> {
+          InstructionPage page = listing.join();
+          assertThat(page.counts().values()).contains(12_000);
+          assertThat(page.instructions().getFirst().reference()).isEqualTo("in-88000");
+        });
   }
 
   @Test
