@@ -16,6 +16,7 @@ _DUE_REFUSALS = {
     "hidden": "unknown_reference",
     "stranger": "unauthenticated",
 }
+_LOST_RACES = {"racing": "unauthenticated", "late-copy": "revision_conflict"}
 _LATE = 6.75 + 5 + _SKEW
 """With less time than this to its deadline an instruction may be refused, if its ledger is pacing."""
 
@@ -77,6 +78,18 @@ def revocation_is_immediate(evidence: Evidence) -> Cases:
             yield None if call.error == "unauthenticated" or by_role else f"{call}: {call.status} {call.reply}"
 
 
+def revoked_tokens_book_nothing(evidence: Evidence) -> Cases:
+    """No write is booked after its token's revocation, whether it raced it or got no reply"""
+    revocations = {(call.ledger, call.body["name"]): call for call in reversed(evidence.answered("credentials/revoke"))}
+    for write in evidence.by_key.values():
+        if revocation := revocations.get(write.key[:2]):
+            late = write.event and (
+                write.first_sent > revocation.done
+                or from_rfc3339(write.event["finished_at"]) > from_rfc3339(revocation.reply["revoked_at"])
+            )
+            yield f"{write} ended as {write.event} after {revocation.reply}" if late else None
+
+
 def _refused(evidence: Evidence, purposes: set[str]) -> Cases:
     for call in evidence.calls:
         if call.purpose in purposes and call.definite:
@@ -95,6 +108,7 @@ def sound_requests_are_served(evidence: Evidence) -> Cases:
             results = [reply, *reply.get("results", []), *reply.get("rows", [])]
             errors = {result["error"]["code"] for result in results if "error" in result}
             errors -= {"overloaded", "unavailable", "not_fresh", "unknown_outcome", "draining"}
+            errors -= {_LOST_RACES.get(call.purpose)}
             if errors == {"deadline_too_near"} and _may_be_late(evidence, call.ledger, call.body, call.done):
                 errors.clear()
             yield f"{call.purpose} {call}: {call.reply}" if errors else None

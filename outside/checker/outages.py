@@ -36,3 +36,10 @@ class Outages:
 
     def touch(self, ledgers: set[str], start: float, end: float) -> bool:
         return any(ledger in ledgers and began < end and start < ended for ledger, began, ended in self._spans)
+
+    def calm_for(self, ledgers: set[str], start: float, seconds: float) -> float:
+        """The first time at which none of these ledgers has been out for that long, counting from `start`."""
+        for began, ended in sorted(span[1:] for span in self._spans if span[0] in ledgers):
+            if began < start + seconds:
+                start = max(start, ended)
+        return start + seconds

@@ -49,6 +49,6 @@ def suspended_settles_nothing(evidence: Evidence) -> Cases:
 
 def _reopened(evidence: Evidence, closing: Call) -> float:
     resumes = (
-        c.sent for c in evidence.calls if c.path == "resume" and c.ledger == closing.ledger and c.sent > closing.sent
+        c.sent for c in evidence.calls if c.purpose == "resume" and c.ledger == closing.ledger and c.sent > closing.sent
     )
     return next(resumes, math.inf)

@@ -3,12 +3,18 @@
 from collections import Counter
 from pathlib import Path
 
-from . import conservation, desk, durability, freshness, privacy, procedures, reporting, settlement
+from . import conservation, desk, durability, freshness, late, privacy, procedures, reporting, settlement, tally
 from .evidence import Check, Evidence
 
 CHECKS: dict[str, list[Check]] = {
     "1 one leg": [settlement.both_or_neither, settlement.outcomes_stand],
-    "2 deadline": [settlement.told_by_deadline, settlement.funded_trades_settle, settlement.near_deadlines_refused],
+    "2 deadline": [
+        settlement.told_by_deadline,
+        settlement.told_after_an_outage,
+        settlement.one_clock_moves_nothing,
+        settlement.funded_trades_settle,
+        settlement.near_deadlines_refused,
+    ],
     "3 saved": [
         durability.acknowledged_is_kept,
         durability.sending_again_is_safe,
@@ -26,10 +32,15 @@ CHECKS: dict[str, list[Check]] = {
     "5 fresh": [freshness.reads_are_fresh, freshness.other_reads_are_marked],
     "6 private": [privacy.files_keep_secrets, privacy.replies_keep_secrets, privacy.reasons_stay_inside],
     "api": [desk.sound_requests_are_served, desk.mistakes_are_refused, desk.malformed_files_are_refused],
-    "controls": [desk.holds_hold, desk.cancels_hold, desk.dates_hold],
+    "controls": [desk.holds_hold, desk.cancels_hold, desk.dates_hold, late.late_copies_undo_nothing],
     "events": [reporting.streams_have_no_gaps, reporting.events_agree],
     "statements": [reporting.statements_add_up, reporting.statements_stand],
-    "credentials": [desk.scopes_are_enforced, desk.revocation_is_immediate, privacy.desks_see_only_their_own],
+    "credentials": [
+        desk.scopes_are_enforced,
+        desk.revocation_is_immediate,
+        desk.revoked_tokens_book_nothing,
+        privacy.desks_see_only_their_own,
+    ],
     "operators": [
         procedures.audits_verify,
         procedures.commands_succeed,
@@ -51,7 +62,7 @@ def print_verdicts(folder: Path) -> bool:
         f"{len(evidence.calls):,} calls, of which {sum(not call.definite for call in evidence.calls):,} got no answer"
     )
     print("Trades and transfers:", dict(Counter(side.outcome for side in evidence.accepted if side.lead is side)))
-    print("Timeline:", dict(Counter(step.what for step in evidence.steps)))
+    print(*tally.lines(evidence), sep="\n")
     for promise, checks in CHECKS.items():
         for check in checks:
             cases = list(check(evidence))

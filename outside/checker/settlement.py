@@ -1,5 +1,7 @@
 """Promises 1 and 2: both legs or neither, and in time."""
 
+import math
+
 from ..record import from_rfc3339
 from .evidence import Cases, Evidence
 from .history import FINAL, Instruction
@@ -8,6 +10,9 @@ _RECONNECTING = 3.0
 """What the recorder may need to leave a silent replica, and resume its stream at another."""
 _ENOUGH_TIME = 15.0
 _NEXT_TRY = 4.0
+_DESCENT = 5.75
+_AHEAD, _BEHIND = 1.0, 4.0
+"""The ladder's skew, and its allowance, since a follower's reading of its clock can reach the leader late."""
 
 
 def both_or_neither(evidence: Evidence) -> Cases:
@@ -43,9 +48,32 @@ def told_by_deadline(evidence: Evidence) -> Cases:
             )
 
 
+def told_after_an_outage(evidence: Evidence) -> Cases:
+    """A party that an outage excused has its outcome as soon as the ledgers above it have been back for one descent"""
+    for side in evidence.accepted:
+        above = evidence.network.relied_on(side.ledger)
+        if evidence.outages.touch(above, side.first_sent, side.deadline + _RECONNECTING):
+            due = evidence.outages.calm_for(above, side.deadline, _DESCENT + _RECONNECTING)
+            yield None if side.told <= due < math.inf else f"{side} heard {side.told - due:.1f} s after it was due"
+
+
+def one_clock_moves_nothing(evidence: Evidence) -> Cases:
+    """Each outcome is dated between its request and its telling, whatever one replica's clock says"""
+    for instruction in evidence.by_key.values():
+        if instruction.event:
+            sent, told = instruction.first_sent, instruction.told
+            if not evidence.outages.touch({instruction.ledger}, sent, told):
+                dated = from_rfc3339(instruction.event["finished_at"])
+                yield (
+                    None
+                    if sent - _BEHIND <= dated <= told + _AHEAD
+                    else f"{instruction} is dated {dated - sent:+.1f} s, and was told {told - sent:+.1f} s"
+                )
+
+
 def funded_trades_settle(evidence: Evidence) -> Cases:
     """A funded trade with 15 s in hand settles, unless a ledger on its route was out"""
-    resumed = [(call.ledger, call.sent, call.done) for call in evidence.answered("resume")]
+    resumed = [(call.ledger, call.sent, call.done) for call in evidence.answered("resume") if call.purpose == "resume"]
     for lead in evidence.accepted:
         if lead.lead is lead and lead.other and lead.copies[0].call.purpose == "funded":
             route = {ledger for side in lead.sides for ledger in evidence.network.relied_on(side.ledger)}

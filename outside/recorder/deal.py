@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from ..network import tree_of
 from ..record import Call, Json, from_rfc3339, now, to_rfc3339
-from .client import Client
+from .client import Client, Query
 from .market import CURRENCIES, ISINS, Desk, Market, leg
 from .readers import read_balances
 
@@ -19,8 +19,8 @@ class Side:
     async def instruct(self, purpose: str) -> Call:
         return await self.client.insist(purpose, "instructions", self.request)
 
-    async def control(self, action: str, body: Json | None = None) -> Call:
-        return await self.client.insist(action, f"instructions/{self.request['reference']}/{action}", body or {})
+    async def control(self, action: str, body: Json | None = None, query: Query | None = None) -> Call:
+        return await self.client.insist(action, f"instructions/{self.request['reference']}/{action}", body or {}, query)
 
     async def look_up(self) -> Call:
         return await self.client.insist("look-up", f"instructions/{self.request['reference']}", timeout=5)

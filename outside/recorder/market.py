@@ -65,14 +65,13 @@ class Market:
     def other_desk(self, desk: Desk) -> Desk:
         return next(other for other in self.desks[desk.client.ledger] if other is not desk)
 
-    async def credential(self, ledger: str, name: str, role: str, group: str) -> Client | None:
+    async def credential(self, ledger: str, name: str, role: str, group: str | None) -> Client | None:
         token = secrets.token_hex(32)
         request = {
             "name": name,
             "role": role,
-            "account": group,
             "token_sha256": hashlib.sha256(token.encode()).hexdigest(),
-        }
+        } | ({"account": group} if group else {})
         issued = await self.operators[ledger].insist("credential", "credentials", request)
         return self.operators[ledger].using(name, token) if issued.ok else None
 

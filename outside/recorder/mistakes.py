@@ -56,13 +56,34 @@ async def wrong_ledger(market: Market) -> None:
 
 
 async def revoked(market: Market) -> None:
+    """Moves race the revocation, and more follow its acknowledgement."""
     desk, role = market.any_desk(), market.random.choice(["trader", "reader"])
     client = await market.credential(desk.client.ledger, market.reference(desk.client), role, desk.client.name)
     if client:
         await client.insist("move" if role == "trader" else "forbidden", "moves", _move(market, client, desk))
-        if (await market.operators[client.ledger].insist("credential", "credentials/revoke", {"name": client.name})).ok:
-            writes = [client.once("revoked", replica, "moves", _move(market, client, desk)) for replica in REPLICAS]
-            await asyncio.gather(*writes, *(client.once("revoked", replica, "balances") for replica in REPLICAS))
+        racers = [_race(market, client, desk, replica) for replica in REPLICAS if role == "trader"]
+        await asyncio.gather(_revoke(market, client, desk), *racers)
+
+
+async def revoked_at_a_quiet_ledger(market: Market) -> None:
+    """Followers that serve few clients hear of commits late, so they still know the token as valid."""
+    network = market.network
+    ledger = market.random.choice([name for name in network.ledgers if name not in network.institutions])
+    client = await market.credential(ledger, market.reference(market.operators[ledger]), "reader", None)
+    if client:
+        await asyncio.sleep(1.5)
+        await _revoke(market, client, None)
+
+
+async def _race(market: Market, client: Client, desk: Desk, replica: int) -> None:
+    await asyncio.sleep(market.random.uniform(0, 0.01))
+    await client.once("racing", replica, "moves", _move(market, client, desk))
+
+
+async def _revoke(market: Market, client: Client, desk: Desk | None) -> None:
+    if (await market.operators[client.ledger].insist("credential", "credentials/revoke", {"name": client.name})).ok:
+        writes = [client.once("revoked", r, "moves", _move(market, client, desk)) for r in REPLICAS if desk]
+        await asyncio.gather(*writes, *(client.once("revoked", replica, "balances") for replica in REPLICAS))
 
 
 def _move(market: Market, client: Client, desk: Desk) -> Json:

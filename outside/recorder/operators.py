@@ -4,8 +4,9 @@ import asyncio
 import itertools
 
 from ..network import REPLICAS
-from ..record import now
+from ..record import Json, now
 from .client import Client
+from .late import FRESH, send_late
 from .market import Market
 
 
@@ -20,15 +21,30 @@ async def close_briefly(market: Market, until: float) -> None:
     for action in itertools.cycle(["drain", "suspend"]):
         ledger = market.any_desk().client.ledger
         operator = market.operators[ledger if action == "drain" else market.network.parents[ledger, "cash"]]
-        body = {} if action == "drain" else {"child": ledger}
-        # A copy that timed out could arrive after the resume, so these calls outwait any pause.
-        await operator.insist(action, action, body, timeout=45)
-        await asyncio.sleep(2)
-        await operator.insist("resume", "resume", body, timeout=45)
+        await _close(operator, action, {} if action == "drain" else {"child": ledger})
         if action == "suspend":
             if now() + 60 > until:
                 return
             await asyncio.sleep(50)
+
+
+async def _close(operator: Client, action: str, body: Json) -> None:
+    """A late copy of a resume comes while it is closed, and one of the closing once it is open again."""
+    condition = await operator.insist("condition", "condition", query=FRESH, timeout=5)
+    if not condition.ok:
+        return
+    if action == "drain":
+        revision = {"drain_revision": str(condition.reply["drain_revision"])}
+    else:
+        link = next(link for link in condition.reply["links"] if link["neighbour"] == body["child"])
+        revision = {"suspension_revision": str(link["suspension_revision"])}
+    await operator.insist(action, action, body, revision, timeout=45)
+    late_resume = asyncio.create_task(send_late(operator, "resume", body, revision))
+    await asyncio.sleep(2)
+    # This names no revision, so it must outwait any pause rather than leave a copy behind.
+    await operator.insist("resume", "resume", body, timeout=45)
+    await late_resume
+    await send_late(operator, action, body, revision)
 
 
 def watchers(market: Market) -> list[asyncio.Task[None]]:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from ..network import Network
 from ..record import Writer, now
-from . import bulk, closing, mistakes, operators, readers, trading
+from . import bulk, closing, late, mistakes, operators, readers, trading
 from .client import Client
 from .market import Market
 
@@ -28,6 +28,7 @@ _WEIGHTS: dict[Story, float] = {
     trading.sent_to_all: 2,
     trading.move: 3,
     trading.supply: 1,
+    late.late_control: 1,
     bulk.batch: 1,
     bulk.upload: 1,
     bulk.dry_run: 0.5,
@@ -38,6 +39,7 @@ _WEIGHTS: dict[Story, float] = {
     mistakes.outside_desk: 0.5,
     mistakes.wrong_ledger: 0.5,
     mistakes.revoked: 0.5,
+    mistakes.revoked_at_a_quiet_ledger: 0.5,
     readers.whole_ledger: 8,
     readers.any_level: 7,
     readers.listing: 1,

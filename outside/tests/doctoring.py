@@ -3,11 +3,12 @@
 import json
 from collections.abc import Callable
 
-from ..checker import conservation, desk, durability, freshness, privacy, procedures, reporting, settlement
+from ..checker import conservation, desk, durability, freshness, late, privacy, procedures, reporting, settlement
 from ..checker.evidence import Check, Evidence
 from ..checker.history import Instruction, outcomes
 from ..network import marker
 from ..record import Call, Json, to_rfc3339
+from ..timeline import Step
 
 Doctor = Callable[[Evidence], None]
 DOCTORS: list[tuple[Check, Doctor]] = []
@@ -65,6 +66,29 @@ def booked_late(record: Evidence) -> None:
     record.steps.clear()
     side = _settled(record)[0]
     _retell(record, side, finished_at=to_rfc3339(side.deadline + 0.01))
+
+
+@caught_by(settlement.told_after_an_outage)
+def told_long_after_an_outage(record: Evidence) -> None:
+    side = _settled(record)[-1]
+    record.steps[:] = [Step(side.first_sent, side.first_sent + 1, "kill-all", side.ledger, [0, 1, 2])]
+    side.request["deadline"] = to_rfc3339(side.first_sent)
+    for event in record.events:
+        event.heard += 60
+    for call in (*side.controls, *(copy.call for copy in side.copies), *record.answered("events")):
+        call.done += 60
+
+
+@caught_by(settlement.one_clock_moves_nothing)
+def dated_by_a_fast_clock(record: Evidence) -> None:
+    side = _settled(record)[0]
+    _retell(record, side, finished_at=to_rfc3339(side.told + 1.1))
+
+
+@caught_by(settlement.one_clock_moves_nothing)
+def dated_by_a_slow_clock(record: Evidence) -> None:
+    side = _settled(record)[0]
+    _retell(record, side, finished_at=to_rfc3339(side.first_sent - 4.1))
 
 
 @caught_by(settlement.funded_trades_settle)
@@ -211,6 +235,18 @@ def a_revoked_tokens_read_is_only_forbidden(record: Evidence) -> None:
     call.status, call.reply = 403, {"error": {"code": "forbidden"}}
 
 
+@caught_by(desk.revoked_tokens_book_nothing)
+def a_move_is_booked_behind_its_revocation(record: Evidence) -> None:
+    for call in record.answered("credentials/revoke"):
+        call.reply["revoked_at"] = call.reply["issued_at"]
+
+
+@caught_by(desk.revoked_tokens_book_nothing)
+def a_move_is_sent_after_its_revocation_and_booked(record: Evidence) -> None:
+    for call in record.answered("credentials/revoke"):
+        call.done -= 60
+
+
 @caught_by(desk.holds_hold)
 def settled_without_a_release(record: Evidence) -> None:
     record.calls = [call for call in record.calls if call.purpose != "release"]
@@ -226,6 +262,44 @@ def settled_before_its_date(record: Evidence) -> None:
     record.steps.clear()
     side = _settled(record)[0]
     side.request["settlement_date"] = to_rfc3339(side.told + 2)
+
+
+def _after_late_copies(record: Evidence, field: str) -> list[Json]:
+    return [
+        call.reply for call in record.calls if call.purpose == "after-late-copy" and call.ok and field in call.reply
+    ]
+
+
+@caught_by(late.late_copies_undo_nothing)
+def a_late_copy_succeeds(record: Evidence) -> None:
+    for call in record.calls:
+        if call.purpose == "late-copy":
+            call.status, call.reply = 200, {"status": "pending"}
+
+
+@caught_by(late.late_copies_undo_nothing)
+def a_late_release_lifts_a_hold(record: Evidence) -> None:
+    for state in _after_late_copies(record, "held"):
+        state["held"] = not state["held"]
+
+
+@caught_by(late.late_copies_undo_nothing)
+def a_late_priority_replaces_the_last(record: Evidence) -> None:
+    for state in _after_late_copies(record, "priority"):
+        state["priority"] += 1
+
+
+@caught_by(late.late_copies_undo_nothing)
+def a_late_drain_closes_the_ledger(record: Evidence) -> None:
+    for condition in _after_late_copies(record, "draining"):
+        condition["draining"] = True
+
+
+@caught_by(late.late_copies_undo_nothing)
+def a_late_resume_lets_a_child_in(record: Evidence) -> None:
+    for condition in _after_late_copies(record, "links"):
+        for link in condition["links"]:
+            link["suspended"] = False
 
 
 @caught_by(reporting.streams_have_no_gaps)

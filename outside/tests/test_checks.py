@@ -56,6 +56,16 @@ class OutageTest(unittest.TestCase):
         self.assertFalse(before_it_caught_up.touch({"a"}, 30, 99))
         self.assertFalse(before_it_caught_up.touch({"b"}, 0, 99))
 
+    def test_a_calm_starts_again_after_each_outage(self) -> None:
+        serving = [
+            Call("watch", "a", r, "", "status", {}, None, t, t, 200, {"role": "follower"})
+            for t in (21, 31, 91)
+            for r in (0, 1)
+        ]
+        outages = Outages([Step(start, start + 2, "kill", "a", [0, 1]) for start in (18, 28, 88)], serving)
+        self.assertEqual(35 + 5, outages.calm_for({"a"}, 15, 5))
+        self.assertEqual(15 + 5, outages.calm_for({"b"}, 15, 5))
+
 
 class ScanTest(unittest.TestCase):
     def test_finds_names_in_binary_files(self) -> None:

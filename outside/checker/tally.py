@@ -1,0 +1,24 @@
+"""Counts what the timeline did, so that a pass can be weighed against what was really struck."""
+
+from collections.abc import Iterator
+
+from ..network import TREES
+from ..timeline import Step
+from .evidence import Evidence
+
+
+def lines(evidence: Evidence) -> Iterator[str]:
+    roots = {evidence.network.root(tree) for tree in TREES}
+    leaders = [call for call in evidence.answered("status") if call.reply["role"] == "leader"]
+    load_ended = max((lead.first_sent for lead in evidence.accepted if lead.lead is lead), default=0)
+
+    def hit_the_leader(step: Step) -> bool:
+        before = (call for call in leaders if call.ledger == step.ledger and call.done < step.start)
+        newest = max(before, key=lambda call: call.reply["term"], default=None)
+        return newest is not None and newest.replica in step.replicas
+
+    yield f"{'Timeline':24} times  under load  at a root  at the leader"
+    for what in sorted({step.what for step in evidence.steps}):
+        steps = [step for step in evidence.steps if step.what == what]
+        loaded, at_roots = sum(s.start < load_ended for s in steps), sum(s.ledger in roots for s in steps)
+        yield f"{what:24} {len(steps):5} {loaded:11} {at_roots:10} {sum(map(hit_the_leader, steps)):14}"
