@@ -1,7 +1,7 @@
 # Bugs
 
 Each real bug that was found, what found it, and the commit that fixed it. Bugs that were put in on purpose, to test the
-checks, are in [planted/](../planted). "Reading" means that no run had failed; a test named with it reproduces the bug.
+checks, are in `planted/`. "Reading" means that no run had failed; a test named with it reproduces the bug.
 
 ## Still open
 

@@ -60,7 +60,7 @@ Our wrong guess was to take CPU a trade as fixed: it falls as batches grow.
 only 22,380 a second. At 25,000/s the roots' loops were 50 to 75% busy, and the others 30 to 50%.
 
 **A wrong guess.** We guessed that a root's leader and its followers took turns at applying large entries,
-and built [an overlap](../experiments/speed/overlap-apply.patch) that applies such an entry one turn late,
+and built an overlap (`experiments/speed/overlap-apply.patch`) that applies such an entry one turn late,
 while the next is replicated. With it, 25,000/s offered gave 20,468 a second and a p99 of 4.5 s, against
 21,814 and 3.0 s without. We then saw that the driver's one loop was 95% busy at that rate, so the driver
 had been the limit. The later runs had four driver loops, `-Xmn3g` and the patch together. The patch was

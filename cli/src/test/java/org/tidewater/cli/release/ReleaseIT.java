@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.cli.manual.Manual;
@@ -12,6 +16,9 @@ import org.tidewater.cli.manual.Terminal;
 
 /** Follows the install runbook outside the checkout, with the jar that this build has made. */
 class ReleaseIT {
+  /** Up to any heading's anchor. One with a scheme leads out of the archive. */
+  private static final Pattern RELATIVE_LINK = Pattern.compile("]\\((?!\\w+:)([^)#\\s]+)");
+
   @Test
   void theArchiveRunsTheDemoOnItsOwn(@TempDir Path temporary) throws IOException {
     Path folder = Files.createDirectory(temporary.resolve("a folder"));
@@ -26,6 +33,7 @@ class ReleaseIT {
 
       Path release = Path.of(terminal.type("pwd").strip());
       assertThat(release.resolve("docs/runbooks/install.md")).isRegularFile();
+      assertThat(brokenLinks(release)).isEmpty();
       assertThat(release.resolve("systemd/tidewater@.service"))
           .content()
           .contains("/bin/tidewater node --config");
@@ -36,5 +44,20 @@ class ReleaseIT {
       assertThat(terminal.type("./tidewater package again || echo \"exit $?\""))
           .contains("in a checkout", "exit 1");
     }
+  }
+
+  private static List<String> brokenLinks(Path release) throws IOException {
+    List<String> broken = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(release)) {
+      for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
+        RELATIVE_LINK
+            .matcher(Files.readString(page))
+            .results()
+            .map(link -> link.group(1))
+            .filter(target -> !Files.exists(page.resolveSibling(target)))
+            .forEach(target -> broken.add(release.relativize(page) + " -> " + target));
+      }
+    }
+    return broken;
   }
 }
