@@ -33,7 +33,18 @@ class AdmissionTest {
   private static final Result PUT_OFF = new Result.Refused(Refusal.OVERLOADED, Field.NONE);
 
   private final TestNetwork net =
-      TestNetwork.standard(new Limits(100, 1_000, 10_000, 60_000, 1_000, 1_000, 10_000, WINDOW));
+      TestNetwork.standard(
+          new Limits(
+              100,
+              1_000,
+              10_000,
+              60_000,
+              1_000,
+              1_000,
+              10_000,
+              WINDOW,
+              Limits.DEFAULT.postingsMillis(),
+              Limits.DEFAULT.pageBytes()));
 
   @BeforeEach
   void fund() {

@@ -41,7 +41,17 @@ class BoundsTest {
 
   private final TestNetwork net =
       TestNetwork.standard(
-          new Limits(2_000, OPEN, KEPT, KEEP_MILLIS, 1_000, 1_000, UNACKNOWLEDGED, 1_000));
+          new Limits(
+              2_000,
+              OPEN,
+              KEPT,
+              KEEP_MILLIS,
+              1_000,
+              1_000,
+              UNACKNOWLEDGED,
+              1_000,
+              Limits.DEFAULT.postingsMillis(),
+              Limits.DEFAULT.pageBytes()));
 
   @Test
   void aFarDeadlineDoesNotKeepTheOutcomesAfterIt() {

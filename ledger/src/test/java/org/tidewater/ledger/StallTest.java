@@ -26,7 +26,18 @@ class StallTest {
   private static final int LOCKS = 40;
 
   private final TestNetwork net =
-      TestNetwork.standard(new Limits(100, 1_000, 10_000, 60_000, EXPECTS, LOCKS, 1_000, 1_000));
+      TestNetwork.standard(
+          new Limits(
+              100,
+              1_000,
+              10_000,
+              60_000,
+              EXPECTS,
+              LOCKS,
+              1_000,
+              1_000,
+              Limits.DEFAULT.postingsMillis(),
+              Limits.DEFAULT.pageBytes()));
 
   @BeforeEach
   void fund() {

@@ -77,7 +77,18 @@ class LinkTest {
 
   @Test
   void aChildThatIsFarBehindIsNotHeardUntilItCatchesUp() {
-    Limits fewUnacknowledged = new Limits(100, 100, 1_000, 60_000, 100, 100, 4, 100);
+    Limits fewUnacknowledged =
+        new Limits(
+            100,
+            100,
+            1_000,
+            60_000,
+            100,
+            100,
+            4,
+            100,
+            Limits.DEFAULT.postingsMillis(),
+            Limits.DEFAULT.pageBytes());
     Rig rig = new Rig(1, 3, Rig.SMALL, fewUnacknowledged, ALL.toArray(LedgerName[]::new));
     Orders.funded(rig.settled());
     for (int i = 0; i < 12; i++) {

@@ -27,31 +27,19 @@ public record Limits(
     int pageBytes) {
   private static final long DAY_MILLIS = 24 * 3_600_000L;
 
+  /** Postings are kept so long that a year's statement can be drawn a month after its end. */
   public static final Limits DEFAULT =
-      new Limits(2_000_000, 200_000, 500_000_000, DAY_MILLIS, 500_000, 200_000, 200_000, 100_000);
-
-  /** With postings kept so long that a year's statement can be drawn a month after its end. */
-  public Limits(
-      int accounts,
-      int openInstructions,
-      int keptInstructions,
-      long keepMillis,
-      int expectsPerChild,
-      int locksPerChild,
-      int unacknowledged,
-      int openAttempts) {
-    this(
-        accounts,
-        openInstructions,
-        keptInstructions,
-        keepMillis,
-        expectsPerChild,
-        locksPerChild,
-        unacknowledged,
-        openAttempts,
-        400 * DAY_MILLIS,
-        16 << 10);
-  }
+      new Limits(
+          2_000_000,
+          200_000,
+          500_000_000,
+          DAY_MILLIS,
+          500_000,
+          200_000,
+          200_000,
+          100_000,
+          400 * DAY_MILLIS,
+          16 << 10);
 
   public Limits {
     requirePositive("accounts", accounts);

@@ -48,7 +48,9 @@ final class Shapes {
         dice.between(16, 64),
         dice.between(4, 32),
         dice.between(32, 128),
-        dice.between(2, 16));
+        dice.between(2, 16),
+        usual.postingsMillis(),
+        usual.pageBytes());
   }
 
   /** Pages so small, and often a keeping time so short, that a run seals and deletes many. */
