@@ -1,12 +1,15 @@
 package org.tidewater.server.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
@@ -40,12 +43,17 @@ final class Write<T> {
           null,
           "this credential has too much in progress here to be sent the answer; send it again");
 
+  /** About 70 instructions. Fewer are read sooner than they could be handed over. */
+  private static final int LONG_BATCH_BYTES = 16 << 10;
+
   private final Class<T> type;
   private final BiFunction<ClientId, T, Command.Request> toCommand;
   private final ObjectReader reader;
   private final ObjectReader batchReader;
+  private final Executor longBatches;
 
-  Write(Class<T> type, BiFunction<ClientId, T, Command.Request> toCommand) {
+  Write(Class<T> type, Executor longBatches, BiFunction<ClientId, T, Command.Request> toCommand) {
+    this.longBatches = longBatches;
     this.type = type;
     this.toCommand = toCommand;
     this.reader = Documents.readerFor(type);
@@ -88,7 +96,25 @@ final class Write<T> {
         caller, toCommand.apply(caller.client(), type.cast(Documents.read(reader, body))), reply);
   }
 
+  /**
+   * A long batch is read beside the loop. Under overload most of what arrives is refused, and
+   * reading it would take the time of the busiest loop, on which every trade waits.
+   */
   void batch(Caller caller, ByteBuf body, Reply reply) {
+    byte[] bytes = ByteBufUtil.getBytes(body);
+    if (bytes.length < LONG_BATCH_BYTES) {
+      prepare(caller, bytes, reply).run();
+      return;
+    }
+    caller.quota().hold(bytes.length);
+    var _ =
+        new Errand(caller, reply)
+            .start(() -> prepare(caller, bytes, reply), longBatches)
+            .thenRunAsync(() -> caller.quota().release(bytes.length), reply.loop());
+  }
+
+  /** Reads a batch on any thread, and gives the step that submits it on the loop. */
+  private Runnable prepare(Caller caller, byte[] body, Reply reply) {
     List<?> items =
         Fields.required(
             "items", ((Batch<?>) Documents.read(batchReader, body)).items(), Function.identity());
@@ -108,12 +134,10 @@ final class Write<T> {
         invalid.put(i, e.error());
       }
     }
-    if (commands.isEmpty()) {
-      reply.ok(merge(commands, List.of(), invalid));
-    } else {
-      caller.submit(
-          commands, reply.onAnswer(results -> reply.ok(merge(commands, results, invalid))));
-    }
+    Consumer<List<Result>> answer = results -> reply.ok(merge(commands, results, invalid));
+    return commands.isEmpty()
+        ? () -> answer.accept(List.of())
+        : () -> caller.submit(commands, reply.onAnswer(answer));
   }
 
   private static Batch.Reply<Object> merge(

@@ -2,6 +2,8 @@ package org.tidewater.server.http;
 
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.MoveRequest;
@@ -18,9 +20,14 @@ import org.tidewater.server.translate.Orders;
 final class Writes {
   private final SecureRandom random = newGenerator();
 
+  /** One at a time, which keeps them in order and bounds what they take of the heap. */
+  private final Executor longBatches =
+      Executors.newSingleThreadExecutor(Thread.ofVirtual().name("batches").factory());
+
   final Write<OpenAccount> opens =
       new Write<>(
           OpenAccount.class,
+          longBatches,
           (_, open) -> new Command.Open(Orders.account("account", open.account())));
   final Write<InstructionRequest> instructions =
       instructing(InstructionRequest.class, InstructionRequest::reference, Orders::settle);
@@ -35,6 +42,7 @@ final class Writes {
       Class<T> type, Function<T, String> references, Function<T, Order> orders) {
     return new Write<>(
         type,
+        longBatches,
         (client, document) -> {
           Reference reference = Orders.reference(references.apply(document));
           Order order = orders.apply(document);

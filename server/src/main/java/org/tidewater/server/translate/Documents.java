@@ -39,9 +39,13 @@ public final class Documents {
   }
 
   public static Object read(ObjectReader reader, ByteBuf body) {
+    return read(reader, ByteBufUtil.getBytes(body));
+  }
+
+  public static Object read(ObjectReader reader, byte[] body) {
     Object document;
     try {
-      document = reader.readValue(ByteBufUtil.getBytes(body));
+      document = reader.readValue(body);
     } catch (JacksonException e) {
       throw new ApiException(explain(e));
     }

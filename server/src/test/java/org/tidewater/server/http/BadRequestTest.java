@@ -294,6 +294,19 @@ class BadRequestTest {
     }
   }
 
+  /** Together these pass the credential's quota, so each must have given its share back. */
+  @Test
+  void aLongBatchIsRefusedInTheSameWordsAsAShortOne() throws Exception {
+    String items = "{\"items\":[{},{\"acount\":\"a\"}]}";
+    String expected = rig.send(DESK, "POST", "accounts/batch", items).body();
+
+    for (int round = 0; round < 40; round++) {
+      assertThat(rig.send(DESK, "POST", "accounts/batch", " ".repeat(1_000_000) + items).body())
+          .isEqualTo(expected)
+          .contains("items[1].acount");
+    }
+  }
+
   private static String exchange(String text) throws IOException {
     try (SSLSocket socket = rig.open(text)) {
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
