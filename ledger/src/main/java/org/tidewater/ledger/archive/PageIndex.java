@@ -37,8 +37,13 @@ final class PageIndex {
 
   /** The first thing that {@code search} finds on a page that may hold this key. */
   <T> @Nullable T find(long digest, LongFunction<@Nullable T> search) {
+    // With no branch between them, the tables' cache misses overlap instead of following in turn.
+    int homes = 0;
+    for (int i = 0; i < tables.size(); i++) {
+      homes |= tables.get(i).atHome(digest);
+    }
     T found = null;
-    for (int i = tables.size() - 1; i >= 0 && found == null; i--) {
+    for (int i = tables.size() - 1; homes != 0 && i >= 0 && found == null; i--) {
       found = tables.get(i).find(digest, search);
     }
     return found;
@@ -89,6 +94,10 @@ final class PageIndex {
         }
       }
       return found;
+    }
+
+    int atHome(long digest) {
+      return at((int) digest & mask);
     }
 
     private int at(int slot) {

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.table;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -58,9 +59,38 @@ public final class Table<R extends Row> {
     }
   }
 
-  /** In order of key, which is the same at every replica. */
+  /**
+   * In an order that is the same at every replica: by tag, and then by key. Sorting the tags reads
+   * no row, where comparing keys would miss the cache at every step.
+   */
   public List<R> sorted() {
-    return forSums().sorted().toList();
+    List<R> found = new ArrayList<>(size);
+    long[] order = new long[size];
+    for (int slot = 0; slot < tags.length; slot++) {
+      if (tags[slot] != FREE) {
+        list(tags[slot], rows[slot], order, found);
+      }
+    }
+    crowdedOut.values().forEach(row -> list(tag(row.hash(), row.qualifier()), row, order, found));
+    Arrays.sort(order);
+    List<R> sorted = new ArrayList<>(size);
+    int firstOfTag = 0;
+    for (int place = 0; place < size; place++) {
+      sorted.add(found.get((int) order[place]));
+      if (place + 1 == size || order[place + 1] >> Integer.SIZE != order[place] >> Integer.SIZE) {
+        if (firstOfTag < place) {
+          sorted.subList(firstOfTag, place + 1).sort(null);
+        }
+        firstOfTag = place + 1;
+      }
+    }
+    return sorted;
+  }
+
+  /** Notes the row's tag above its place in the list. */
+  private void list(int tag, @Nullable Row row, long[] order, List<R> found) {
+    order[found.size()] = (long) tag << Integer.SIZE | found.size();
+    found.add(Objects.requireNonNull(cast(row)));
   }
 
   /** In an order that differs between replicas, so only for results that no order can change. */

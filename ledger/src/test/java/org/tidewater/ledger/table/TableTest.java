@@ -34,7 +34,11 @@ class TableTest {
       }
     }
     assertThat(table.size()).isEqualTo(expected.size());
-    assertThat(table.sorted()).containsExactlyElementsOf(expected);
+    Table<Row> twin = new Table<>();
+    expected.reversed().forEach(twin::add);
+    assertThat(table.sorted())
+        .containsExactlyInAnyOrderElementsOf(expected)
+        .containsExactlyElementsOf(twin.sorted());
   }
 
   @Test
