@@ -103,8 +103,8 @@ final class Records {
     return table.forSums().filter(record -> record.direction() == Direction.OUT);
   }
 
-  boolean anyWithParent() {
-    return withParent > 0;
+  int withParent() {
+    return withParent;
   }
 
   int expectCount() {

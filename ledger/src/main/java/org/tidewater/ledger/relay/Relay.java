@@ -304,7 +304,12 @@ public final class Relay {
    */
   public boolean hasRecordsWithParent(@Nullable LedgerName asker) {
     Child child = asker == null ? null : children.get(asker);
-    return child == null ? records.anyWithParent() : child.withParent > 0;
+    return (child == null ? records.withParent() : child.withParent) > 0;
+  }
+
+  /** The open EXPECTs and locks that the parent knows of. */
+  public int recordsWithParent() {
+    return records.withParent();
   }
 
   /** Is shown a lock on accounts here. */

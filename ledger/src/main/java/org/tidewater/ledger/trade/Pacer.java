@@ -8,7 +8,8 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Holds new sales to the pace at which the cash root takes them, once a READY has said that it is
- * crowded. A refusal here costs the network nothing, where an EXPECT costs a step at every hop.
+ * crowded, or has come during a {@link Surge}. A refusal here costs the network nothing, where an
+ * EXPECT costs a step at every hop.
  *
  * <p>Each READY earns a quarter of a new sale if it is crowded, and one and an eighth if not, so
  * the root's queue stays short but not empty. Buyers are never held: their sellers are already
@@ -28,6 +29,7 @@ final class Pacer {
   private static final long MOST_CREDIT = 20_000 * SALE;
 
   private final Context context;
+  private final Surge surge;
   private long pacedUntilMillis;
   private long credit;
   private long creditedMillis;
@@ -37,19 +39,37 @@ final class Pacer {
 
   Pacer(Context context) {
     this.context = context;
+    this.surge = new Surge(context);
   }
 
   /** Only a READY from the cash root counts, so the pace owes nothing to what is inside. */
-  void heardReady(Order.Settle order, boolean crowded) {
+  void heardReady(Order.Settle order, boolean saysCrowded) {
+    if (!isNetworkSale(order)) {
+      return;
+    }
     long nowMillis = context.nowMillis();
+    boolean crowded = saysCrowded || surge.isOn();
     if (holds(order, nowMillis)) {
       add(crowded ? CROWDED_READY : CLEAR_READY);
-    } else if (crowded && isNetworkSale(order)) {
-      credit = FIRST_CREDIT;
+    } else if (crowded) {
+      // A ledger that was already trading goes on for a moment, in case this is only a backlog.
+      credit = FIRST_CREDIT + (saysCrowded ? 0 : surge.flow() * SALE / 4);
       creditedMillis = nowMillis;
     }
-    if (crowded && isNetworkSale(order)) {
+    if (crowded) {
       pacedUntilMillis = nowMillis + context.ladder().longestAttemptMillis();
+    }
+  }
+
+  void locked(Order.Settle order) {
+    if (isNetworkSale(order)) {
+      surge.locked();
+    }
+  }
+
+  void unlocked(Order.Settle order) {
+    if (isNetworkSale(order)) {
+      surge.unlocked();
     }
   }
 
@@ -100,11 +120,13 @@ final class Pacer {
 
   void write(ByteWriter out) {
     out.writeLong(pacedUntilMillis).writeLong(credit).writeLong(creditedMillis);
+    surge.write(out);
   }
 
   void restore(ByteReader in) {
     pacedUntilMillis = in.readLong();
     credit = in.readLong();
     creditedMillis = in.readLong();
+    surge.restore(in);
   }
 }

@@ -51,6 +51,9 @@ public final class Parties {
     }
   }
 
+  /** So one ledger retries at most 250 lapsed attempts a second, until they fill ten seconds. */
+  private static final long STAGGER_MILLIS = 4;
+
   private final Context context;
   private final Book book;
   private final Archive archive;
@@ -197,6 +200,16 @@ public final class Parties {
 
   private long rungMillis(@Nullable Stake stake, @Nullable Cutoff cutoff) {
     return stake == null || cutoff == null ? 0 : relay(stake.asset().tree()).rungMillis(cutoff);
+  }
+
+  /**
+   * How long a party waits to ask again after its lock has lapsed. A stall ends with all its locks
+   * refunded together, and their retries would otherwise crowd out every other trade.
+   */
+  long staggerMillis(Stake gives) {
+    return STAGGER_MILLIS
+        * relay(gives.asset().tree()).recordsWithParent()
+        % context.ladder().longestAttemptMillis();
   }
 
   void stopWaiting(long number) {

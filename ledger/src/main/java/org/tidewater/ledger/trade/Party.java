@@ -184,6 +184,7 @@ final class Party implements Holder.Owner {
     countDue(direction, -1);
     if (direction == Direction.OUT) {
       paying = null;
+      parties.pacer().unlocked(brief.order());
       paid = true;
       parties.room().paid(context.nowMillis() - timeline.lockedMillis());
     } else {
@@ -199,7 +200,11 @@ final class Party implements Holder.Owner {
     if (direction == Direction.IN) {
       receiving = null;
     } else {
+      if (requireNonNull(paying).hasPassed(context.nowMillis())) {
+        rest(parties.staggerMillis(requireNonNull(brief.gives())));
+      }
       paying = null;
+      parties.pacer().unlocked(brief.order());
       withdraw();
       // Rule 8: only now that its own lock is back may the party let the other leg go.
       if (receiving != null) {
@@ -223,6 +228,7 @@ final class Party implements Holder.Owner {
 
   private void lock(Cutoff cutoff) {
     paying = cutoff;
+    parties.pacer().locked(brief.order());
     noteAttempt(cutoff);
     parties.room().locked(number(), priority, requireNonNull(brief.gives()));
     send(new Message.Lock(new Attempt(brief.hash(), cutoff), brief.terms(Direction.OUT)));
@@ -250,14 +256,16 @@ final class Party implements Holder.Owner {
   /** Counts a failed attempt when its last record ends. */
   private void backOff() {
     if (!expecting && paying == null && receiving == null) {
-      long leftMillis = expiryMillis() - context.nowMillis();
-      long restMillis = FIRST_BACKOFF_MILLIS << Math.min(failures, MAX_DOUBLINGS);
-      // A long rest must not use up the last chance.
-      restUntilMillis =
-          context.nowMillis()
-              + Math.min(restMillis, Math.max(context.ladder().hopMillis(), leftMillis / 2));
+      rest(FIRST_BACKOFF_MILLIS << Math.min(failures, MAX_DOUBLINGS));
       failures = Math.min(failures + 1, MAX_COUNTED_FAILURES);
     }
+  }
+
+  /** A long rest must not use up the last chance. */
+  private void rest(long millis) {
+    long leftMillis = expiryMillis() - context.nowMillis();
+    long restMillis = Math.min(millis, Math.max(context.ladder().hopMillis(), leftMillis / 2));
+    restUntilMillis = Math.max(restUntilMillis, context.nowMillis() + restMillis);
   }
 
   private void end() {
