@@ -35,7 +35,9 @@ def _parser() -> argparse.ArgumentParser:
     )
     recording = commands.add_parser("record", parents=[load], help="records a new network that is running elsewhere")
     recording.add_argument("--network", type=Path, required=True, help="the folder that provision wrote")
-    commands.add_parser("scan", help="prints one process's line of scans.jsonl").add_argument("process", type=Path)
+    scanning = commands.add_parser("scan", help="prints one running process's line of scans.jsonl")
+    scanning.add_argument("process", type=Path, help="its folder")
+    scanning.add_argument("pid", type=int, help="its process id")
     commands.add_parser("check", help="checks a record").add_argument("out", type=Path)
     return parser
 
@@ -53,7 +55,7 @@ def main() -> int:
     arguments = _parser().parse_args()
     match arguments.command:
         case "scan":
-            print(scan(Network.read(_LEDGERS), arguments.process).line(), end="")
+            print(scan(Network.read(_LEDGERS), arguments.process, arguments.pid).line(), end="")
             return 0
         case "record":
             launcher = _prepare(arguments, arguments.network, arguments.network / "ledgers.csv")

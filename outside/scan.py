@@ -1,13 +1,15 @@
-"""Lists the markers and ledger names in all of one process's files: configuration, disk and log."""
+"""Lists the markers and ledger names in one process's configuration, disk and log, and the markers in its memory."""
 
 import json
 import re
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from .network import MARKER, Network
+from .network import MARKER, Network, marker
 
 FILE = "scans.jsonl"
+_BLOCK = 1 << 24
 
 
 @dataclass
@@ -16,6 +18,7 @@ class Scan:
     process: str
     size: int
     found: list[str]
+    in_memory: list[str]
 
     def line(self) -> str:
         return json.dumps(vars(self)) + "\n"
@@ -25,7 +28,7 @@ def telltales(network: Network) -> re.Pattern[str]:
     return re.compile("|".join([MARKER.pattern, *map(re.escape, network.ledgers)]))
 
 
-def scan(network: Network, process: Path) -> Scan:
+def scan(network: Network, process: Path, pid: int) -> Scan:
     pattern, found, size = telltales(network), set(), 0
     for path in process.rglob("*"):
         try:
@@ -37,7 +40,22 @@ def scan(network: Network, process: Path) -> Scan:
         found.update(pattern.findall(text))
         if path.suffix == ".log":  # A log may not hold even its own ledger's markers.
             found.update(f"{mark} in a log" for mark in MARKER.findall(text))
-    return Scan(process.name.rpartition("-")[0], process.stem, size, sorted(found))
+    return Scan(process.name.rpartition("-")[0], process.stem, size, sorted(found), _in_memory(network, pid))
+
+
+def _in_memory(network: Network, pid: int) -> list[str]:
+    """What a neighbour sent stays for a while in buffers and garbage, even if the process had no use for it."""
+    pattern, found = re.compile(MARKER.pattern.encode()), set()
+    # A process that has died shows nothing, and fails other checks.
+    with suppress(FileNotFoundError, ProcessLookupError), open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
+        for mapping in Path(f"/proc/{pid}/maps").read_text().splitlines():
+            span, permissions = mapping.split()[:2]
+            start, end = (int(address, 16) for address in span.split("-"))
+            for block in range(start, end, _BLOCK) if permissions.startswith("rw") else ():
+                with suppress(OSError):  # A running node unmaps memory.
+                    memory.seek(block)
+                    found.update(pattern.findall(memory.read(min(_BLOCK, end - block))))
+    return sorted({mark.decode() for mark in found} & set(map(marker, network.ledgers)))
 
 
 def read(folder: Path) -> list[Scan]:

@@ -26,6 +26,16 @@ def files_keep_secrets(evidence: Evidence) -> Cases:
             yield f"{process} holds {sorted(leaked)} and lacks {sorted(missing)}" if leaked or missing else None
 
 
+def memory_keeps_secrets(evidence: Evidence) -> Cases:
+    """No process's memory holds another ledger's account or reference, as it would if a message had carried one"""
+    for scan in evidence.scans:
+        own = {marker(scan.ledger)}
+        blind = scan.ledger in evidence.network.institutions and not own & set(scan.in_memory)
+        yield (
+            f"{scan.process} has {scan.in_memory}, and its own is {own}" if blind or set(scan.in_memory) - own else None
+        )
+
+
 def replies_keep_secrets(evidence: Evidence) -> Cases:
     """No reply or statement holds another ledger's names or a non-neighbour, and metrics hold no account"""
     pattern = telltales(evidence.network)

@@ -30,7 +30,12 @@ CHECKS: dict[str, list[Check]] = {
         conservation.omnibus_matches_parent,
     ],
     "5 fresh": [freshness.reads_are_fresh, freshness.other_reads_are_marked],
-    "6 private": [privacy.files_keep_secrets, privacy.replies_keep_secrets, privacy.reasons_stay_inside],
+    "6 private": [
+        privacy.files_keep_secrets,
+        privacy.memory_keeps_secrets,
+        privacy.replies_keep_secrets,
+        privacy.reasons_stay_inside,
+    ],
     "api": [desk.sound_requests_are_served, desk.mistakes_are_refused, desk.malformed_files_are_refused],
     "controls": [desk.holds_hold, desk.cancels_hold, desk.dates_hold, late.late_copies_undo_nothing],
     "events": [reporting.streams_have_no_gaps, reporting.events_agree],

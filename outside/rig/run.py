@@ -33,9 +33,10 @@ def run(launcher: Launcher, ledgers: Path, seed: int, rate: float, seconds: floa
         for finished in strikes:
             finished.result()
         audit_all(launcher, network)
+        scans = (scan.scan(network, process.folder, process.running.pid) for group in groups for process in group)
+        (launcher.out / scan.FILE).write_text("".join(each.line() for each in scans))
     finally:
-        processes = [process for group in groups for process in group]
-        for process in processes:
-            process.kill()
+        for group in groups:
+            for process in group:
+                process.kill()
         relays.close()
-    (launcher.out / scan.FILE).write_text("".join(scan.scan(network, process.folder).line() for process in processes))

@@ -188,9 +188,15 @@ def a_custodian_stores_an_account(record: Evidence) -> None:
     next(scan for scan in record.scans if scan.ledger == "heron-custody").found.append(marker("birch-asset"))
 
 
-@caught_by(privacy.files_keep_secrets)
+@caught_by(privacy.memory_keeps_secrets)
+def a_custodian_was_sent_an_account(record: Evidence) -> None:
+    next(scan for scan in record.scans if scan.ledger == "heron-custody").in_memory.append(marker("birch-asset"))
+
+
+@caught_by(privacy.files_keep_secrets, privacy.memory_keeps_secrets)
 def a_scan_sees_nothing(record: Evidence) -> None:
     record.scans[-1].found.clear()
+    record.scans[-1].in_memory.clear()
 
 
 @caught_by(privacy.replies_keep_secrets)

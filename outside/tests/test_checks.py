@@ -1,6 +1,8 @@
 """Every check passes on a real record, and fails when that record is doctored."""
 
 import pickle
+import subprocess
+import sys
 import tempfile
 import unittest
 from dataclasses import replace
@@ -11,7 +13,7 @@ from ..checker.outages import Outages
 from ..checker.report import CHECKS, verdict
 from ..network import marker
 from ..record import Call
-from ..scan import scan
+from ..scan import Scan, scan
 from ..timeline import Step
 from .doctoring import DOCTORS
 
@@ -73,9 +75,23 @@ class ScanTest(unittest.TestCase):
             data = Path(folder, "heron-custody-0", "data")
             data.mkdir(parents=True)
             (data / "wal").write_bytes(b"\xff\0" + marker("birch-asset").encode() + b"\0larch-fund\0\0")
-            self.assertEqual(["larch-fund", marker("birch-asset")], scan(SAMPLE.network, data.parent).found)
+            self.assertEqual(["larch-fund", marker("birch-asset")], self._scan(data.parent).found)
 
     def test_tells_a_log_from_a_disk(self) -> None:
         with tempfile.TemporaryDirectory() as folder:
             Path(folder, "node.log").write_text(f"refused {marker('birch-asset')}-17")
-            self.assertIn(f"{marker('birch-asset')} in a log", scan(SAMPLE.network, Path(folder)).found)
+            self.assertIn(f"{marker('birch-asset')} in a log", self._scan(Path(folder)).found)
+
+    def test_finds_what_a_process_was_only_sent(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            self.assertEqual([marker("cedar-pension")], self._scan(Path(folder)).in_memory)
+
+    def _scan(self, folder: Path) -> Scan:
+        command = [sys.executable, "-uc", "print(len(line := input())); input()"]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as process:
+            process.stdin.write(f"{marker('cedar-pension')}-17\n".encode())
+            process.stdout.readline()
+            try:
+                return scan(SAMPLE.network, folder, process.pid)
+            finally:
+                process.kill()
