@@ -30,7 +30,8 @@ import org.tidewater.replica.wire.PacketCodec;
  *
  * <p>Its driver, on one thread, feeds it packets, client calls and background completions, and then
  * calls {@link #turn}. A turn writes one batch to the shared log, syncs once, and only then lets
- * out answers and the messages that rest on that batch. Followers apply last, so that no commit waits for them.
+ * out answers and the messages that rest on that batch. Followers apply last, so that no commit
+ * waits for them.
  */
 public final class Host implements AutoCloseable {
   /** Turns of twice this length cost a host its leaderships. */
