@@ -23,6 +23,12 @@ final class Followers {
   /** A follower that had a client this recently is likely to have one still. */
   private static final int ATTEND_MILLIS = 1_000;
 
+  /**
+   * Ledgers that share a host should agree on the spare, or both followers' hosts sync in every
+   * turn. So there a follower yields to one later in the order only if it has taken this long.
+   */
+  private static final int SHARED_HANDICAP_MILLIS = 10;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private static final class Pace {
@@ -47,10 +53,12 @@ final class Followers {
   }
 
   private final int lagEntries;
+  private final int handicapMillis;
   private final List<Pace> paces = new ArrayList<>();
   private final List<Pace> others;
 
-  Followers(int self, int size, int retainedEntries) {
+  Followers(int self, int size, int retainedEntries, boolean sharesHost) {
+    this.handicapMillis = sharesHost ? SHARED_HANDICAP_MILLIS : 0;
     this.lagEntries = Math.min(LAG_ENTRIES, retainedEntries / 4);
     IntStream.range(0, size).forEach(_ -> paces.add(new Pace()));
     others = IntStream.range(1, size).mapToObj(n -> paces.get((self + n) % size)).toList();
@@ -113,10 +121,14 @@ final class Followers {
   }
 
   /** A spare that answers before a follower that was asked earlier takes its place. */
-  void answered(int peer) {
+  void answered(int peer, long nowMillis) {
     Pace pace = paces.get(peer);
     Pace slowest = slowest();
-    if (pace.spare && pace.askedMillis != NEVER && slowest.askedMillis <= pace.askedMillis) {
+    if (pace.spare
+        && pace.askedMillis != NEVER
+        && slowest.askedMillis <= pace.askedMillis
+        && (others.indexOf(pace) < others.indexOf(slowest)
+            || nowMillis - slowest.askedMillis >= handicapMillis)) {
       pace.spare = false;
       slowest.spare = true;
     }

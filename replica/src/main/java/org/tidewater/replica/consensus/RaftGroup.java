@@ -66,7 +66,7 @@ public final class RaftGroup {
     RaftModelFactory factory = new DefaultRaftModelFactory();
     models = new Models(factory, seat.ledger(), seat.size());
     time = new LibraryTime(seat.clock(), seat.self(), seat.size());
-    followers = new Followers(seat.self(), seat.size(), seat.retainedEntries());
+    followers = new Followers(seat.self(), seat.size(), seat.retainedEntries(), seat.sharesHost());
     transport = new LibraryTransport(seat, followers, faults);
     logClock = new LogClock(seat.clock(), seat.size());
     machine =

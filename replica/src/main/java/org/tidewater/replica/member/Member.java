@@ -86,7 +86,8 @@ public final class Member {
     int self = config.members().indexOf(host.id());
     int size = config.members().size();
     int retained = host.tuning().retainedEntries();
-    seat = new Seat(config.name(), self, size, retained, clock, random, store, this::send);
+    boolean shared = host.replicas().size() > 1;
+    seat = new Seat(config.name(), self, size, retained, shared, clock, random, store, this::send);
     sessions = new Sessions(route, clock, random, new Greetings());
     rejoin = new Rejoin(self, size, clock.monotonicMillis());
     copySource = new CopySource(sessions, random, this::copyAfter);
