@@ -20,6 +20,7 @@ import org.tidewater.replica.answer.HostStats;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.config.Tuning;
 import org.tidewater.replica.log.Entry;
+import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Run;
 import org.tidewater.replica.wire.PacketCodec;
@@ -181,6 +182,25 @@ class ConsensusTest {
   }
 
   @Test
+  void aFollowerAcknowledgesBeforeItAppliesAndDoesBothInOneTurn() {
+    ReplicaStatus status = first.status();
+    Entry entry = new Entry(status.term(), status.lastIndex() + 1, EntryBody.blank());
+    Run run = new Run(new Position(status.term(), status.lastIndex()), List.of(entry));
+    List<Long> appliedWhenAcknowledging = new ArrayList<>();
+    rig.drop =
+        frame ->
+            frame.is(PeerMessage.Appended.class)
+                && appliedWhenAcknowledging.add(first.status().appliedIndex());
+
+    rig.forge(
+        leader, first, new PeerMessage.Append(status.term(), run, entry.index(), 0, 0, true, false));
+    first.tick();
+
+    assertThat(appliedWhenAcknowledging).containsExactly(status.appliedIndex());
+    assertThat(first.status().appliedIndex()).isEqualTo(entry.index());
+  }
+
+  @Test
   void aClientOfEitherFollowerIsAnsweredAtOnce() {
     for (Machine follower : List.of(first, second)) {
       rig.run(1_100);
@@ -272,7 +292,9 @@ class ConsensusTest {
     PeerMessage append =
         new PeerMessage.Append(status.term(), run, poison.index(), 0, 0, true, false);
 
-    assertThatThrownBy(() -> rig.forge(leader, first, append))
+    rig.forge(leader, first, append);
+
+    assertThatThrownBy(first::tick)
         .hasMessage("halted")
         .hasCauseInstanceOf(MalformedException.class);
   }

@@ -2,7 +2,9 @@ package org.tidewater.cli.layout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
+import org.tidewater.harness.topology.LedgerKind;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +33,15 @@ class PackingTest {
   void onALargeMachineEachRootHasALoopToItself() {
     assertThat(loops(FULL, 3, 32))
         .contains(List.of(FULL.root(Tree.SECURITIES)), List.of(FULL.root(Tree.CASH)));
+  }
+
+  @Test
+  void custodiansAndBanksShareNoLoopWithInstitutions() {
+    List<LedgerName> institutions = FULL.names(LedgerKind.INSTITUTION);
+
+    assertThat(loops(FULL, 3, 32))
+        .allMatch(
+            loop -> institutions.containsAll(loop) || Collections.disjoint(institutions, loop));
   }
 
   private static List<List<LedgerName>> loops(Topology topology, int replicas, int cores) {
