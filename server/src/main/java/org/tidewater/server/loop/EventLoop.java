@@ -96,7 +96,12 @@ public final class EventLoop implements AutoCloseable {
     long dueMillis = 0;
     while (!netty.isTerminated()) {
       long waitMillis = Math.min(dueMillis - clock.monotonicMillis(), LONGEST_WAIT_MILLIS);
-      netty.run(waitMillis <= 0 ? DO_NOT_WAIT : TimeUnit.MILLISECONDS.toNanos(waitMillis));
+      int taken =
+          netty.run(waitMillis <= 0 ? DO_NOT_WAIT : TimeUnit.MILLISECONDS.toNanos(waitMillis));
+      // Followers' replies tend to land while that input is handled, and would just miss the turn.
+      if (taken > 0) {
+        netty.run(DO_NOT_WAIT);
+      }
       dueMillis = netty.isShuttingDown() ? 0 : turn.getAsLong();
     }
   }
