@@ -193,7 +193,9 @@ class ConsensusTest {
                 && appliedWhenAcknowledging.add(first.status().appliedIndex());
 
     rig.forge(
-        leader, first, new PeerMessage.Append(status.term(), run, entry.index(), 0, 0, true, false));
+        leader,
+        first,
+        new PeerMessage.Append(status.term(), run, entry.index(), 0, 0, true, false));
     first.tick();
 
     assertThat(appliedWhenAcknowledging).containsExactly(status.appliedIndex());

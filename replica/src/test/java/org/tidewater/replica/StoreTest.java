@@ -157,7 +157,8 @@ class StoreTest {
             throw new IllegalStateException("half a frame");
           };
       Seat seat =
-          new Seat(Rig.CSD, 0, 3, 64, false, leader, new SplittableRandom(1), store.of(Rig.CSD), broken);
+          new Seat(
+              Rig.CSD, 0, 3, 64, false, leader, new SplittableRandom(1), store.of(Rig.CSD), broken);
       RaftGroup raft = new RaftGroup(seat, Run.emptyAfter(Position.START), 0);
       raft.start(1);
       raft.handle(1, new PeerMessage.VoteRequest(false, false, 2, Position.START));

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
-import org.tidewater.harness.topology.LedgerKind;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.harness.generate.Networks;
+import org.tidewater.harness.topology.LedgerKind;
 import org.tidewater.harness.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
