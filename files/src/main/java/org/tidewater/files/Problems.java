@@ -12,11 +12,18 @@ public final class Problems {
   private static final int MAX_QUOTED = 40;
 
   private final String source;
+  private final Runnable catchUp;
   private final List<Problem> found = new ArrayList<>();
 
   /** {@code source} is what the messages call the file. */
   public Problems(String source) {
+    this(source, () -> {});
+  }
+
+  /** {@code catchUp} adds the problems of earlier rows whose checks are still under way. */
+  public Problems(String source, Runnable catchUp) {
     this.source = source;
+    this.catchUp = catchUp;
   }
 
   public String source() {
@@ -31,6 +38,7 @@ public final class Problems {
 
   /** Throws a {@link FileException} if there are now too many to go on. */
   public void add(Problem problem) {
+    catchUp.run();
     found.add(problem);
     if (found.size() >= MAX) {
       throw stop(problem.row(), "that is " + MAX + " problems, so the rest was not read");
@@ -39,6 +47,7 @@ public final class Problems {
 
   /** For the caller to throw: all that is known, and last why reading ends here. */
   public FileException stop(long row, String message) {
+    catchUp.run();
     List<Problem> all = new ArrayList<>(byRow());
     all.add(new Problem(row, "", message));
     return new FileException(source, all);

@@ -12,7 +12,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.files.FileException;
 import org.tidewater.files.Problem;
@@ -23,6 +25,7 @@ public final class InstructionFile {
   public static final int MAX_BYTES = 128 << 20;
   public static final int MAX_ROWS = 200_000;
 
+  private static final int COLUMNS = Column.values().length;
   private static final int TELLING_BYTES = 1_024;
 
   /** A tag comes first, after any byte-order mark, white space and UTF-16's zeros. */
@@ -34,6 +37,10 @@ public final class InstructionFile {
   /** Where a reference was first used. */
   private record Use(long row, boolean inBlock) {}
 
+  /** {@code instruction} is null if the draft has problems. */
+  private record Checked(Draft draft, @Nullable InstructionRequest instruction) {}
+
+  private final Checkers<Checked> checkers = new Checkers<>(this::add);
   private final Rules rules;
   private final Problems problems;
   private final int maxRows;
@@ -42,9 +49,9 @@ public final class InstructionFile {
   private final Map<String, Block> blocks = new LinkedHashMap<>();
   private int count;
 
-  private InstructionFile(Rules rules, Problems problems, int maxRows) {
+  private InstructionFile(String source, Rules rules, int maxRows) {
     this.rules = rules;
-    this.problems = problems;
+    this.problems = new Problems(source, checkers::catchUp);
     this.maxRows = maxRows;
   }
 
@@ -69,22 +76,33 @@ public final class InstructionFile {
    */
   public static List<Row> read(
       String source, byte[] bytes, Conventions conventions, Rules rules, int maxRows) {
-    Problems problems = new Problems(source);
-    InstructionFile file = new InstructionFile(rules, problems, maxRows);
+    InstructionFile file = new InstructionFile(source, rules, maxRows);
+    Problems problems = file.problems;
     String start = new String(bytes, 0, Math.min(bytes.length, TELLING_BYTES), ISO_8859_1);
     if (bytes.length == 0) {
       throw problems.stop(0, "the file is empty");
     } else if (WORKBOOK.matcher(start).lookingAt()) {
       throw problems.stop(0, "this is a workbook or an archive; save the sheet as \"CSV UTF-8\"");
     } else if (XML.matcher(start).lookingAt()) {
-      Sese023.read(bytes, problems, file::add);
+      Sese023.read(bytes, problems, file::check);
     } else {
-      new Sheet(conventions).read(bytes, problems, file::add);
+      new Sheet(conventions).read(bytes, problems, draft -> file.check(COLUMNS, () -> draft));
     }
     return file.finish();
   }
 
-  private void add(Draft draft) {
+  private void check(int fields, Supplier<Draft> drafting) {
+    checkers.add(
+        fields,
+        () -> {
+          Draft draft = drafting.get();
+          return new Checked(draft, draft.finish(rules));
+        });
+  }
+
+  private void add(Checked checked) {
+    Draft draft = checked.draft();
+    InstructionRequest instruction = checked.instruction();
     if (++count > maxRows) {
       throw problems.stop(draft.number(), "a file has at most " + maxRows + " rows; split it");
     }
@@ -94,8 +112,8 @@ public final class InstructionFile {
         reference == null ? null : uses.putIfAbsent(reference, new Use(draft.number(), inBlock));
     if (earlier != null && !(inBlock && earlier.inBlock)) {
       draft.refuse(Column.REFERENCE, "is the same as in row " + earlier.row);
+      instruction = null;
     }
-    InstructionRequest instruction = draft.finish(rules);
     if (instruction == null) {
       for (Problem problem : draft.problems()) {
         problems.add(problem);
@@ -114,6 +132,7 @@ public final class InstructionFile {
   }
 
   private List<Row> finish() {
+    checkers.catchUp();
     for (Block block : blocks.values()) {
       Row whole = block.finish(rules, problems);
       if (whole != null) {

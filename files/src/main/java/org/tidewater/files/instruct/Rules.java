@@ -2,7 +2,10 @@ package org.tidewater.files.instruct;
 
 import org.tidewater.api.json.InstructionRequest;
 
-/** What a ledger's API demands of any instruction, however it arrives. */
+/**
+ * What a ledger's API demands of any instruction, however it arrives. Several threads may ask at
+ * once.
+ */
 public interface Rules {
   /** Refuses with an IllegalArgumentException that states the rule. */
   void checkReference(String text);

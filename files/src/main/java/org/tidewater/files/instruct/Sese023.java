@@ -8,7 +8,8 @@ import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -63,13 +64,15 @@ final class Sese023 {
     this.draft = new Draft(number, column -> PATHS.getOrDefault(column, List.of("")).getFirst());
   }
 
-  static void read(byte[] bytes, Problems problems, Consumer<Draft> action) {
+  /** Gives the action each message's size, and a step that any thread may take to draft it. */
+  static void read(byte[] bytes, Problems problems, BiConsumer<Integer, Supplier<Draft>> action) {
     Messages.read(
         bytes,
         "sese.023",
         ROOT,
         problems,
-        (number, message) -> action.accept(new Sese023(number, message).draft()));
+        (number, message) ->
+            action.accept(message.size(), () -> new Sese023(number, message).draft()));
   }
 
   private Draft draft() {

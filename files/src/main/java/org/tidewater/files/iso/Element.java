@@ -24,6 +24,15 @@ public record Element(String name, String text, List<Element> children) {
     return texts;
   }
 
+  /** How many elements and attributes it is made of, itself included. */
+  public int size() {
+    int size = 1;
+    for (Element child : children) {
+      size += child.size();
+    }
+    return size;
+  }
+
   private void collect(String path, int from, List<Element> found) {
     int slash = path.indexOf('/', from);
     int length = (slash < 0 ? path.length() : slash) - from;

@@ -16,7 +16,7 @@ import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
 
 /**
- * Finds each message of a file, whatever wraps it, and holds one at a time in memory. No DTD is
+ * Finds each message of a file, whatever wraps it, and hands them over one at a time. No DTD is
  * read, so no entity can be declared or loaded.
  */
 public final class Messages {

@@ -2,7 +2,9 @@ package org.tidewater.server.translate;
 
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -10,11 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.files.FileException;
+import org.tidewater.files.Problem;
 import org.tidewater.files.instruct.Conventions;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.Row;
@@ -164,6 +168,33 @@ class Sese023Test {
     assertThatThrownBy(() -> read(SALE.replace("D-1", "x".repeat(1 << 20))))
         .isInstanceOf(FileException.class)
         .hasMessageContaining("16384");
+  }
+
+  @Test
+  void aLongFileKeepsItsOrderAndReportsEveryProblemBeforeABreak() {
+    List<String> references = IntStream.rangeClosed(1, 3_000).mapToObj(i -> "T" + i + ".").toList();
+    String file =
+        references.stream()
+            .map(reference -> SALE.replace("R&amp;D-1", reference))
+            .collect(joining());
+    String faulty =
+        file.replace("T7.", "T6.").replace("T1500.", "").replace("T3000.", "T1.") + "<broken";
+
+    assertThat(longFile(file).stream().map(row -> row.instruction().reference()))
+        .containsExactlyElementsOf(references);
+    assertThatExceptionOfType(FileException.class)
+        .isThrownBy(() -> longFile(faulty))
+        .satisfies(e ->
+            assertThat(e.problems()).map(Problem::row).containsExactly(7L, 1_500L, 3_000L, 0L));
+  }
+
+  private static List<Row> longFile(String text) {
+    return InstructionFile.read(
+        "trades.xml",
+        text.getBytes(UTF_8),
+        Conventions.DEFAULT,
+        new FileRules(),
+        InstructionFile.MAX_ROWS);
   }
 
   private static List<Map<String, String>> read(String text) {
