@@ -40,3 +40,25 @@ A hold is a cancel that can be undone, and uses the same path: withdraw the EXPE
 
 A cut-off for each ledger was the obvious design, but the deadline is a term of the ticket. Two parties that name only a date must derive the same one, and
 `instruct --check` must do so with no network. So the settlement day is the UTC day everywhere.
+
+## Late copies
+
+Holds had a revision, and priorities, suspensions, drains and the clearing of alarms did not. One `Revision` now guards all five. Each thing has its own count,
+so that suspending one child does not refuse a request about another. The count must be read fresh: from a replica that lags, a request that
+finds things already as it asks would succeed without raising it, and leave an opposite request free to land. An alarm raises the count only when its kind is new,
+or a neighbour that kept misbehaving could stop every clearing.
+
+## Everything at once
+
+A listing of 200,000 open instructions was known to hold the loop. Timing a bare ledger showed worse, because instructions that name only a date all share one cut-off.
+These are the longest single steps, in three runs with the quick compiler on a busy machine, and a tick every 10 ms.
+
+| 200,000 instructions | Before | After |
+|---|---|---|
+| Expire at one cut-off | 1,171 to 1,321 ms | 65 to 88 ms |
+| Start on one date | 205 to 348 ms | 60 to 74 ms |
+| Are listed | 44 to 89 ms | 8 to 17 ms |
+
+A cap on timers for each command would not have helped, since an entry holds thousands of commands. A cap for each entry would have let slow entries push expiries past
+their deadlines. So the cap is in log time. One long step remains, in which the agenda sorts the crowd's timers; the others took at most 13 ms.
+An index in the listing's order would have cost every trade, and its counts would still have needed a pass.

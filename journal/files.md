@@ -35,6 +35,18 @@ All on a busy machine, with nodes that have only the quick compiler, so the diff
 We expected XML parsing to dominate a sese.023 upload. In a profile it was a tenth of the upload thread's samples. Parsing times was a
 quarter, because each row is checked and then translated, so times are now read by a faster library.
 
+A later profile of 100,000 messages, answered as sese.024, gave 1.3 s to starting the command and sending, 2.7 s to reading, 3.4 s to the ledger and 1.8 s to
+the answer. No method stood out, but reading ran on one thread, and two thirds of it was drafting and checking rows. Up to three other threads now do that.
+Three alternating pairs, on eight shared cores and answering in CSV:
+
+| File | Before | After |
+|---|---|---|
+| sese.023 | 9.1, 8.9 and 9.8 s | 8.8, 8.4 and 8.4 s |
+| CSV | 7.8, 7.7 and 6.5 s | 6.4, 7.2 and 6.0 s |
+
+An earlier three for sese.023 gave 8.8, 7.5 and 8.3 s against 7.7, 7.1 and 12.2 s; the machine's load rose by half during that set. In single runs, the
+optimising compiler gained about half a second, and a larger young generation nothing.
+
 The first version built its answer in an array that doubled. It had to allow 65,000 rows at most in a heap of 640 MiB, which is the least
 that a local node gets. With the answer gathered in pieces, that heap takes 100,000 messages and answers with 101 MB of sese.024.
 

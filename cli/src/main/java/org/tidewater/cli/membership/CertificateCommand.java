@@ -151,6 +151,10 @@ public final class CertificateCommand {
       }
       keyring.revoke(serials);
       serials.forEach(serial -> say("revoked " + serial));
+      if (!given.isEmpty()) {
+        say(
+            "API clients do not hear of this. If the key was stolen, also change the authority and their tokens; see docs/runbooks/certificates.md.");
+      }
       return publish(keyring, null);
     }
 

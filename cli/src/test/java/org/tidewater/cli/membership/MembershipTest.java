@@ -193,7 +193,8 @@ class MembershipTest {
     try (Trading trading = live.trade(ALDER, BIRCH)) {
       String stolen = peers(BIRCH, 1).certificate();
       assertThat(live.fail("certificate revoke --ledger birch abc")).contains("--unlisted");
-      live.succeed("certificate revoke --ledger birch " + stolen);
+      assertThat(live.succeed("certificate revoke --ledger birch " + stolen))
+          .contains("API clients do not hear");
       await(
           "it is cut off",
           () -> peers(BIRCH, 1).hosts().stream().filter(Peers.Host::connected).count() == 1);
