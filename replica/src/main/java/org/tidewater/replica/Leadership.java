@@ -98,7 +98,7 @@ final class Leadership {
 
   void receive(int peer, PeerMessage.Forward batch, long nowMillis) {
     raft.attend(peer);
-    if (!intake.offer(batch, member.appliedIndex(), nowMillis)) {
+    if (!intake.offer(batch, raft.committedIndex(), nowMillis)) {
       peers.send(peer, new PeerMessage.Overloaded(term, batch.id()));
     }
   }
@@ -128,7 +128,8 @@ final class Leadership {
     if (isIdle()) {
       due = Math.min(due, propose(nowMillis));
     }
-    return Math.min(due, barriers.step(nowMillis));
+    // A follower may already have answered from an entry that is not applied here yet.
+    return member.hasAppliedAll() ? Math.min(due, barriers.step(nowMillis)) : due;
   }
 
   long queueDelayMillis(long nowMillis) {
@@ -144,7 +145,7 @@ final class Leadership {
   }
 
   private boolean isIdle() {
-    return raft.last().index() == member.appliedIndex() && !handover.isUnderWay();
+    return raft.last().index() == raft.committedIndex() && !handover.isUnderWay();
   }
 
   /** In an entry of their own, which lets no time pass. */

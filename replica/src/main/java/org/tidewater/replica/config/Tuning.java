@@ -24,4 +24,9 @@ public record Tuning(int segmentBytes, long logBytes, int retainedEntries, int b
       throw new IllegalArgumentException("backlogRequests is at least 1");
     }
   }
+
+  /** From this size, applying an entry takes long enough to be worth overlapping with the next. */
+  public int largeEntryBytes() {
+    return Math.max(256, segmentBytes / 512);
+  }
 }

@@ -54,6 +54,14 @@ final class LibraryMachine implements StateMachine {
     return committed.poll();
   }
 
+  long queuedBytes() {
+    long bytes = 0;
+    for (Entry entry : committed) {
+      bytes += entry.body().length;
+    }
+    return bytes;
+  }
+
   /** Drops the queued entries, which were applied before the library started. */
   void clear() {
     committed.clear();

@@ -288,6 +288,15 @@ public final class RaftGroup {
     return machine.poll();
   }
 
+  public long committedIndex() {
+    return state.commitIndex();
+  }
+
+  /** The size of what {@link #pollCommitted} has yet to give. */
+  public long unappliedBytes() {
+    return machine.queuedBytes();
+  }
+
   /** The log after a position that it holds, or null if that part has been trimmed. */
   public @Nullable Run after(Position position) {
     long last = log.lastLogOrSnapshotIndex();

@@ -61,13 +61,14 @@ public final class Member {
   private final PageExchange pages;
   private final Listener listener;
   private final Continuity continuity = new Continuity();
+  private final int largeBytes;
   private Stage stage = Stage.PROBING;
   private RaftGroup raft;
   private Ledger ledger;
   private Position applied;
   private @Nullable CopyFetch fetch;
   private boolean caughtUp;
-
+  private boolean deferred;
   private long standsFromMillis;
   private long nextProbeMillis;
 
@@ -81,6 +82,7 @@ public final class Member {
     this.config = config;
     this.observer = ports.observer();
     this.listener = listener;
+    this.largeBytes = host.tuning().largeEntryBytes();
     Clock clock = ports.clock();
     RandomGenerator random = ports.randomness().stream("member/" + config.name());
     int self = config.members().indexOf(host.id());
@@ -121,12 +123,13 @@ public final class Member {
       standsFromMillis = 0;
     }
     raft.handle(peer, message);
-
-    applyCommitted();
+    if (raft.unappliedBytes() < largeBytes) {
+      applyCommitted();
+    }
     if (message instanceof PeerMessage.Append append
         && append.trimmed()
         && append.term() == raft.term()
-        && append.committed() > applied.index()) {
+        && append.committed() > raft.committedIndex()) {
       startFetch(peer);
     }
   }
@@ -171,7 +174,12 @@ public final class Member {
       return;
     }
     raft.runTimers(nowMillis);
-    applyCommitted();
+    // A large entry waits one turn, in which a follower acknowledges the next or the leader sends
+    // it. Otherwise they would take turns at applying, each idle while the other works.
+    deferred = !deferred && raft.unappliedBytes() >= largeBytes;
+    if (!deferred) {
+      applyCommitted();
+    }
     if (readyLeader() != Vote.NOBODY) {
       continuity.sawLeader(nowMillis);
     }
@@ -194,6 +202,9 @@ public final class Member {
     // An install ends outside this replica's turn, so it keeps looking in until its node runs
     // again.
     long due = stage == Stage.RUNNING ? raft.flush(nowMillis) : nowMillis + PROBE_MILLIS;
+    if (stage == Stage.RUNNING && !hasAppliedAll()) {
+      due = nowMillis;
+    }
     if (!rejoin.isVoting()) {
       if (nowMillis >= nextProbeMillis) {
         nextProbeMillis = nowMillis + PROBE_MILLIS;
@@ -233,10 +244,12 @@ public final class Member {
   }
 
   private Image freeze() {
+    applyCommitted();
     return new Image(ledger.snapshot(), Objects.requireNonNull(raft.after(applied)));
   }
 
   private Copy copyAfter(Position itsApplied) {
+    applyCommitted();
     Run rest = raft.after(itsApplied);
     return new Copy(
         raft.term(), applied.index(), rest == null ? freeze() : new Image(List.of(), rest));
@@ -252,6 +265,7 @@ public final class Member {
 
   /** A log that is more up to date holds every committed entry of this one, whoever sent it. */
   private void install(Copy copy) {
+    applyCommitted();
     Image image = copy.image();
     if (!image.tail().last().isAfter(raft.last())) {
       return;
@@ -302,6 +316,11 @@ public final class Member {
   /** Whether, for all that this replica knows, the whole group has only just been down. */
   public boolean followsOutage() {
     return !continuity.isAssured();
+  }
+
+  /** Whether the ledger holds every entry that is known here to be committed. */
+  public boolean hasAppliedAll() {
+    return applied.index() == raft.committedIndex();
   }
 
   public int self() {

@@ -11,7 +11,7 @@ public final class Intake {
   private static final int REMEMBERED = 65_536;
   private static final int REMEMBERED_MILLIS = 5_000;
 
-  private record Seen(long appliedIndex, long atMillis) {}
+  private record Seen(long committedIndex, long atMillis) {}
 
   private final int term;
   private final Backlog backlog;
@@ -27,14 +27,14 @@ public final class Intake {
   }
 
   /** Returns false if the batch is refused, for good. A repeat is ignored. */
-  public boolean offer(PeerMessage.Forward batch, long appliedIndex, long nowMillis) {
+  public boolean offer(PeerMessage.Forward batch, long committedIndex, long nowMillis) {
     if (batch.term() != term || batch.since() <= horizon || seen.containsKey(batch.id())) {
       return true;
     }
     while (!seen.isEmpty() && isForgettable(seen.firstEntry().getValue(), nowMillis)) {
-      horizon = seen.pollFirstEntry().getValue().appliedIndex();
+      horizon = seen.pollFirstEntry().getValue().committedIndex();
     }
-    seen.put(batch.id(), new Seen(appliedIndex, nowMillis));
+    seen.put(batch.id(), new Seen(committedIndex, nowMillis));
     return backlog.tryAdd(batch.requests()) && waiting.add(batch);
   }
 
