@@ -31,8 +31,12 @@ public final class Handover {
     return successor != Vote.NOBODY;
   }
 
-  /** Returns when it is next due. */
+  /** Begins one unasked if this leader's disk is slow. Returns when it is next due. */
   public long step(long nowMillis) {
+    int quicker = raft.relief().successor();
+    if (quicker != Vote.NOBODY) {
+      begin(quicker, nowMillis);
+    }
     if (!isUnderWay() || nowMillis >= endsMillis) {
       successor = Vote.NOBODY;
       return Long.MAX_VALUE;

@@ -1,6 +1,7 @@
 package org.tidewater.replica.consensus;
 
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
@@ -32,6 +33,7 @@ final class LibraryTime implements RaftNodeExecutor, InstantSource {
   private record Timer(long dueMillis, long order, Runnable task) {}
 
   private final Clock clock;
+  private final Candidacy candidacy;
   private final int phaseMillis;
   private final ArrayDeque<Runnable> submitted = new ArrayDeque<>();
   private final PriorityQueue<Timer> timers =
@@ -41,8 +43,9 @@ final class LibraryTime implements RaftNodeExecutor, InstantSource {
   private long readMillis;
   private long awakeMillis;
 
-  LibraryTime(Clock clock, int self, int size) {
+  LibraryTime(Clock clock, int self, int size, Candidacy candidacy) {
     this.clock = clock;
+    this.candidacy = candidacy;
     this.phaseMillis = HEARTBEAT_MILLIS * self / size;
   }
 
@@ -81,7 +84,13 @@ final class LibraryTime implements RaftNodeExecutor, InstantSource {
 
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
-    long due = clock.monotonicMillis() + unit.toMillis(delay) / SPEED;
+    long delayMillis = unit.toMillis(delay) / SPEED;
+    if (task instanceof LeaderElectionTimeoutTask) {
+      // The library would let an earlier election's timer end this one.
+      timers.removeIf(timer -> timer.task() instanceof LeaderElectionTimeoutTask);
+      delayMillis = candidacy.waitMillis(delayMillis);
+    }
+    long due = clock.monotonicMillis() + delayMillis;
     timers.add(new Timer(unit == TimeUnit.SECONDS ? nearestBeat(due) : due, scheduled++, task));
   }
 
@@ -103,7 +112,6 @@ final class LibraryTime implements RaftNodeExecutor, InstantSource {
   void runTimers(long nowMillis) {
     observe();
     while (nextDueMillis() <= nowMillis) {
-
       timers.remove().task().run();
       runSubmitted();
     }

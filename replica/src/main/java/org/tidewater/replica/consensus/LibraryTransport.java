@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Run;
 import org.tidewater.replica.port.Clock;
+import org.tidewater.replica.store.DiskHealth;
 import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.Peers;
 
@@ -32,6 +33,7 @@ final class LibraryTransport implements Transport {
 
   private final Clock clock;
   private final Peers peers;
+  private final DiskHealth disk;
   private final long[] heardMillis;
   private final Followers followers;
   private final Faults faults;
@@ -42,6 +44,7 @@ final class LibraryTransport implements Transport {
   LibraryTransport(Seat seat, Followers followers, Faults faults) {
     this.clock = seat.clock();
     this.peers = seat.peers();
+    this.disk = seat.store().health();
     this.heardMillis = new long[seat.size()];
     this.followers = followers;
     this.faults = faults;
@@ -121,7 +124,8 @@ final class LibraryTransport implements Transport {
               m.getLastLogIndex(),
               m.getQuerySequenceNumber(),
               m.getFlowControlSequenceNumber(),
-              clock.wallMillis());
+              clock.wallMillis(),
+              disk.isQuick());
       case AppendEntriesFailureResponse m ->
           new PeerMessage.Mismatch(
               term,

@@ -27,7 +27,7 @@ import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.wire.PeerMessage;
 
 /**
- * One replica's MicroRaft node. Only it and {@link LibraryMachine} touch the library's internals.
+ * One replica's MicroRaft node. Only this package touches the library's internals.
  *
  * <p>The library orders entries and nothing more. It swallows exceptions, so committed entries are
  * queued for the caller to apply. It would snapshot every replica at once and keep the result on
@@ -50,6 +50,8 @@ public final class RaftGroup {
   private final Followers followers;
   private final LibraryTransport transport;
   private final LogClock logClock;
+  private final Relief relief;
+  private final Candidacy candidacy;
   private final Faults faults = new Faults();
   private final RaftNodeImpl node;
   private final RaftState state;
@@ -65,10 +67,12 @@ public final class RaftGroup {
     this.seat = seat;
     RaftModelFactory factory = new DefaultRaftModelFactory();
     models = new Models(factory, seat.ledger(), seat.size());
-    time = new LibraryTime(seat.clock(), seat.self(), seat.size());
+    candidacy = new Candidacy(seat.random());
+    time = new LibraryTime(seat.clock(), seat.self(), seat.size(), candidacy);
     followers = new Followers(seat.self(), seat.size(), seat.retainedEntries(), seat.sharesHost());
     transport = new LibraryTransport(seat, followers, faults);
     logClock = new LogClock(seat.clock(), seat.size());
+    relief = new Relief(seat);
     machine =
         new LibraryMachine(
             seat, models, time, faults, this::log, this::follower, entries.previous().index());
@@ -127,6 +131,7 @@ public final class RaftGroup {
       }
       case PeerMessage.Appended m -> {
         heardFrom(from, m.wallMillis());
+        relief.report(from, m.quickDisk());
         node.handle(models.appended(from, m));
         sendRest(from);
       }
@@ -146,6 +151,9 @@ public final class RaftGroup {
         // ever by the one with the higher term.
         if (m.trial() && m.term() > state.term() + 1 && state.leader() == null) {
           node.toFollower(m.term());
+        }
+        if (!m.trial() && m.term() < state.term()) {
+          candidacy.voteCameLate();
         }
         node.handle(models.voteReply(from, m));
       }
@@ -206,6 +214,10 @@ public final class RaftGroup {
     time.runSubmitted();
   }
 
+  Relief relief() {
+    return relief;
+  }
+
   /** Asks a follower to stand for election, if it holds the whole log. Returns whether it does. */
   boolean invite(int peer) {
     attend(peer);
@@ -231,6 +243,9 @@ public final class RaftGroup {
   }
 
   public void runTimers(long nowMillis) {
+    if (state.leader() != null) {
+      candidacy.leaderKnown();
+    }
     time.runTimers(nowMillis);
   }
 

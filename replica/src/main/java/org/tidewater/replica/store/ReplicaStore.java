@@ -53,6 +53,10 @@ public final class ReplicaStore {
     snapshotBytes = saved.state().stream().mapToLong(chunk -> chunk.length).sum();
   }
 
+  public DiskHealth health() {
+    return wal.health();
+  }
+
   public DiskShelf shelf() {
     return shelf;
   }

@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.Disk;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.port.Ports;
@@ -21,6 +22,8 @@ final class WriteAheadLog implements Closeable {
   private static final String PREFIX = "wal-";
 
   private final Disk disk;
+  private final Clock clock;
+  private final DiskHealth health;
   private final Observer observer;
   private final RandomGenerator salts;
   private final int segmentBytes;
@@ -40,6 +43,8 @@ final class WriteAheadLog implements Closeable {
 
   WriteAheadLog(Ports ports, Chores chores, int segmentBytes) throws IOException {
     this.disk = ports.disk();
+    this.clock = ports.clock();
+    this.health = new DiskHealth(clock);
     this.observer = ports.observer();
     this.salts = ports.randomness().stream("wal");
     this.segmentBytes = segmentBytes;
@@ -97,8 +102,10 @@ final class WriteAheadLog implements Closeable {
       return;
     }
     Disk.File current = Objects.requireNonNull(file);
+    long startMillis = clock.monotonicMillis();
     current.write(length, Segment.seal(batch, salt, length));
     syncOrDisown(current);
+    health.synced(startMillis);
     syncs++;
     writtenBytes += batch.size();
     length += batch.size();
@@ -178,6 +185,10 @@ final class WriteAheadLog implements Closeable {
     earlierBytes -= oldest.getValue();
     boolean keep = earlierBytes + (spares.count() - 2L) * segmentBytes <= budgetBytes;
     spares.retire(name(oldest.getKey()), keep);
+  }
+
+  DiskHealth health() {
+    return health;
   }
 
   long syncs() {

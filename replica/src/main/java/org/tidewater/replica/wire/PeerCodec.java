@@ -67,6 +67,7 @@ final class PeerCodec {
       case PeerMessage.Appended m -> {
         out.writeByte(2).writeInt(m.term()).writeLong(m.index());
         out.writeLong(m.round()).writeLong(m.flow()).writeLong(m.wallMillis());
+        out.writeBoolean(m.quickDisk());
       }
       case PeerMessage.Mismatch m -> {
         out.writeByte(3).writeInt(m.term()).writeLong(m.refused()).writeLong(m.hint());
@@ -99,7 +100,12 @@ final class PeerCodec {
               in.readBoolean());
       case 2 ->
           new PeerMessage.Appended(
-              in.readInt(), in.readLong(), in.readLong(), in.readLong(), in.readLong());
+              in.readInt(),
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              in.readBoolean());
       case 3 ->
           new PeerMessage.Mismatch(
               in.readInt(),

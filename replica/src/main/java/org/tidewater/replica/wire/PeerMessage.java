@@ -25,8 +25,13 @@ public sealed interface PeerMessage {
       int term, Run run, long committed, long round, long flow, boolean wantsReply, boolean trimmed)
       implements Raft {}
 
-  /** The follower's log matches up to {@code index}, on disk. */
-  record Appended(int term, long index, long round, long flow, long wallMillis) implements Raft {}
+  /**
+   * The follower's log matches up to {@code index}, on disk.
+   *
+   * @param quickDisk none of its recent syncs was slow
+   */
+  record Appended(int term, long index, long round, long flow, long wallMillis, boolean quickDisk)
+      implements Raft {}
 
   /** The follower lacks the entry before {@code refused}; the one at {@code hint} may match. */
   record Mismatch(int term, long refused, long hint, long round, long flow, long wallMillis)

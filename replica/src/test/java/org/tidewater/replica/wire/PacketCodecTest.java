@@ -36,7 +36,7 @@ class PacketCodecTest {
     Stream<Frame> peers =
         Stream.of(
                 new PeerMessage.Append(1, run, 2, 3, 4, true, false),
-                new PeerMessage.Appended(1, 2, 3, 4, 5),
+                new PeerMessage.Appended(1, 2, 3, 4, 5, true),
                 new PeerMessage.Mismatch(1, 2, 3, 4, 5, 6),
                 new PeerMessage.Invitation(3),
                 new PeerMessage.VoteRequest(true, false, 1, position),

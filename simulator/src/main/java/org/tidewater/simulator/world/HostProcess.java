@@ -30,6 +30,10 @@ final class HostProcess implements Clock, Network, Background, Observer {
   private boolean haltExpected;
   private boolean inTurn;
   private long busyUntilMicros;
+
+  /** A turn takes no time on the timeline, but its host must see how long its syncs took. */
+  private long syncedMicros;
+
   private long wakeMicros = NEVER;
 
   HostProcess(Machine machine, World world, Dice dice) {
@@ -87,6 +91,7 @@ final class HostProcess implements Clock, Network, Background, Observer {
   void waitForSync() {
     if (inTurn) {
       busyUntilMicros += machine.syncMicros();
+      syncedMicros = Math.max(syncedMicros, timeline.micros()) + machine.syncMicros();
     }
   }
 
@@ -125,7 +130,7 @@ final class HostProcess implements Clock, Network, Background, Observer {
 
   @Override
   public long monotonicMillis() {
-    return monotonicOffsetMillis + timeline.micros() / 1_000;
+    return monotonicOffsetMillis + Math.max(timeline.micros(), syncedMicros) / 1_000;
   }
 
   @Override
