@@ -18,9 +18,10 @@ was first written down there, from a run on that code or on code shortly before 
 | [The consensus library](consensus-library.md) | Why MicroRaft, and what had to be built around it? |
 | [Rejoining](rejoining.md) | How does a replica come back with a disk that may be old? |
 | [Restoring](restoring.md) | How does a ledger know that all its replicas have gone back in time, and whose word counts? |
+| [Slow disks](slow-disks.md) | What if a leader's disk is slow but not dead, or a vote takes longer than an election? |
 | [Lost uplinks](lost-uplinks.md) | What if a leader reaches its own group but not a neighbour? |
 | [Processes and connections](processes-and-connections.md) | Who does a certificate speak for, and how are 2,001 replicas packed? |
-| [Separate machines](separate-machines.md) | What does a process cost, and which host, compiler and heap does it get? |
+| [Separate machines](separate-machines.md) | What does a process cost, which host, compiler and heap does it get, and what sets the ceiling? |
 | [Membership](membership.md) | How do children join, machines move and keys change, with nobody in charge? |
 | [Overlapping the sync](overlapping-the-sync.md) | Which frames may leave before the sync, and how is the collector sized? |
 | [Where the speed stops](speed.md) | What did fewer loops, more machines and overlapped applying gain? |

@@ -4,8 +4,7 @@
 
 **Problem.** The reference network is 2,001 processes whose work differs by a factor of hundreds. `provision` took
 all hosts as alike, gave every process on a crowded host the quick compiler, roots included, and let each of those
-heaps grow to a quarter of the machine. [The manual](../docs/scale.md) has the figures,
-and says which are missing.
+heaps grow to a quarter of the machine. [The manual](../docs/scale.md) has the figures.
 
 ## What a process costs
 
@@ -63,7 +62,44 @@ Long runs were slow to check. With 15 million trades and 23 million closing bala
 audit took 82 s on four cores. Taking ledgers one at a time, in parallel, made that 31 s. We had blamed colliding hash
 codes, but 99% of two million balances' codes were distinct.
 
+## What sets the ceiling
+
+On 157 machines (`52394a3`) the rate levelled off near 25,000 a second with no process using a whole core, and we could not say why. On 216
+(`7842c5f`) we read the busiest ledgers' metrics every five seconds, and each thread's CPU.
+
+**The cash root took turns with its follower.** As the load rose to 36,000 a second, its entries grew from 40 to 540 KB and fell from 150 a
+second to 15. The leader's loop was 67% busy and a follower's 36 to 43%, which add up to one core. A follower applied an entry before it
+acknowledged the next, and a leader before it proposed the next.
+
+That is the case for which [late applying](cheaper-commits.md#a-rest-between-entries-and-applying-late) was built, so we ported it (`1a16375`,
+in the history by a merge that takes none of it). We ran it on the roots, the largest custodian and the two largest banks, between two runs without.
+
+| p50 and p99, s, at | 16,000/s | 24,000/s | 32,000/s | 40,000/s | Settled a second at the top | The cash root's entries there |
+|---|---|---|---|---|---|---|
+| As shipped | 0.33, 0.64 | 0.48, 0.98 | 0.92, 4.0 | 2.2, 7.3 | 31,161 | 490 to 540 KB |
+| Late applying | 0.40, 1.3 | 0.45, 1.4 | 0.58, 6.6 | 0.74, 12 | 34,906 | 60 to 105 KB |
+| As shipped, restarted as for the trial | 0.27, 0.68 | 0.42, 1.7 | 0.54, 1.8 | 0.96, 6.8 | 34,992 | 200 to 370 KB |
+
+**A wrong guess.** After the second run we were ready to ship it. The third showed that most of the gain came from the restart, which drew new
+leaders and fresh heaps. It does keep the root's entries small, but it lowered no p99, and it needs a second notion of "committed" in the leader.
+Only its simple half went in, where a follower acknowledges before it applies (`68c5d55`). With the trial's build, 12,600 a second held for
+a minute with a p99 of 430 ms.
+
+**The tail was one connection.** In the trial, from 28,000 a second, all of the largest institution's trades were slow and few others. The replica that we watched was a
+third busy, with few instructions open, so we suspected the driver's batching. The socket showed otherwise: 2.5 MB unsent, 7 Mbit/s, and a round
+trip of 800 ms where the least had been 1.4. The driver's tunnel process used three quarters of a core. We did not try a second driver machine.
+
 ## Earlier runs
+
+On 157 machines with 332 cores (`52394a3`), 5,000 a second held for 270 s with a p99 of 316 ms, and the p99 passed 1 s between 10,000 and 15,000.
+
+| Network | Machines | Commit | Offered a second | p50 | p99 |
+|---|---|---|---|---|---|
+| `full-stairs`, packed into 18 loops | 3 with 8 cores | `be90bde` | 9,000, for one 10 s step | 411 ms | 811 ms |
+| The same run | | | 10,500 | 576 ms | 1,168 ms |
+| The same run, at its top step, with 13,892 settled a second | | | 15,000 | 682 ms | 1,361 ms |
+| `medium`, as 90 processes | 9 with 4 cores | `52394a3` | 5,000 for 30 s | 281 ms | 496 ms |
+| The same | | | 83 for 20 s | 100 ms | 163 ms |
 
 Single runs of 20 s with seed 4242, through `provision --pack` and `bench --running`, with the driver on
 a machine of its own. The virtual machines had 8 cores each, processors that differed up to twofold, and

@@ -37,10 +37,6 @@ public final class Summary {
     return checks.stream().allMatch(Check::holds);
   }
 
-  public Figures figures() {
-    return figures;
-  }
-
   public Answers answers() {
     return answers;
   }
