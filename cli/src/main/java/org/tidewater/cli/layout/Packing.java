@@ -21,7 +21,7 @@ public record Packing(List<Operator> operators, int replicas) {
   private static final int LOOPS_A_PROCESS = 4;
 
   /** What a loop of followers takes of a core, beside a loop of leaders that has a whole one. */
-  private static final double FOLLOWER_CORES = 0.625;
+  private static final double FOLLOWER_CORES = 0.5;
 
   /** An operator runs one process for each replica, and each has these loops. */
   public record Operator(String name, List<List<LedgerName>> loops) {}
@@ -104,24 +104,28 @@ public record Packing(List<Operator> operators, int replicas) {
     if (fewest > most) {
       return balance(ledgers, loops, traffic);
     }
-    double share = (double) traffic.total(upper) / traffic.total(ledgers);
+    double share = weight(upper, traffic) / weight(ledgers, traffic);
     int upperLoops = Math.clamp(Math.round(loops * share), fewest, most);
     List<List<LedgerName>> shares = balance(upper, upperLoops, traffic);
     shares.addAll(balance(lower, loops - upperLoops, traffic));
     return shares;
   }
 
+  private static double weight(List<LedgerName> ledgers, Traffic traffic) {
+    return ledgers.stream().mapToDouble(traffic::weightOnALoop).sum();
+  }
+
   /** Heaviest first, each to the loop that has least so far. */
   private static List<List<LedgerName>> balance(
       List<LedgerName> ledgers, int loops, Traffic traffic) {
     List<List<LedgerName>> shares = new ArrayList<>();
-    List<Long> work = new ArrayList<>(Collections.nCopies(loops, 0L));
+    List<Double> work = new ArrayList<>(Collections.nCopies(loops, 0.0));
     work.forEach(_ -> shares.add(new ArrayList<>()));
     ledgers.sort(Comparator.comparingLong(traffic::at).reversed());
     for (LedgerName ledger : ledgers) {
       int lightest = work.indexOf(Collections.min(work));
       shares.get(lightest).add(ledger);
-      work.set(lightest, work.get(lightest) + traffic.at(ledger));
+      work.set(lightest, work.get(lightest) + traffic.weightOnALoop(ledger));
     }
     return shares;
   }

@@ -14,6 +14,9 @@ public final class Traffic {
   /** A party also parses the request, keeps the instruction and sends the outcome. */
   private static final long PARTY_COST = 2;
 
+  /** With this, the loops of the full network turn about equally often in a burst. */
+  private static final double WEIGHT_EXPONENT = 0.7;
+
   private final Topology topology;
   private final Map<LedgerName, Long> work = new HashMap<>();
 
@@ -43,8 +46,9 @@ public final class Traffic {
     return work.getOrDefault(ledger, 1L);
   }
 
-  long total(List<LedgerName> ledgers) {
-    return ledgers.stream().mapToLong(this::at).sum();
+  /** Less than in proportion to its work, because a busy ledger fits more into each commit. */
+  double weightOnALoop(LedgerName ledger) {
+    return Math.pow(at(ledger), WEIGHT_EXPONENT);
   }
 
   /**
@@ -52,7 +56,8 @@ public final class Traffic {
    * pays for a sync and its packets at every step, while a busy one shares them among many steps.
    */
   public double cost(List<LedgerName> loop) {
-    double share = total(loop) / (double) at(topology.root(Tree.SECURITIES));
+    double share =
+        loop.stream().mapToLong(this::at).sum() / (double) at(topology.root(Tree.SECURITIES));
     return 0.02 + 0.7 * share / (share + 0.05) + 2 * share;
   }
 
