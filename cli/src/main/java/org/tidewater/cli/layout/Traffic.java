@@ -48,7 +48,7 @@ public final class Traffic {
 
   /** Less than in proportion to its work, because a busy ledger fits more into each commit. */
   double weightOnALoop(LedgerName ledger) {
-    return Math.pow(at(ledger), WEIGHT_EXPONENT);
+    return Math.pow((double) at(ledger), WEIGHT_EXPONENT);
   }
 
   /**
