@@ -13,7 +13,6 @@ No known bug breaks a promise within its [stated limits](../docs/promises.md). T
 | In one `scenario margins` run, packed processes lost all their leaders under overload. The cause was not found. | [Timeout squeeze](timeout-squeeze.md#margins) |
 | `thin-market` falls just under 99% of the ideal count on some seeds. | [Liquidity lockup](liquidity-lockup.md#wrong-guesses-and-misses) |
 | When a stall ends, all that waited behind it is retried at once, and other trades wait for seconds. | [Liquidity](../docs/liquidity.md#known-limits) |
-| A change of priority that arrives late replaces a later one. | [Controls](../docs/desk.md#controls) |
 
 ## The ledger
 
@@ -33,6 +32,9 @@ No known bug breaks a promise within its [stated limits](../docs/promises.md). T
 | Confirming a reference decoded every outcome on its page, which held one ledger to a fifth of its rate of moves ([history on disk](history-on-disk.md#wrong-guesses)). | Loading a million postings through the API | `891314c` |
 | A hold or release that the client had given up on could arrive late and undo a later one, so a held trade could settle. A desk could also release its supervisor's hold. | Reading the manual's caveats; `DeskApiTest` | `d348113` |
 | After a restore, a desk could release an instruction whose supervisor's hold had been lost. | Reading; `RestoreTest` | `ad3ec0d` |
+| A late copy of a change of priority, a suspend, a drain, a resume or a clearing of alarms undid a later one. A late clearing could end a new freeze unseen. | Reading; `LateCopyTest` | `c8a1946` |
+| 200,000 instructions with one cut-off all expired in one log entry, which held the loop for 1.2 s, about an election's timeout. | Timing it; `CrowdTest` | `1ed6a5b` |
+| `audit verify` passed forged exports with a sound chain: a block that changed asset, value from a parent that the ledger lacks, value made and later destroyed, sums that wrapped, and balances restated after the auditor's head. Its verdict also hid partial coverage. | Reading; `ForgedJournalTest` | `1a2fdfd` |
 
 ## Replication and links
 
@@ -50,6 +52,9 @@ No known bug breaks a promise within its [stated limits](../docs/promises.md). T
 | A fresh read that met a damaged page of outcomes was never answered, and an event stream went quiet while its heartbeats carried on. | Reading; `HistoryOnDiskTest`, `DeskApiTest` | `ef4b52f` |
 | A page of history that was replaced from a peer was never synced, so a power cut brought the damage back. | The simulator, on seed 930238; `HistoryOnDiskTest` | `60c5e77` |
 | A replica reported itself caught up while pages of its postings were still missing, so disk faults that came one at a time destroyed a page's last copy. Balances were not affected. | The simulator, on seed 40060353, the only failure in 68,000; `HistoryOnDiskTest` | `821de92` |
+| Nested signatures in a forwarded request overflowed the decoder's stack, and any neighbour could send them. | Reading; `DecoderFuzzTest` | `113ef4b` |
+| A leader with a [slow disk](slow-disks.md) kept the lead, so one ill replica made its ledger's outcomes late. | The outside check; `SlowDiskTest` | `9d0496e` |
+| No election ended while syncs took 120 ms or more. | Testing that fix; `SlowDiskTest` | `9d0496e` |
 
 ## What we assumed of other software
 
@@ -90,3 +95,5 @@ These were found by reading our code against [its sources](../docs/assumptions.m
 | A past or far settlement date was refused as a bad "deadline", although none was given. | The same | `9debb6d` |
 | A replica with no leader refuses issued credentials, so Prometheus, set up as the runbook said, lost its metrics just when the quorum was lost. | Running the example rules in Prometheus | `5d5fa5e` |
 | An idle replica's sync time grew with no sync, so the rule for slow disks saw an infinite mean. | The same | `5d5fa5e` |
+| A command whose output could not be written, as for a statement on a full disk, exited 0. | Reading; `ReleaseIT` | `ad84d5e` |
+| The console's Next did nothing after Show was pressed twice. | Reading; `ConsoleTest` | `67d48f9` |
