@@ -88,14 +88,47 @@ through its bank, so it kept opening attempts that it could not lock for. It now
 Ledgers two or more levels below a stall cannot tell a refusal from a decline. They back off, to one attempt in 4 s. A
 notice passed down the tree would stop them outright, but it is a new message, and we did not build it.
 
+When the stall ended, 22,000 refunded attempts were all retried within milliseconds. Side by side on one seed, staggering them cut the other trades' p99 in
+the next five seconds from 2,310 to 873 ms. The refunds themselves still come at once, as do 4,000 trades that had waited unlocked. The delay comes from a count
+that the parent already knows, so it needs no state and shows nothing.
+
 ## Wrong guesses and misses
 
 - We expected large trades to starve because credits go to small ones. In `starvation` the balance is there all along,
   and some of it is always locked. Measuring the gap, and not the need, covers both cases.
 - Backing off four times longer at each failure made a transfer's payer slow to find a late receiver. It doubles again.
-- `thin-market` has no margin. Over 40 seeds its mean is 100.2% and its worst 98.9%; without turns, 100.3% and 99.0%.
-  At 10 ms a hop one seed fell to 98.35%. We found no policy that narrows this, since the order of near-simultaneous
-  trades decides it.
+
+## The thin market
+
+`thin-market` misses 99% on about one seed in thirty. On bare ledgers at `7842c5f`, seeds 1 to 200 gave a mean of 100.27%, a deviation of 0.62, and seven
+under 99%, the worst 98.83%. At 8 ms a hop it was six, and 98.27%.
+
+The spread is in the workload. Some 380 large trades of 4,000 can never settle, and one pair that changes places changes which. We let each buyer's instruction reach
+the ideal settler a little late, and scored it against itself on 1,000 seeds:
+
+```sh
+"$(./tidewater --java-home)/bin/java" -cp cli/target/launch/tidewater.jar experiments/liquidity/LateIdeal.java thin-market 20 1000 1 5 20 100
+```
+
+| Late by up to | Mean | Deviation | Worst | Seeds under 99% |
+|---|---|---|---|---|
+| 1 ms | 100.00% | 0.11 | 98.73% | 2 |
+| 5 ms | 99.99% | 0.19 | 98.73% | 3 |
+| 20 ms | 100.00% | 0.35 | 98.27% | 11 |
+| 100 ms | 100.03% | 0.54 | 98.08% | 29 |
+
+So to pass on every seed, a policy must beat the ideal settler by about two points on average. We tried some forty settings of these in a throwaway model without locks, on 64 seeds.
+The deviation was 0.6 to 0.8 in all.
+
+| Policy | Best mean |
+|---|---|
+| Smallest first, oldest first or largest first | 100.1% |
+| A large trade leaves a cushion, or room for smaller open ones, or just waits a while | 100.4% |
+| A trade that has had to wait gives way for up to 1 s, 3 s or its whole term, unless its buyer is short of those shares too | 100.8%, 101.3%, 101.6% |
+| Every large trade does so, for its whole term | 102.4% |
+
+Only the last two gain enough, by sending shares where they will be used again. A seller would have to learn that its buyer is short, or a buyer would have to
+hold up a funded trade for seconds. We want neither, so **the miss stays**, and so does the check.
 
 ## The stall scenario on a busy machine
 

@@ -127,9 +127,37 @@ library: the JDK's parser was 2% of all samples under overload. Three runs at `f
 still open at capacities over 20,000**. In the worst, the window was still wide open two seconds in, and 160,000 trades were open at four.
 C sees only what the links have let through, and its crowded READYs queue on the way back.
 
-The next thing to try is a signal at the edge: a seller's ledger knows how long its own attempts take, two trips before C can tell it. We did
-not build it, because a failover makes attempts slow too, and pacing then would cost the burst its wait. An earlier set of three runs is
-void: we ran them side by side with uncapped heaps, and the machine ran out of memory.
+An earlier set of three runs is void: we ran them side by side with uncapped heaps, and the machine ran out of memory.
+
+## The busiest loop
+
+We had blamed the first four seconds. With 16 cores, where the gap is widest, the rate was also low long after the onset, and rose as soon as
+the offer stopped. Processor time by thread showed why. Clients talk to leaders, so refusals fall on a few loops, and the busiest sets everyone's rate.
+The API took 10% of that loop's time at capacity and 23% under overload. A refusal cost about 4.5 µs: half to parse and translate, and a third to look
+in the history for a repeat. Snapshots, which sorted every open record by its key, went from 4% to 9% of all samples.
+
+Each row adds to the one before, unless it says otherwise. These are single runs on a 32-core machine at a load average of 16 to 50, where one run's own
+measurements of capacity differed by up to a third. The row without changes is `7842c5f`.
+
+| Change | Cores | Capacity | Settled under 3x | Most trades open at the onset |
+|---|---|---|---|---|
+| None | 8 | 21,900; 21,000 with a profiler | 96%; 102% | 117,000; 81,000 |
+| None | 16 | 29,600 | 76% | 107,000 |
+| Snapshots sort tags, not keys. A window that aims at claims of 0.6 s; 0.8 s | 16 | 28,500; 25,700 | 87%; 79% | 82,000; 88,000 |
+| Long batches are read beside the loop, and a look-up's cache misses overlap | 16 | 29,600 | 93% | 140,000 |
+| A ledger paces itself in a surge | 16 | 27,100 | 96% | 71,000 |
+| The same, beside one with the old window | 8 | 22,100; 22,000 | 94%; 94% | 91,000; 77,000 |
+| The old window (kept), beside one with a young generation of 3.2 GB for 2 | 8 | 19,800; 19,900 | 107%; 104% | 82,000; 79,000 |
+
+- **Reading beside the loop made the onset worse**, since the flood got in faster. That is what made the surge worth building.
+- **The surge counts locks, and not time.** A failover makes attempts slow too, but it piles up only a second's work. A bound on open sales
+  or on their rate would not do: a file of 100,000 sales arrives faster than this flood does at one ledger. Only locks tell them apart.
+- **A tighter window gained nothing.** It kept a quarter less open, and lost in batching what it saved in collection. Nor did a larger young generation help.
+- **Not built:** shedding by a loop's lag, which cannot see a bottleneck on another machine; and sending refused clients to followers, whose three
+  stale views of one credit would each spend it.
+
+We counted refusals where the surge must stay quiet, and there were none: `full` at 17,000 a second on 16 cores, `full-spikes`, `medium` at 10,000,
+50,000 trades of `small` in one second, and `full-hot` at 5,000 with three leaders killed, after which p99 was 221 to 383 ms.
 
 ## Margins
 

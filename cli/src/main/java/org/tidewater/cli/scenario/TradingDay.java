@@ -87,10 +87,6 @@ final class TradingDay {
     return network;
   }
 
-  Clients clients() {
-    return clients;
-  }
-
   Topology topology() {
     return topology;
   }
