@@ -284,6 +284,11 @@ public final class Ledger {
     return desk.wouldPutOff(requests, Math.max(wallMillis, nowMillis()));
   }
 
+  /** The places of all the requests that overload may put off. */
+  public BitSet newSales(List<? extends Command.Request> requests) {
+    return desk.newSales(requests);
+  }
+
   /** Up to {@code limit} of a client's outcomes that follow the event numbered {@code after}. */
   public Events events(ClientId client, long after, int limit) {
     return archive.events(client, after, limit);

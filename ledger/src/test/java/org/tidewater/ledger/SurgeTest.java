@@ -60,10 +60,7 @@ class SurgeTest {
 
   @Test
   void aBacklogOfLessThanTheRecentFlowIsNoSurge() {
-    for (int wave = 0; wave < 3; wave++) {
-      pileUp(1_000);
-      net.release();
-    }
+    sellInWaves(3, 1_000, 0);
     pileUp(2_500);
 
     assertThat(taken(2_000)).isEqualTo(2_000);
@@ -81,6 +78,32 @@ class SurgeTest {
   }
 
   @Test
+  void aHeavySellerWhoseSalesQueueIsPacedInProportion() {
+    sellInWaves(1, 1, 0);
+    List<Handle> early = Stream.generate(() -> net.instruct("alpha", sale())).limit(100).toList();
+    sellInWaves(2, 1_900, 1_500);
+    net.restoreTwin("alpha");
+    assertThat(taken(100)).as("until the next READY").isEqualTo(100);
+    pileUp(1);
+    assertThat(taken(2_000)).isLessThan(1_000);
+
+    early.forEach(seller -> net.buy("beta", seller));
+    net.run();
+
+    assertThat(taken(100)).as("half a sale a READY, after 1.5 s in queues").isBetween(48L, 52L);
+    net.release();
+  }
+
+  @Test
+  void aNetworkThatIsAlwaysSlowPacesNobody() {
+    sellInWaves(4, 1_900, 1_500);
+    pileUp(1);
+
+    assertThat(taken(2_000)).isEqualTo(2_000);
+    net.release();
+  }
+
+  @Test
   void attemptsThatLapseTogetherAreNotRetriedTogether() {
     List<Handle> buyers = pileUp(500);
     net.pass(10_500);
@@ -90,6 +113,14 @@ class SurgeTest {
     assertThat(buyers).filteredOn(buyer -> buyer.status() == SETTLED).hasSizeBetween(200, 300);
     net.pass(2_000);
     assertThat(buyers).allMatch(buyer -> buyer.status() == SETTLED);
+  }
+
+  private void sellInWaves(int waves, int trades, long lockedMillis) {
+    for (int wave = 0; wave < waves; wave++) {
+      pileUp(trades);
+      net.pass(lockedMillis);
+      net.release();
+    }
   }
 
   /** Alpha sells this many lots, and its locks go nowhere. Returns the buyers. */

@@ -244,11 +244,13 @@ final class HostedReplica implements Replica {
       held.accept(new Answer.Failed<>(Failure.OVERLOADED));
     } else {
       Screen.submit(
-          member.ledger().wouldPutOff(requests, loop.ports().clock().wallMillis()),
+          submissions.isSwamped(loop.nowMillis())
+              ? member.ledger().newSales(requests)
+              : member.ledger().wouldPutOff(requests, loop.ports().clock().wallMillis()),
           requests,
           held,
           (rest, answered) ->
-              submissions.add(Requests.of(rest), loop.nowMillis() + TIMEOUT_MILLIS, answered));
+              submissions.add(Requests.of(rest), loop.nowMillis(), TIMEOUT_MILLIS, answered));
     }
   }
 

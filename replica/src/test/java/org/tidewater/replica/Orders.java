@@ -84,6 +84,15 @@ final class Orders {
     insist(rig, ledger, new Command.Instruct(DESK, new Reference(reference), order, secret));
   }
 
+  static Command.Request sale(Rig rig, String reference) {
+    Deadline deadline = new Deadline(rig.wallMillis() + 60_000);
+    Order order =
+        new Order.Settle(
+            Side.DELIVER, split(SHARE, 1), split(CASH, 2), deadline, Scope.NETWORK, 0, null);
+    Secret secret = new Secret(7, 8, 9, reference.hashCode());
+    return new Command.Instruct(DESK, new Reference(reference), order, secret);
+  }
+
   static void awaitStatus(Rig rig, LedgerName ledger, String reference, Status status) {
     rig.runUntil(() -> status(rig.leader(ledger).replica().inspect(), reference) == status);
   }

@@ -6,10 +6,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
@@ -61,6 +64,32 @@ class WriteTest {
     assertThat(rig.nowMillis - start).isEqualTo(1);
     rig.runUntil(() -> follower.status().backlog() == 0);
     rig.commit(follower, Orders.open("b"));
+  }
+
+  @Test
+  void aStandingBacklogPutsOffNewSalesButABurstDoesNot() {
+    Rig sellers = new Rig(1, 3, Rig.SMALL, Rig.CSD, Rig.RESERVE, Rig.SELLER, Rig.BUYER).settled();
+    Machine asked = Orders.funded(sellers).followers(Rig.SELLER).getFirst();
+    Command.Request earlier = Orders.sale(sellers, "earlier");
+    sellers.commit(asked, earlier);
+    List<Result> results = new ArrayList<>();
+    Consumer<Answer<List<Result>>> keep = answer -> results.addAll(Rig.valueOf(answer));
+    sellers.drop = frame -> frame.touches(asked);
+    asked.replica().submit(Collections.nCopies(51, Orders.open("a")), _ -> {});
+
+    asked.replica().submit(List.of(Orders.sale(sellers, "burst")), keep);
+    long untilMillis = sellers.nowMillis + 100;
+    sellers.runUntil(() -> sellers.nowMillis >= untilMillis);
+    asked.replica().submit(List.of(Orders.sale(sellers, "late"), earlier, Orders.open("b")), keep);
+    sellers.drop = _ -> false;
+    sellers.runUntil(() -> results.size() == 4);
+
+    assertThat(results)
+        .filteredOn(Result.Refused.class::isInstance)
+        .containsExactly(new Result.Refused(Refusal.OVERLOADED, Field.NONE));
+    assertThat(List.of("burst", "late"))
+        .map(reference -> Orders.has(asked.replica().inspect(), reference))
+        .containsExactly(true, false);
   }
 
   @Test

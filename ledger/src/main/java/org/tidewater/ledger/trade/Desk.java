@@ -121,6 +121,19 @@ public final class Desk {
     return places;
   }
 
+  public BitSet newSales(List<? extends Command.Request> requests) {
+    BitSet places = new BitSet();
+    for (int place = 0; place < requests.size(); place++) {
+      places.set(
+          place,
+          Access.unsigned(requests.get(place)) instanceof Command.Instruct request
+              && request.order() instanceof Order.Settle order
+              && Pacer.isNetworkSale(order)
+              && lookUp(request.client(), request.reference()) == null);
+    }
+    return places;
+  }
+
   /** What an instruction would be told if there were room for it, or DONE if it would be new. */
   public Result rehearse(Command.Request request, long nowMillis) {
     Result answer = request instanceof Access.Signed signed ? warden.check(signed) : null;

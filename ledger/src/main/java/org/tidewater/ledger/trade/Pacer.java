@@ -12,8 +12,9 @@ import org.tidewater.protocol.wire.ByteWriter;
  * EXPECT costs a step at every hop.
  *
  * <p>Each READY earns a quarter of a new sale if it is crowded, and one and an eighth if not, so
- * the root's queue stays short but not empty. Buyers are never held: their sellers are already
- * waiting.
+ * the root's queue stays short but not empty. A heavy seller earns less as its own sales spend
+ * longer {@link Queueing}, which keeps the links short too. Buyers are never held: their sellers
+ * are already waiting.
  */
 final class Pacer {
   /** Credit is in thousandths of a sale, so that a millisecond can earn some. */
@@ -30,6 +31,7 @@ final class Pacer {
 
   private final Context context;
   private final Surge surge;
+  private final Queueing queueing = new Queueing();
   private long pacedUntilMillis;
   private long credit;
   private long creditedMillis;
@@ -49,22 +51,43 @@ final class Pacer {
     }
     long nowMillis = context.nowMillis();
     boolean crowded = saysCrowded || surge.isOn();
-    if (holds(order, nowMillis)) {
-      add(crowded ? CROWDED_READY : CLEAR_READY);
-    } else if (crowded) {
+    long queuedMillis = surge.isHeavy() ? queueing.millis() : 0;
+    boolean paced = holds(order, nowMillis);
+    if (paced) {
+      add(crowded ? CROWDED_READY : earnedAfter(queuedMillis));
+    } else {
       // A ledger that was already trading goes on for a moment, in case this is only a backlog.
       credit = FIRST_CREDIT + (saysCrowded ? 0 : surge.flow() * SALE / 4);
       creditedMillis = nowMillis;
     }
-    if (crowded) {
+    if (crowded || queuedMillis >= (paced ? aimMillis() : context.ladder().promptMillis())) {
       pacedUntilMillis = nowMillis + context.ladder().longestAttemptMillis();
     }
+  }
+
+  /** One sale at the aim, more below it and less above. */
+  private long earnedAfter(long queuedMillis) {
+    long earned =
+        SALE + SALE * (aimMillis() - queuedMillis) / (2 * context.ladder().promptMillis());
+    return Math.clamp(earned, CROWDED_READY, CLEAR_READY);
+  }
+
+  /** Enough to keep every loop's batches full. More only gives the collector work. */
+  private long aimMillis() {
+    return context.ladder().promptMillis() / 2;
   }
 
   void locked(Order.Settle order) {
     if (isNetworkSale(order)) {
       surge.locked();
     }
+  }
+
+  void paid(Order.Settle order, long lockedMillis) {
+    if (isNetworkSale(order)) {
+      queueing.settled(lockedMillis, context.nowMillis());
+    }
+    unlocked(order);
   }
 
   void unlocked(Order.Settle order) {
@@ -105,7 +128,7 @@ final class Pacer {
         && creditAt(nowMillis) >= (others + 1) * SALE;
   }
 
-  private static boolean isNetworkSale(Order.Settle order) {
+  static boolean isNetworkSale(Order.Settle order) {
     return order.kind() == Kind.TRADE && order.holdsSecret() && !order.scope().isInternal();
   }
 
@@ -121,6 +144,7 @@ final class Pacer {
   void write(ByteWriter out) {
     out.writeLong(pacedUntilMillis).writeLong(credit).writeLong(creditedMillis);
     surge.write(out);
+    queueing.write(out);
   }
 
   void restore(ByteReader in) {
@@ -128,5 +152,6 @@ final class Pacer {
     credit = in.readLong();
     creditedMillis = in.readLong();
     surge.restore(in);
+    queueing.restore(in);
   }
 }

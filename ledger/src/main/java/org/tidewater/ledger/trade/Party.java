@@ -184,9 +184,10 @@ final class Party implements Holder.Owner {
     countDue(direction, -1);
     if (direction == Direction.OUT) {
       paying = null;
-      parties.pacer().unlocked(brief.order());
       paid = true;
-      parties.room().paid(context.nowMillis() - timeline.lockedMillis());
+      long lockedMillis = context.nowMillis() - timeline.lockedMillis();
+      parties.pacer().paid(brief.order(), lockedMillis);
+      parties.room().paid(lockedMillis);
     } else {
       receiving = null;
       received = true;

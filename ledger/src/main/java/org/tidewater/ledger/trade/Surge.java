@@ -41,7 +41,16 @@ final class Surge {
 
   /** The backlog of a failover is about a round's worth, and so is not a surge. */
   boolean isOn() {
-    return flow() < growth && growth > Math.min(HARMLESS, 2L * context.limits().openAttempts());
+    return flow() < growth && growth > harmless();
+  }
+
+  /** Whether this ledger sells enough to be a cause of queues. */
+  boolean isHeavy() {
+    return flow() > harmless();
+  }
+
+  private long harmless() {
+    return Math.min(HARMLESS, 2L * context.limits().openAttempts());
   }
 
   int flow() {

@@ -85,7 +85,7 @@ public final class Calls<T, C extends Call<T>> {
     return open.isEmpty() ? Long.MAX_VALUE : Math.min(oldest().deadlineMillis, nextReviewMillis);
   }
 
-  private C oldest() {
+  public C oldest() {
     return open.firstEntry().getValue();
   }
 }

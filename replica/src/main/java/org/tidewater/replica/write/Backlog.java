@@ -29,6 +29,11 @@ final class Backlog {
     bytes -= requests.bytes();
   }
 
+  /** More than a file's upload keeps waiting. */
+  boolean isLong() {
+    return count > maxRequests / 4;
+  }
+
   int count() {
     return count;
   }

@@ -19,6 +19,7 @@ import org.tidewater.replica.wire.Peers;
  */
 public final class Submissions implements Member.Listener {
   private static final int MAX_BATCH_BYTES = 2 << 20;
+  private static final long STANDING_MILLIS = 100;
 
   private final Calls<List<Result>, Submission> calls;
   private final Backlog backlog;
@@ -28,11 +29,12 @@ public final class Submissions implements Member.Listener {
     this.backlog = new Backlog(maxRequests);
   }
 
-  public void add(Requests requests, long deadlineMillis, Consumer<Answer<List<Result>>> done) {
+  public void add(
+      Requests requests, long nowMillis, long timeoutMillis, Consumer<Answer<List<Result>>> done) {
     if (requests.bytes() > MAX_BATCH_BYTES) {
       done.accept(new Answer.Failed<>(Failure.TOO_LARGE));
     } else if (backlog.tryAdd(requests)) {
-      calls.add(new Submission(requests, deadlineMillis, done));
+      calls.add(new Submission(requests, nowMillis, timeoutMillis, done));
     } else {
       done.accept(new Answer.Failed<>(Failure.OVERLOADED));
     }
@@ -67,16 +69,30 @@ public final class Submissions implements Member.Listener {
     }
   }
 
+  /**
+   * Whether requests come faster than the log takes them. A burst leaves many waiting, and a
+   * failover leaves some waiting long, but only a standing queue does both.
+   */
+  public boolean isSwamped(long nowMillis) {
+    return backlog.isLong() && nowMillis - calls.oldest().addedMillis >= STANDING_MILLIS;
+  }
+
   public int backlog() {
     return backlog.count();
   }
 
   private final class Submission extends Call<List<Result>> {
     private final Requests requests;
+    private final long addedMillis;
     private long since;
 
-    Submission(Requests requests, long deadlineMillis, Consumer<Answer<List<Result>>> done) {
-      super(calls.nextId(), deadlineMillis, done);
+    Submission(
+        Requests requests,
+        long nowMillis,
+        long timeoutMillis,
+        Consumer<Answer<List<Result>>> done) {
+      super(calls.nextId(), nowMillis + timeoutMillis, done);
+      this.addedMillis = nowMillis;
       this.requests = requests;
     }
 
