@@ -35,4 +35,5 @@ was first written down there, from a run on that code or on code shortly before 
 | **The checks** | |
 | [The simulator](simulator.md) | Do its faults reach the dangerous states, and would its oracle notice? |
 | [Chaos runs](chaos.md) | How are real processes judged from what clients saw? |
+| [The outside check](outside-check.md) | What did faults on separate machines find, and what could the check not see? |
 | [Bugs](bugs.md) | Which real bugs were found, and by what? |

@@ -1,0 +1,41 @@
+# What the outside check found on separate machines
+
+**Problem.** The [outside check](../docs/outside-check.md) had run only on one machine, where a killed process keeps its page cache, every disk is fast and
+there is one clock. So nothing outside the simulator had tried power loss, slow disks or skew. It had also missed two of six planted bugs.
+
+## What the runs found
+
+Every full run is here. A rehearsal plays the separate machines' faults on one machine: a preloaded library delays a process's syncs and shifts its clock,
+power loss is only a kill, and partitions are left out.
+
+| Run | Commit | Trades | Result |
+|---|---|---|---|
+| Rehearsal, 813 s | `7842c5f` | 69,141 | **Two outcomes were heard late,** 3.5 and 6.9 s after their deadline |
+| One machine, 180 s | `36513e1` | 15,290 | Passed |
+| Separate machines, 854 s | `3c4da75` | 72,055 | Passed |
+| Rehearsal, 784 s | `1689856` | 67,031 | Passed, with three leaders at 900 ms a sync |
+
+The late outcomes had one cause. A leader whose syncs took 900 ms kept the lead, so its ledger committed about once a second. A new event stream waited
+1.8 s for its first byte, even at a sound follower, and the recorder leaves a replica after 1.2 s of silence. It went round all three, and heard nothing for 14 s.
+Such a leader now [hands over](slow-disks.md).
+
+We expected the separate machines to show this too, and they did not, although that run came before the fix. Their slowest disk, at 10 operations a second, was
+milder than the rehearsal's: it raised the median write from 15 ms to between 0.7 and 1.2 s. The rehearsal was built only to debug the scripts.
+
+## Making the check sharper
+
+| It could not see | Because | Now |
+|---|---|---|
+| A write that a revoked token got through | It sent only after the acknowledgement, when every replica already knew | Moves race the revocation, and the log's times say which came first. The planted bug showed in 2 of 82 |
+| An account's name in a message | The neighbour drops the name, so it reaches no file | It reads each process's memory. The planted bug showed in 13 of 39 |
+| One wrong clock moving the log's | Only its side effects were judged | Each outcome's date must lie between its request and its telling. The planted bug showed in 1,065 of 11,055 |
+| An outcome that stays late after an outage | The outage excused it for good | It is due one descent after the outage |
+| A late control undoing a later one | The recorder took care never to send one | It sends them on purpose |
+
+Ending TLS in the relays would show every byte of every message, where memory shows only recent ones. We did not build it, since the relays would have to follow
+each change of certificate, and separate machines have no relays.
+
+## Power loss needs help
+
+`acknowledge-before-sync` survived six power losses on whole ledgers, all three disks slowed beforehand. The likely reason is that one synced disk is enough
+when all three come back, since the others copy from it.
