@@ -153,11 +153,39 @@ measurements of capacity differed by up to a third. The row without changes is `
 - **The surge counts locks, and not time.** A failover makes attempts slow too, but it piles up only a second's work. A bound on open sales
   or on their rate would not do: a file of 100,000 sales arrives faster than this flood does at one ledger. Only locks tell them apart.
 - **A tighter window gained nothing.** It kept a quarter less open, and lost in batching what it saved in collection. Nor did a larger young generation help.
-- **Not built:** shedding by a loop's lag, which cannot see a bottleneck on another machine; and sending refused clients to followers, whose three
-  stale views of one credit would each spend it.
+- **Not built:** sending refused clients to followers, whose three stale views of one credit would each spend it.
 
-We counted refusals where the surge must stay quiet, and there were none: `full` at 17,000 a second on 16 cores, `full-spikes`, `medium` at 10,000,
-50,000 trades of `small` in one second, and `full-hot` at 5,000 with three leaders killed, after which p99 was 221 to 383 ms.
+## When trades became cheaper
+
+Then a new packing nearly doubled the capacity on 16 cores, and the gap came back. Collection now took three times as long under overload as at capacity, because
+the window kept two seconds of work open. And in the 16-core runs parties were told late, which a trace of the driver explained: one ledger's queue of unsent sellers grew past their deadlines.
+
+| Change | Cores | Capacity | Settled under 3x | Told late |
+|---|---|---|---|---|
+| None (`81687fa`) | 8 | 29,900; 30,800 | 86%; 84% | 0 |
+| None | 16 | 54,000; 52,800 | 91%; 85% | 1,375; 252,010 |
+| A heavy seller aims at 500 ms of its own queueing (kept); at 350 ms | 8 | 33,300; 29,700 | 91%; 100% | 0 |
+| The same, 500 ms | 16 | 50,800 | 107% | 312,506 |
+| A replica sheds a standing backlog | 16 | 54,500 | 107% | 0 |
+
+The two aims settled the same number a second, and their shares differ by the noise in capacity. All four 16-core runs had one seed, in which one ledger
+gets over a third of all instructions.
+
+- **The edge is the better place to steer from.** A tighter window at C only moved work into C's queue, and still saw no single slow ledger. A seller's own
+  delay covers every hop of its routes, and proportional credit ended the swings: about one second of work stays open, where two did.
+- **A ledger cannot see the queue before its own log.** Neighbours' messages go first, so its trades stayed quick while clients' batches waited, and it refused nothing.
+  Shedding at the replica shortened that queue, but did not end it: in the passing run, sellers still waited up to 14 s in the driver.
+- **Pacing could flatter the share by lowering the capacity**, since it can still be on when that is measured. It did refuse some sales as those rounds began. On 8 cores
+  the first two measurements of a run were 30,500 to 33,100 without this change, and 33,500 and 33,600 with it.
+
+We counted refusals at `2110c82` where there should be none, in one run each on 8 or 16 cores.
+
+| Load | Sales put off | p99 |
+|---|---|---|
+| `full`, 28,000 a second for 20 s | 0 | 679 ms |
+| `medium`, 10,000 a second | 0 | 151 ms |
+| `full-hot`, 5,000 a second, with three leaders killed | 0 | 136 to 167 ms after each |
+| `small`, 50,000 trades in one second | Under 512 | 1,791 ms; 1,965 ms with the surge alone, which put off none |
 
 ## Margins
 

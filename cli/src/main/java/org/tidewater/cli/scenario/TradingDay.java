@@ -99,7 +99,7 @@ final class TradingDay {
     }
   }
 
-  /** Trades a second with a second of work always open: the network is busy, and refuses none. */
+  /** Trades a second with a second of work always open: the network is busy, and refuses few. */
   Capacity capacity() throws IOException, InterruptedException {
     return saturate(MEASURE_MILLIS);
   }
