@@ -89,6 +89,16 @@ a minute with a p99 of 430 ms.
 third busy, with few instructions open, so we suspected the driver's batching. The socket showed otherwise: 2.5 MB unsent, 7 Mbit/s, and a round
 trip of 800 ms where the least had been 1.4. The driver's tunnel process used three quarters of a core. We did not try a second driver machine.
 
+## Too few machines
+
+On 108 machines at `7842c5f`, the stairs **failed a check**: 57 parties were told after their deadline, by up to 2.7 s in the five cases that were printed. Nothing was half done.
+61% of the ideal count settled, at most 15,903 a second, and a million instructions were open. We had given the machines back before we read that, so we have no logs, and the cause is a guess:
+hosts with far more runnable processes than cores, and sellers whom nothing paced.
+
+After [sellers began to pace themselves](timeout-squeeze.md#the-busiest-loop) and [elections to outlast slow votes](slow-disks.md), we ran the same seed once on a new set of 108 (`1689856`). Nobody was told late, and 68% settled.
+One run does not show that the fault is gone. It did show what makes the cliff between 162 machines and 108: `provision` evens out work for each core, which there puts 27 to 33
+processes on each 4-core machine, the roots among them. Keeping the roots alone is the next thing to try.
+
 ## Earlier runs
 
 On 157 machines with 332 cores (`52394a3`), 5,000 a second held for 270 s with a p99 of 316 ms, and the p99 passed 1 s between 10,000 and 15,000.
