@@ -58,7 +58,7 @@ against 480 ms while the locks were held.
 ## On faster machines
 
 The 118% above, and a later 110%, came from busy cores that carried under 5,000 trades a second. On quiet 8-core machines three runs
-settled 75%, 90% and 62% of capacity. **We have narrowed that gap, not closed it.** These runs used eight shared cores and 3.8 GB heaps. Identical
+settled 75%, 90% and 62% of capacity. These runs used eight shared cores and 3.8 GB heaps. Identical
 runs differ by more than most of the variants do, so the table does not rank them.
 
 | Window | Collector | Overloads a run | Capacity | Settled under 3x |
@@ -123,8 +123,8 @@ collection grow with it.
 | The same (`b99c22a`) | 500 ms, in proportion | The same | 86% at a capacity of 22,000; about 81% at 30,000; ten from 92% to 107% |
 
 Then the window was made to narrow when claims take a third of a second more than the quickest, and deadlines were read by a faster
-library: the JDK's parser was 2% of all samples under overload. Three runs at `f1cff62`, on a busy machine, gave 77%, just under 90% and 100%, so **the gap is
-still open at capacities over 20,000**. In the worst, the window was still wide open two seconds in, and 160,000 trades were open at four.
+library: the JDK's parser was 2% of all samples under overload. Three runs at `f1cff62`, on a busy machine, gave 77%, just under 90% and 100%, so the gap was
+still open at capacities over 20,000. In the worst, the window was still wide open two seconds in, and 160,000 trades were open at four.
 C sees only what the links have let through, and its crowded READYs queue on the way back.
 
 An earlier set of three runs is void: we ran them side by side with uncapped heaps, and the machine ran out of memory.
@@ -176,7 +176,8 @@ gets over a third of all instructions.
 - **A ledger cannot see the queue before its own log.** Neighbours' messages go first, so its trades stayed quick while clients' batches waited, and it refused nothing.
   Shedding at the replica shortened that queue, but did not end it: in the passing run, sellers still waited up to 14 s in the driver.
 - **Pacing could flatter the share by lowering the capacity**, since it can still be on when that is measured. It did refuse some sales as those rounds began. On 8 cores
-  the first two measurements of a run were 30,500 to 33,100 without this change, and 33,500 and 33,600 with it.
+  the first two measurements of a run were 30,500 to 33,100 without this change, and 33,500 and 33,600 with it. In three of the seven final runs the first measurement, which follows
+  an overload most closely, was a quarter below the best. We did not separate pacing from the machine's noise there, so the manual also gives each share against the best.
 
 We counted refusals at `2110c82` where there should be none, in one run each on 8 or 16 cores.
 
@@ -193,4 +194,4 @@ The first guesses, 250 ms a hop and 1.5 s a failover, survived measurement. A qu
 beyond a later last instruction, and the hop margin is already tight at the onset of an overload.
 
 In one `scenario margins` run, the packed processes lost all their leaders about eight seconds into the overload, and one write
-took 17 s. No turn was logged as slow. We did not find the cause, and did not see it in the other runs.
+took 17 s. No turn was logged as slow. We did not find the cause, and did not see it in the other runs. At `2110c82` the slowest write under overload took 1.35 s, against 361 ms at `86c549f`. That is one run of each, and we did not look into it.
