@@ -101,7 +101,8 @@ that the parent already knows, so it needs no state and shows nothing.
 ## The thin market
 
 `thin-market` misses 99% on about one seed in thirty. On bare ledgers at `7842c5f`, seeds 1 to 200 gave a mean of 100.27%, a deviation of 0.62, and seven
-under 99%, the worst 98.83%. At 8 ms a hop it was six, and 98.27%.
+under 99%, the worst 98.83%. At 8 ms a hop it was six, and 98.27%. On real processes, ten seeds at `36513e1` gave 99.59% to 100.94%, and ten more at `2110c82` 99.08% to 101.06%.
+Twenty passes are what that spread gives half the time, and show no cure.
 
 The spread is in the workload. Some 380 large trades of 4,000 can never settle, and one pair that changes places changes which. We let each buyer's instruction reach
 the ideal settler a little late, and scored it against itself on 1,000 seeds:
