@@ -16,6 +16,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.config.Tuning;
 import org.tidewater.replica.wire.PeerMessage;
 
 /** What a client that submits can rely on. */
@@ -67,15 +68,29 @@ class WriteTest {
   }
 
   @Test
+  void aFewRequestsThatWaitLongPutOffNoSaleEvenWhereTheLimitIsLow() {
+    Rig sellers = Rig.network(1);
+    Machine asked = Orders.funded(sellers).followers(Rig.SELLER).getFirst();
+    sellers.drop = frame -> frame.touches(asked);
+    asked.replica().submit(Collections.nCopies(150, Orders.open("a")), _ -> {});
+    sellers.run(200);
+    sellers.drop = _ -> false;
+
+    assertThat(sellers.commit(asked, Orders.sale(sellers, "sale")))
+        .isInstanceOf(Result.Accepted.class);
+  }
+
+  @Test
   void aStandingBacklogPutsOffNewSalesButABurstDoesNot() {
-    Rig sellers = new Rig(1, 3, Rig.SMALL, Rig.CSD, Rig.RESERVE, Rig.SELLER, Rig.BUYER).settled();
+    Rig sellers =
+        new Rig(1, 3, Tuning.DEFAULT, Rig.CSD, Rig.RESERVE, Rig.SELLER, Rig.BUYER).settled();
     Machine asked = Orders.funded(sellers).followers(Rig.SELLER).getFirst();
     Command.Request earlier = Orders.sale(sellers, "earlier");
     sellers.commit(asked, earlier);
     List<Result> results = new ArrayList<>();
     Consumer<Answer<List<Result>>> keep = answer -> results.addAll(Rig.valueOf(answer));
     sellers.drop = frame -> frame.touches(asked);
-    asked.replica().submit(Collections.nCopies(51, Orders.open("a")), _ -> {});
+    asked.replica().submit(Collections.nCopies(5_001, Orders.open("a")), _ -> {});
 
     asked.replica().submit(List.of(Orders.sale(sellers, "burst")), keep);
     long untilMillis = sellers.nowMillis + 100;

@@ -6,6 +6,9 @@ import org.tidewater.replica.log.Requests;
 final class Backlog {
   private static final long MAX_BYTES = 16 << 20;
 
+  /** More than a file's upload keeps waiting, however low the limit is set. */
+  private static final int LONG_REQUESTS = 5_000;
+
   private final int maxRequests;
   private int count;
   private long bytes;
@@ -29,9 +32,8 @@ final class Backlog {
     bytes -= requests.bytes();
   }
 
-  /** More than a file's upload keeps waiting. */
   boolean isLong() {
-    return count > maxRequests / 4;
+    return count > LONG_REQUESTS;
   }
 
   int count() {
