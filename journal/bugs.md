@@ -9,10 +9,10 @@ No known bug breaks a promise within its [stated limits](../docs/promises.md). T
 
 | Fault | More |
 |---|---|
-| Where the capacity is over 20,000 a second, `scenario squeeze` often settles less than 90% of it. | [Overload](../docs/overload.md#the-scenario) |
-| In one `scenario margins` run, packed processes lost all their leaders under overload. The cause was not found. | [Timeout squeeze](timeout-squeeze.md#margins) |
-| `thin-market` falls just under 99% of the ideal count on some seeds. | [Liquidity lockup](liquidity-lockup.md#wrong-guesses-and-misses) |
-| When a stall ends, all that waited behind it is retried at once, and other trades wait for seconds. | [Liquidity](../docs/liquidity.md#known-limits) |
+| In one `scenario margins` run, packed processes lost all their leaders under overload. The cause was not found, though [elections that never ended](slow-disks.md#elections-never-ended) would explain it. | [Timeout squeeze](timeout-squeeze.md#margins) |
+| `thin-market` falls under 99% of the ideal count on about one seed in thirty. So does the ideal settler, if instructions reach it up to 100 ms late. | [Liquidity lockup](liquidity-lockup.md#the-thin-market) |
+| A busy ledger reads 35,000 to 50,000 instructions a second from one connection. Sellers who offer more wait in their client, for up to 14 s in `scenario squeeze` on 16 cores. | [Timeout squeeze](timeout-squeeze.md#when-trades-became-cheaper) |
+| One deep overload of 108 machines told 57 parties after their deadline. It did not recur after the pacing changed, but its cause was not proved. | [Separate machines](separate-machines.md#too-few-machines) |
 
 ## The ledger
 
@@ -35,6 +35,8 @@ No known bug breaks a promise within its [stated limits](../docs/promises.md). T
 | A late copy of a change of priority, a suspend, a drain, a resume or a clearing of alarms undid a later one. A late clearing could end a new freeze unseen. | Reading; `LateCopyTest` | `c8a1946` |
 | 200,000 instructions with one cut-off all expired in one log entry, which held the loop for 1.2 s, about an election's timeout. | Timing it; `CrowdTest` | `1ed6a5b` |
 | `audit verify` passed forged exports with a sound chain: a block that changed asset, value from a parent that the ledger lacks, value made and later destroyed, sums that wrapped, and balances restated after the auditor's head. Its verdict also hid partial coverage. | Reading; `ForgedJournalTest` | `1a2fdfd` |
+| Under three times its capacity, a fast network settled 76 to 86% of it. Refusals were parsed on the busiest loop, and two seconds of work stayed open. | `scenario squeeze`; `SurgeTest` | `0e34468`, `f00c94e`, `d969e16` |
+| When a stall ended, all its lapsed attempts were retried at once, and other trades waited for seconds. | `scenario stalled-custodian`; `SurgeTest` | `f00c94e` |
 
 ## Replication and links
 
@@ -55,6 +57,8 @@ No known bug breaks a promise within its [stated limits](../docs/promises.md). T
 | Nested signatures in a forwarded request overflowed the decoder's stack, and any neighbour could send them. | Reading; `DecoderFuzzTest` | `113ef4b` |
 | A leader with a [slow disk](slow-disks.md) kept the lead, so one ill replica made its ledger's outcomes late. | The outside check; `SlowDiskTest` | `9d0496e` |
 | No election ended while syncs took 120 ms or more. | Testing that fix; `SlowDiskTest` | `9d0496e` |
+| A ledger whose clients' batches queued before its log refused nothing, so sellers were answered after their deadlines. | `scenario squeeze` on 16 cores; `WriteTest` | `d969e16` |
+| That fix's threshold was a quarter of the backlog's limit, so under a low limit a dozen waiting requests refused sound sales. | The simulator, on five seeds in 100,000, such as 43060880; `WriteTest` | `1b54971` |
 
 ## What we assumed of other software
 
