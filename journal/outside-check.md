@@ -14,6 +14,10 @@ power loss is only a kill, and partitions are left out.
 | One machine, 180 s | `36513e1` | 15,290 | Passed |
 | Separate machines, 854 s | `3c4da75` | 72,055 | Passed |
 | Rehearsal, 784 s | `1689856` | 67,031 | Passed, with three leaders at 900 ms a sync |
+| Separate machines, 801 s | `0aed63f` | 68,642 | Passed |
+| One machine, 180 s | `0aed63f` | 15,622 | **`retire-authority` refused** |
+
+### A slow leader
 
 The late outcomes had one cause. A leader whose syncs took 900 ms kept the lead, so its ledger committed about once a second. A new event stream waited
 1.8 s for its first byte, even at a sound follower, and the recorder leaves a replica after 1.2 s of silence. It went round all three, and heard nothing for 14 s.
@@ -21,6 +25,12 @@ Such a leader now [hands over](slow-disks.md).
 
 We expected the separate machines to show this too, and they did not, although that run came before the fix. Their slowest disk, at 10 operations a second, was
 milder than the rehearsal's: it raised the median write from 15 ms to between 0.7 and 1.2 s. The rehearsal was built only to debug the scripts.
+
+### Two commands in one folder
+
+The rig replaced replicas of two ledgers 0.8 s apart, from one folder. Both commands succeeded, but the second wrote `network.json` without the first's change.
+`certificate renew` then put its new key in the retired replica's folder and gave the successor none, and `retire-authority` rightly refused. Two such commands
+on the network of `up` showed it again at the first try. The run was not repeated, and the rig still runs them together.
 
 ## Making the check sharper
 
@@ -35,7 +45,8 @@ milder than the rehearsal's: it raised the median write from 15 ms to between 0.
 Ending TLS in the relays would show every byte of every message, where memory shows only recent ones. We did not build it, since the relays would have to follow
 each change of certificate, and separate machines have no relays.
 
-## Power loss needs help
+## What power loss shows
 
-`acknowledge-before-sync` survived six power losses on whole ledgers, all three disks slowed beforehand. The likely reason is that one synced disk is enough
-when all three come back, since the others copy from it.
+`acknowledge-before-sync` survived six power losses on whole ledgers, all three disks slowed beforehand. We guessed that the leader's synced disk had mended
+the others. So we slowed only the followers, cut all three, and emptied the leader's disk. It survived five of those as well. Our next guess, which we did not test, is that
+these machines finish a sync that has begun, so that the bug's window is only the moment before it.
