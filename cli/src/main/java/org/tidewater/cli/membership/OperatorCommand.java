@@ -56,14 +56,14 @@ abstract class OperatorCommand extends Subcommand {
   public final Integer call() throws IOException {
     String operator = processes().getFirst().operator();
     // Two commands at once could sign two editions with one number.
-    try (FileChannel lock =
-            FileChannel.open(
-                folder().authorities().resolve(operator + ".lock"),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE);
-        var _ = lock.lock()) {
+    try (FileChannel file = openLock(folder().authorities().resolve(operator + ".lock"));
+        var _ = file.lock()) {
       return run(new Keyring(folder(), operator)) ? 0 : 1;
     }
+  }
+
+  static FileChannel openLock(Path file) throws IOException {
+    return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
   }
 
   final NetworkFolder folder() {

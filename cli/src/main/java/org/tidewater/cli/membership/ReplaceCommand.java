@@ -1,6 +1,7 @@
 package org.tidewater.cli.membership;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,15 @@ public final class ReplaceCommand extends OperatorCommand {
 
   @Override
   boolean run(Keyring keyring) throws IOException {
+    // The plan holds every operator's processes, so one operator's lock does not protect it.
+    try (FileChannel file = openLock(folder().path().resolve("network.lock"));
+        var _ = file.lock()) {
+      replace(keyring);
+      return true;
+    }
+  }
+
+  private void replace(Keyring keyring) throws IOException {
     ProcessPlan old = process(replica);
     ProcessPlan successor = successorOf(old, keyring.card().number() + 1);
     List<ProcessPlan> all = new ArrayList<>(folder().readPlan().processes());
@@ -77,7 +87,6 @@ public final class ReplaceCommand extends OperatorCommand {
         "Clients reach it at "
             + successor.loops().getFirst().api()
             + "; clients/ has the new profile.");
-    return true;
   }
 
   /** It has a folder of its own, since the old process may still be reading the old one. */
