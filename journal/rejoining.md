@@ -34,3 +34,13 @@ log. Whatever is missing, the result is a log that some leader once had, so dama
 rolled-back disks. It passed 2,000 seeds for each group size (`-Dseeds=2000`). Twenty-two faults were then planted in the
 module, one at a time, among them each step of the handshake. The module's tests caught 21. The miss was the spent vote, whose
 test restarted with a disk that still held the vote; it now wipes the disk, and catches it.
+
+## Three disks, two at a time
+
+Seed 44033029, one in 100,000, lost a committed entry in a group of five. Its three holders each lost a disk within 0.9 s, but never all at once: the first had
+recovered before the third was struck. The second was still rejoining. It kept the least position that each peer had reported, which for the first was from
+before its recovery, and for the third from after its loss. So it voted without the entry. The ledger's parent held a message from that entry, and the ledger froze, as it should.
+
+The least position is there so that a replica never waits for an entry that nobody has any more. It now starts afresh whenever a peer begins or ceases to vote. That alone would
+miss a recovery that goes unseen between two reports, so rejoining peers must also have been heard at overlapping times. Those are times of arrival, which leaves a
+[limit](../docs/replication.md#rejoining); numbering the questions would close it. A group of three tolerates only the rejoiner's own loss, and is unchanged.

@@ -20,8 +20,9 @@ public final class Rejoin {
 
   /**
    * @param lowest the least that it has reported, for it may itself come back with a shorter log
+   * @param sinceMillis when it was first heard to be voting, or not voting, as it is now
    */
-  private record Report(Standing latest, Position lowest, long heardMillis) {}
+  private record Report(Standing latest, Position lowest, long sinceMillis, long heardMillis) {}
 
   private final int self;
   private final int size;
@@ -39,8 +40,13 @@ public final class Rejoin {
   public void report(int peer, Standing standing, long nowMillis) {
     Report earlier = reports.get(peer);
     Position last = standing.last();
-    Position lowest = earlier != null && last.isAfter(earlier.lowest()) ? earlier.lowest() : last;
-    reports.put(peer, new Report(standing, lowest, nowMillis));
+    // A peer that has recovered may hold an entry that it lacked, and that others then lose.
+    if (earlier == null
+        || (toleratesOtherLosses() && earlier.latest().voting() != standing.voting())) {
+      earlier = new Report(standing, last, nowMillis, nowMillis);
+    }
+    Position lowest = last.isAfter(earlier.lowest()) ? earlier.lowest() : last;
+    reports.put(peer, new Report(standing, lowest, earlier.sinceMillis(), nowMillis));
     highestTerm = Math.max(highestTerm, standing.term());
   }
 
@@ -71,7 +77,29 @@ public final class Rejoin {
     voting =
         voting
             || (heardEnough()
+                && (!toleratesOtherLosses() || rejoinersOverlap())
                 && reports.values().stream().noneMatch(report -> report.lowest().isAfter(last)));
+  }
+
+  /** Whether peers may lose disks while this replica rejoins, with no write lost. */
+  private boolean toleratesOtherLosses() {
+    return size > 3;
+  }
+
+  /**
+   * Whether the peers that are rejoining too were all doing so at one time. Otherwise an entry may
+   * have passed from one to another between their reports, and be in neither.
+   */
+  private boolean rejoinersOverlap() {
+    long latestStartMillis = Long.MIN_VALUE;
+    long earliestHeardMillis = Long.MAX_VALUE;
+    for (Report report : reports.values()) {
+      if (!report.latest().voting()) {
+        latestStartMillis = Math.max(latestStartMillis, report.sinceMillis());
+        earliestHeardMillis = Math.min(earliestHeardMillis, report.heardMillis());
+      }
+    }
+    return latestStartMillis <= earliestHeardMillis;
   }
 
   /** A machine that has been replaced knows nothing of what its successor has acknowledged. */
