@@ -59,6 +59,7 @@ No known bug breaks a promise within its [stated limits](../docs/promises.md). T
 | No election ended while syncs took 120 ms or more. | Testing that fix; `SlowDiskTest` | `9d0496e` |
 | A ledger whose clients' batches queued before its log refused nothing, so sellers were answered after their deadlines. | `scenario squeeze` on 16 cores; `WriteTest` | `d969e16` |
 | That fix's threshold was a quarter of the backlog's limit, so under a low limit a dozen waiting requests refused sound sales. | The simulator, on five seeds in 100,000, such as 43060880; `WriteTest` | `1b54971` |
+| In a group of five, [three successive disk losses](rejoining.md#three-disks-two-at-a-time), never more than two at once, could lose a committed entry. | The simulator, on seed 44033029, the only failure in 100,000; `SuccessiveLossesTest` | `8261345` |
 
 ## What we assumed of other software
 
@@ -101,3 +102,4 @@ These were found by reading our code against [its sources](../docs/assumptions.m
 | An idle replica's sync time grew with no sync, so the rule for slow disks saw an infinite mean. | The same | `5d5fa5e` |
 | A command whose output could not be written, as for a statement on a full disk, exited 0. | Reading; `ReleaseIT` | `ad84d5e` |
 | The console's Next did nothing after Show was pressed twice. | Reading; `ConsoleTest` | `67d48f9` |
+| Two `replace` commands at once in one folder both succeeded, but one's change to the plan was lost, so later certificates went to a retired machine. | The outside check; `ReplaceCommandTest` | `cbc6b4e` |
