@@ -26,6 +26,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Overlapping the sync](overlapping-the-sync.md) | Which frames may leave before the sync, and how is the collector sized? |
 | [Where the speed stops](speed.md) | What did fewer loops, more machines and overlapped applying gain? |
 | [Cheaper commits](cheaper-commits.md) | Which work can a commit do without, and which designs did not pay? |
+| [Leading together](leading-together.md) | Where does a turn go, and which ledgers should share a loop? |
 | [Client connections](client-connections.md) | How does a client tell a paused replica from a slow one? |
 | [Desks on one ledger](desks.md) | Where is a credential checked, and what does a desk learn from a ticket that another has used? |
 | [Roll-ups](roll-ups.md) | Which totals are kept running, and what do they cost a trade? |
