@@ -46,6 +46,8 @@ public record Packing(List<Operator> operators, int replicas) {
   public static Packing toFit(Topology topology, int replicas, int cores, Traffic traffic) {
     List<LedgerName> rest = new ArrayList<>(topology.names());
     int loops = Math.clamp(Math.round((double) cores / Math.max(1, replicas)), 1, rest.size());
+    loops = Integer.parseInt(System.getenv().getOrDefault("TW_GROUPS", "" + loops));
+    int tier = Integer.parseInt(System.getenv().getOrDefault("TW_TIER", "0"));
     List<Operator> operators = new ArrayList<>();
     if (loops >= LOOPS_FOR_LONE_ROOTS) {
       List<LedgerName> roots = List.of(topology.root(Tree.SECURITIES), topology.root(Tree.CASH));
@@ -53,7 +55,14 @@ public record Packing(List<Operator> operators, int replicas) {
       rest.removeAll(roots);
       loops -= roots.size();
     }
-    List<List<LedgerName>> shares = balance(rest, loops, traffic);
+    List<List<LedgerName>> shares = new ArrayList<>();
+    if (tier > 0) {
+      List<LedgerName> ends = new ArrayList<>(topology.names(org.tidewater.harness.topology.LedgerKind.INSTITUTION));
+      rest.removeAll(ends);
+      shares.addAll(balance(rest, tier, traffic));
+      rest = ends;
+    }
+    shares.addAll(balance(rest, loops - tier, traffic));
     int count = Math.ceilDiv(loops, LOOPS_A_PROCESS);
     for (int i = 0; i < count; i++) {
       List<List<LedgerName>> own = shares.subList(i * loops / count, (i + 1) * loops / count);

@@ -12,13 +12,13 @@ import java.util.stream.IntStream;
  */
 final class Followers {
   /** The longest that entries, or news of commits, are saved up. */
-  private static final int LAG_MILLIS = 100;
+  private static final int LAG_MILLIS = Integer.parseInt(System.getenv().getOrDefault("TW_LAG", "100"));
 
   private static final int LAG_ENTRIES = 64;
   private static final int LAG_BYTES = 64 << 10;
 
   /** While a follower that is counted on has not answered for this long, none is spare. */
-  private static final int PATIENCE_MILLIS = 25;
+  private static final int PATIENCE_MILLIS = Integer.parseInt(System.getenv().getOrDefault("TW_PATIENCE", "25"));
 
   /** A follower that had a client this recently is likely to have one still. */
   private static final int ATTEND_MILLIS = 1_000;
