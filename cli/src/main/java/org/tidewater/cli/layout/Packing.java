@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import org.tidewater.harness.topology.LedgerKind;
 import org.tidewater.harness.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
@@ -17,6 +19,9 @@ public record Packing(List<Operator> operators, int replicas) {
 
   /** More would share more compiled code, but make one kill take down more of the network. */
   private static final int LOOPS_A_PROCESS = 4;
+
+  /** What a loop of followers takes of a core, beside a loop of leaders that has a whole one. */
+  private static final double FOLLOWER_CORES = 0.625;
 
   /** An operator runs one process for each replica, and each has these loops. */
   public record Operator(String name, List<List<LedgerName>> loops) {}
@@ -42,10 +47,11 @@ public record Packing(List<Operator> operators, int replicas) {
         replicas);
   }
 
-  /** About one loop for each core, with the work spread evenly over them. */
+  /** As many loops as keep the cores busy, with the work spread evenly over them. */
   public static Packing toFit(Topology topology, int replicas, int cores, Traffic traffic) {
     List<LedgerName> rest = new ArrayList<>(topology.names());
-    int loops = Math.clamp(Math.round((double) cores / Math.max(1, replicas)), 1, rest.size());
+    double coresEach = 1 + FOLLOWER_CORES * (replicas - 1);
+    int loops = Math.clamp(Math.round(cores / coresEach), 1, rest.size());
     List<Operator> operators = new ArrayList<>();
     if (loops >= LOOPS_FOR_LONE_ROOTS) {
       List<LedgerName> roots = List.of(topology.root(Tree.SECURITIES), topology.root(Tree.CASH));
@@ -53,7 +59,7 @@ public record Packing(List<Operator> operators, int replicas) {
       rest.removeAll(roots);
       loops -= roots.size();
     }
-    List<List<LedgerName>> shares = balance(rest, loops, traffic);
+    List<List<LedgerName>> shares = inTiers(topology, rest, loops, traffic);
     int count = Math.ceilDiv(loops, LOOPS_A_PROCESS);
     for (int i = 0; i < count; i++) {
       List<List<LedgerName>> own = shares.subList(i * loops / count, (i + 1) * loops / count);
@@ -82,6 +88,27 @@ public record Packing(List<Operator> operators, int replicas) {
       }
     }
     return new Plan(Plan.VERSION, processes);
+  }
+
+  /**
+   * A loop's turn grows with the ledgers that it visits. Most of a trade's commits are at the few
+   * ledgers above the institutions, so those get loops of their own, which turn faster.
+   */
+  private static List<List<LedgerName>> inTiers(
+      Topology topology, List<LedgerName> ledgers, int loops, Traffic traffic) {
+    List<LedgerName> lower = new ArrayList<>(topology.names(LedgerKind.INSTITUTION));
+    List<LedgerName> upper = new ArrayList<>(ledgers);
+    upper.removeAll(Set.copyOf(lower));
+    int fewest = Math.max(1, loops - lower.size());
+    int most = Math.min(loops - 1, upper.size());
+    if (fewest > most) {
+      return balance(ledgers, loops, traffic);
+    }
+    double share = (double) traffic.total(upper) / traffic.total(ledgers);
+    int upperLoops = Math.clamp(Math.round(loops * share), fewest, most);
+    List<List<LedgerName>> shares = balance(upper, upperLoops, traffic);
+    shares.addAll(balance(lower, loops - upperLoops, traffic));
+    return shares;
   }
 
   /** Heaviest first, each to the loop that has least so far. */

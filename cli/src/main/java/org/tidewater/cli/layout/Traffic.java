@@ -43,13 +43,16 @@ public final class Traffic {
     return work.getOrDefault(ledger, 1L);
   }
 
+  long total(List<LedgerName> ledgers) {
+    return ledgers.stream().mapToLong(this::at).sum();
+  }
+
   /**
    * The work of a loop with these ledgers, in rough cores at 5,000 trades a second. A quiet loop
    * pays for a sync and its packets at every step, while a busy one shares them among many steps.
    */
   public double cost(List<LedgerName> loop) {
-    double share =
-        loop.stream().mapToLong(this::at).sum() / (double) at(topology.root(Tree.SECURITIES));
+    double share = total(loop) / (double) at(topology.root(Tree.SECURITIES));
     return 0.02 + 0.7 * share / (share + 0.05) + 2 * share;
   }
 

@@ -33,9 +33,12 @@ public record ReplicaConfig(
     return ledger.name();
   }
 
-  /** The replica that stands for election first, which spreads leaders over hosts. */
+  /**
+   * The replica that stands for election first. This spreads leaders over hosts, but ledgers that
+   * share all their hosts lead together, so that one packet and one sync there commit for them all.
+   */
   public int preferredLeader() {
-    return Math.floorMod(name().value().hashCode(), members.size());
+    return Math.floorMod(members.getFirst().value().hashCode(), members.size());
   }
 
   private static void checkGroup(LedgerName name, List<HostId> hosts) {
