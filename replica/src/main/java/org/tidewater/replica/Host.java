@@ -30,7 +30,7 @@ import org.tidewater.replica.wire.PacketCodec;
  *
  * <p>Its driver, on one thread, feeds it packets, client calls and background completions, and then
  * calls {@link #turn}. A turn writes one batch to the shared log, syncs once, and only then lets
- * out answers and the messages that rest on that batch.
+ * out answers and the messages that rest on that batch. Followers apply last, so that no commit waits for them.
  */
 public final class Host implements AutoCloseable {
   /** Turns of twice this length cost a host its leaderships. */
@@ -40,6 +40,7 @@ public final class Host implements AutoCloseable {
   private final List<HostedReplica> replicas = new ArrayList<>();
   private final Map<LedgerName, HostedReplica> byName = new HashMap<>();
   private final ArrayDeque<Runnable> callbacks = new ArrayDeque<>();
+  private final ArrayDeque<HostedReplica> unapplied = new ArrayDeque<>();
   private final ArrayDeque<byte[]> packetsToSelf = new ArrayDeque<>();
   private final RecentPeak longestSync = new RecentPeak();
   private final RecentPeak longestTurn = new RecentPeak();
@@ -149,13 +150,14 @@ public final class Host implements AutoCloseable {
         dispatch(loop.config().id(), packetsToSelf.remove());
       }
       long now = loop.nowMillis();
-      loop.agenda().visit(now, number -> replicas.get(number).step(now));
+      loop.agenda().visit(now, number -> step(replicas.get(number), now));
       loop.outgoing().releaseEarly(this::send);
       long syncStart = loop.nowMillis();
       loop.store().sync();
       long syncEnd = loop.nowMillis();
       loop.outgoing().release(this::send);
       runCallbacks();
+      applyAtFollowers();
       long upkeepStart = loop.nowMillis();
       loop.store().maintain();
       noteTimes(now, syncEnd - syncStart, upkeepStart);
@@ -164,6 +166,21 @@ public final class Host implements AutoCloseable {
       halt(e);
       return Long.MAX_VALUE;
     }
+  }
+
+  private long step(HostedReplica replica, long nowMillis) {
+    long due = replica.step(nowMillis);
+    if (replica.hasUnapplied()) {
+      unapplied.add(replica);
+    }
+    return due;
+  }
+
+  private void applyAtFollowers() {
+    while (!unapplied.isEmpty()) {
+      unapplied.remove().applyCommitted();
+    }
+    runCallbacks();
   }
 
   private void noteTimes(long startMillis, long syncMillis, long upkeepStartMillis) {

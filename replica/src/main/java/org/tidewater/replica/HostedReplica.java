@@ -196,12 +196,27 @@ final class HostedReplica implements Replica {
     if (leading != null) {
       due = Math.min(due, leading.step(nowMillis));
     }
+    tellClients();
+    return Math.min(due, member.endTurn(nowMillis));
+  }
+
+  boolean hasUnapplied() {
+    return member.hasUnapplied();
+  }
+
+  /** A follower's last part of a turn, once its acknowledgements have left. */
+  void applyCommitted() {
+    member.applyCommitted();
+    uplink.meet(member.ledger().joined(), this::met);
+    tellClients();
+  }
+
+  private void tellClients() {
     reads.finishThrough(member.appliedIndex());
     if (member.isCaughtUp() && member.ledger().outcomeCount() != notifiedOutcomes) {
       notifiedOutcomes = member.ledger().outcomeCount();
       eventListeners.forEach(loop.afterSync());
     }
-    return Math.min(due, member.endTurn(nowMillis));
   }
 
   private void wake() {

@@ -50,6 +50,10 @@ final class LibraryMachine implements StateMachine {
     this.trimmedIndex = trimmedIndex;
   }
 
+  boolean hasCommitted() {
+    return !committed.isEmpty();
+  }
+
   @Nullable Entry poll() {
     return committed.poll();
   }

@@ -282,6 +282,10 @@ public final class RaftGroup {
         node::runPreVote, (rank + 1L) * STAGGER_MILLIS * LibraryTime.SPEED, TimeUnit.MILLISECONDS);
   }
 
+  public boolean hasCommitted() {
+    return machine.hasCommitted();
+  }
+
   /** The next entry to apply. */
   public @Nullable Entry pollCommitted() {
     faults.check();

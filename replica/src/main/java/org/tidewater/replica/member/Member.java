@@ -121,13 +121,13 @@ public final class Member {
       standsFromMillis = 0;
     }
     raft.handle(peer, message);
-
-    applyCommitted();
-    if (message instanceof PeerMessage.Append append
-        && append.trimmed()
-        && append.term() == raft.term()
-        && append.committed() > applied.index()) {
-      startFetch(peer);
+    if (message instanceof PeerMessage.Append append && append.trimmed()) {
+      applyCommitted();
+      if (append.term() == raft.term() && append.committed() > applied.index()) {
+        startFetch(peer);
+      }
+    } else if (!isFollowing()) {
+      applyCommitted();
     }
   }
 
@@ -171,7 +171,9 @@ public final class Member {
       return;
     }
     raft.runTimers(nowMillis);
-    applyCommitted();
+    if (!isFollowing()) {
+      applyCommitted();
+    }
     if (readyLeader() != Vote.NOBODY) {
       continuity.sawLeader(nowMillis);
     }
@@ -225,7 +227,18 @@ public final class Member {
     }
   }
 
-  private void applyCommitted() {
+  /** Such a replica acknowledges first and applies afterwards, since a commit waits for that. */
+  private boolean isFollowing() {
+    int leader = readyLeader();
+    return caughtUp && leader != Vote.NOBODY && leader != seat.self();
+  }
+
+  /** Whether {@link #applyCommitted} must be called before this turn is over. */
+  public boolean hasUnapplied() {
+    return raft.hasCommitted();
+  }
+
+  public void applyCommitted() {
     for (Entry entry = raft.pollCommitted(); entry != null; entry = raft.pollCommitted()) {
       EntryBody.apply(entry.body(), ledger, listener);
       applied = entry.position();
@@ -237,6 +250,7 @@ public final class Member {
   }
 
   private Copy copyAfter(Position itsApplied) {
+    applyCommitted();
     Run rest = raft.after(itsApplied);
     return new Copy(
         raft.term(), applied.index(), rest == null ? freeze() : new Image(List.of(), rest));
