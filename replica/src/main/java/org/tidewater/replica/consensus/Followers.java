@@ -15,7 +15,7 @@ final class Followers {
   private static final int LAG_MILLIS = 100;
 
   private static final int LAG_ENTRIES = 64;
-  private static final int LAG_BYTES = 64 << 10;
+  private static final int LAG_BYTES = 128 << 10;
 
   /** While a follower that is counted on has not answered for this long, none is spare. */
   private static final int PATIENCE_MILLIS = 25;
@@ -133,7 +133,9 @@ final class Followers {
           || pace.savedBytes >= LAG_BYTES) {
         announce(pace, commitIndex);
       } else if (pace.dueMillis == NEVER && (pace.held || commitIndex > pace.announced)) {
-        pace.dueMillis = nowMillis + LAG_MILLIS;
+        // On a common beat, one sync at the spare's host serves all the ledgers led from here.
+        pace.dueMillis =
+            nowMillis + LAG_MILLIS - (pace.spare ? Math.floorMod(nowMillis, LAG_MILLIS) : 0);
       }
       due = Math.min(due, pace.dueMillis);
       if (pace.held && mayWait(pace, nowMillis)) {
