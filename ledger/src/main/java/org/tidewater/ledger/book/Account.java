@@ -19,27 +19,21 @@ public final class Account {
 
   /** The settled balance, including what is locked. */
   public long balance(Asset asset) {
-    Position position = positions.find(asset);
-    return position == null ? 0 : position.balance();
+    return positions.balance(asset);
   }
 
   public long available(Asset asset) {
-    Position position = positions.find(asset);
-    return position == null ? 0 : position.balance() - position.locked();
+    return positions.available(asset);
   }
 
   /** Gives each settled balance but those of zero, in order of asset. */
   public void forEachBalance(ObjLongConsumer<Asset> action) {
-    for (Position position : positions.all()) {
-      if (position.balance() != 0) {
-        action.accept(position.asset(), position.balance());
-      }
-    }
+    positions.forEachBalance(action);
   }
 
   /** Notes the link position of the SETTLED that has just changed this omnibus. */
   public void markPosted(Asset asset, long linkPosition) {
-    positions.findOrAdd(asset).setSince(linkPosition);
+    positions.setSince(asset, linkPosition);
   }
 
   Positions positions() {

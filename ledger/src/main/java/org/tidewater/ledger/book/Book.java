@@ -129,8 +129,7 @@ public final class Book {
   }
 
   public long total(Asset asset) {
-    Position total = totals.find(asset);
-    return total == null ? 0 : total.balance();
+    return totals.balance(asset);
   }
 
   /** Gives how much of each asset is locked, in an order that differs between replicas. */
@@ -204,7 +203,7 @@ public final class Book {
     out.writeInt(accounts.size());
     for (Account account : accounts.values()) {
       account.path().write(out);
-      out.writeList(account.positions().all(), Position::write);
+      account.positions().write(out);
     }
   }
 

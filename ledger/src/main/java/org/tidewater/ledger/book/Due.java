@@ -9,45 +9,32 @@ import org.tidewater.protocol.value.Direction;
  * sums may pass 63 bits; each is kept as the sums of the terms' two halves.
  */
 final class Due {
-  private static final class Sum {
-    private long high;
-    private long low;
-
-    void add(long units, int sign) {
-      high += sign * (units >>> Integer.SIZE);
-      low += sign * Integer.toUnsignedLong((int) units);
-    }
-
-    void add(Sum other) {
-      high += other.high;
-      low += other.low;
-    }
-
-    boolean isZero() {
-      return high == 0 && low == 0;
-    }
-
-    /** The largest amount stands for anything larger. */
-    Amount amount() {
-      boolean fits = high + (low >>> Integer.SIZE) <= Integer.MAX_VALUE;
-      return new Amount(fits ? (high << Integer.SIZE) + low : Long.MAX_VALUE);
-    }
-  }
-
-  private final Sum expected = new Sum();
-  private final Sum promised = new Sum();
+  private long expectedHigh;
+  private long expectedLow;
+  private long promisedHigh;
+  private long promisedLow;
 
   void add(Direction direction, long units, int sign) {
-    (direction == Direction.IN ? expected : promised).add(units, sign);
+    long high = sign * (units >>> Integer.SIZE);
+    long low = sign * Integer.toUnsignedLong((int) units);
+    if (direction == Direction.IN) {
+      expectedHigh += high;
+      expectedLow += low;
+    } else {
+      promisedHigh += high;
+      promisedLow += low;
+    }
   }
 
   void add(Due other) {
-    expected.add(other.expected);
-    promised.add(other.promised);
+    expectedHigh += other.expectedHigh;
+    expectedLow += other.expectedLow;
+    promisedHigh += other.promisedHigh;
+    promisedLow += other.promisedLow;
   }
 
   boolean isZero() {
-    return expected.isZero() && promised.isZero();
+    return (expectedHigh | expectedLow | promisedHigh | promisedLow) == 0;
   }
 
   Balances.Holding addTo(Balances.Holding settled) {
@@ -55,8 +42,14 @@ final class Due {
         settled.asset(),
         settled.balance(),
         settled.locked(),
-        expected.amount(),
-        promised.amount(),
+        sum(expectedHigh, expectedLow),
+        sum(promisedHigh, promisedLow),
         settled.since());
+  }
+
+  /** The largest amount stands for anything larger. */
+  private static Amount sum(long high, long low) {
+    boolean fits = high + (low >>> Integer.SIZE) <= Integer.MAX_VALUE;
+    return new Amount(fits ? (high << Integer.SIZE) + low : Long.MAX_VALUE);
   }
 }
