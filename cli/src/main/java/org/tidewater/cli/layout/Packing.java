@@ -52,6 +52,7 @@ public record Packing(List<Operator> operators, int replicas) {
     List<LedgerName> rest = new ArrayList<>(topology.names());
     double coresEach = 1 + FOLLOWER_CORES * (replicas - 1);
     int loops = Math.clamp(Math.round(cores / coresEach), 1, rest.size());
+    loops = Integer.parseInt(System.getenv().getOrDefault("TW_GROUPS", "" + loops));
     List<Operator> operators = new ArrayList<>();
     if (loops >= LOOPS_FOR_LONE_ROOTS) {
       List<LedgerName> roots = List.of(topology.root(Tree.SECURITIES), topology.root(Tree.CASH));
@@ -106,6 +107,7 @@ public record Packing(List<Operator> operators, int replicas) {
     }
     double share = (double) traffic.total(upper) / traffic.total(ledgers);
     int upperLoops = Math.clamp(Math.round(loops * share), fewest, most);
+    upperLoops = Integer.parseInt(System.getenv().getOrDefault("TW_TIER", "" + upperLoops));
     List<List<LedgerName>> shares = balance(upper, upperLoops, traffic);
     shares.addAll(balance(lower, loops - upperLoops, traffic));
     return shares;

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  */
 final class Followers {
   /** The longest that entries, or news of commits, are saved up. */
-  private static final int LAG_MILLIS = 100;
+  private static final int LAG_MILLIS = Integer.parseInt(System.getenv().getOrDefault("TW_LAG", "" + 100));
 
   private static final int LAG_ENTRIES = 64;
   private static final int LAG_BYTES = 128 << 10;

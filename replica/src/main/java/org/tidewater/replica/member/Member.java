@@ -35,6 +35,7 @@ import org.tidewater.replica.wire.Standing;
  * One replica's ledger and log: rejoins the group, follows or leads it, and applies what commits.
  */
 public final class Member {
+  private static final boolean LATE = System.getenv("TW_EARLY") == null;
   private static final int PROBE_MILLIS = 200;
 
   /** After a start, the others give the preferred leader this long to stand alone. */
@@ -230,7 +231,7 @@ public final class Member {
   /** Such a replica acknowledges first and applies afterwards, since a commit waits for that. */
   private boolean isFollowing() {
     int leader = readyLeader();
-    return caughtUp && leader != Vote.NOBODY && leader != seat.self();
+    return LATE && caughtUp && leader != Vote.NOBODY && leader != seat.self();
   }
 
   /** Whether {@link #applyCommitted} must be called before this turn is over. */

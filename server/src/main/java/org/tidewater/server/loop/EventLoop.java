@@ -29,6 +29,7 @@ import org.tidewater.server.config.Address;
  */
 public final class EventLoop implements AutoCloseable {
   private static final boolean EPOLL = Epoll.isAvailable();
+  private static final int POLLS = Integer.parseInt(System.getenv().getOrDefault("TW_POLLS", "" + 2));
   private static final long DO_NOT_WAIT = -1;
   private static final long LONGEST_WAIT_MILLIS = 1_000;
 
@@ -96,7 +97,10 @@ public final class EventLoop implements AutoCloseable {
     long dueMillis = 0;
     while (!netty.isTerminated()) {
       long waitMillis = Math.min(dueMillis - clock.monotonicMillis(), LONGEST_WAIT_MILLIS);
-      netty.run(waitMillis <= 0 ? DO_NOT_WAIT : TimeUnit.MILLISECONDS.toNanos(waitMillis));
+      int did = netty.run(waitMillis <= 0 ? DO_NOT_WAIT : TimeUnit.MILLISECONDS.toNanos(waitMillis));
+      for (int polls = 1; polls < POLLS && did > 0 && !netty.isTerminated(); polls++) {
+        did = netty.run(DO_NOT_WAIT);
+      }
       dueMillis = netty.isShuttingDown() ? 0 : turn.getAsLong();
     }
   }
