@@ -23,6 +23,7 @@ final class Followers {
   /** A follower that had a client this recently is likely to have one still. */
   private static final int ATTEND_MILLIS = 1_000;
 
+  private static final int MARGIN = Integer.parseInt(System.getenv().getOrDefault("TW_MARGIN", "0"));
   private static final long NEVER = Long.MAX_VALUE;
 
   private static final class Pace {
@@ -113,10 +114,11 @@ final class Followers {
   }
 
   /** A spare that answers before a follower that was asked earlier takes its place. */
-  void answered(int peer) {
+  void answered(int peer, long nowMillis) {
     Pace pace = paces.get(peer);
     Pace slowest = slowest();
-    if (pace.spare && pace.askedMillis != NEVER && slowest.askedMillis <= pace.askedMillis) {
+    if (pace.spare && pace.askedMillis != NEVER && slowest.askedMillis <= pace.askedMillis
+ && (others.indexOf(pace) < others.indexOf(slowest) || nowMillis - slowest.askedMillis >= MARGIN)) {
       pace.spare = false;
       slowest.spare = true;
     }

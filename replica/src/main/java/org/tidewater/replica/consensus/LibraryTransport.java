@@ -56,7 +56,7 @@ final class LibraryTransport implements Transport {
 
   void heardFrom(int follower) {
     heardMillis[follower] = clock.monotonicMillis();
-    followers.answered(follower);
+    followers.answered(follower, heardMillis[follower]);
   }
 
   long silenceMillis(int follower) {
