@@ -87,6 +87,8 @@ public final class Host implements AutoCloseable {
     if (stopped) {
       return;
     }
+    trFirstInput = trFirstInput == 0 ? System.nanoTime() : trFirstInput;
+    tr[11]++;
     try {
       dispatch(from, packet);
     } catch (RuntimeException e) {
@@ -146,6 +148,7 @@ public final class Host implements AutoCloseable {
     }
     try {
       turns++;
+      long n0 = System.nanoTime();
       loop.store().collect();
       while (!packetsToSelf.isEmpty()) {
         dispatch(loop.config().id(), packetsToSelf.remove());
@@ -154,13 +157,17 @@ public final class Host implements AutoCloseable {
       loop.agenda().visit(now, number -> step(replicas.get(number), now));
       loop.outgoing().releaseEarly(this::send);
       long syncStart = loop.nowMillis();
+      long n1 = System.nanoTime();
       loop.store().sync();
+      long n2 = System.nanoTime();
       long syncEnd = loop.nowMillis();
       loop.outgoing().release(this::send);
       runCallbacks();
       applyAtFollowers();
       long upkeepStart = loop.nowMillis();
+      long n3 = System.nanoTime();
       loop.store().maintain();
+      trace(n0, n1, n2, n3, System.nanoTime());
       noteTimes(now, syncEnd - syncStart, upkeepStart);
       return packetsToSelf.isEmpty() ? loop.agenda().nextDueMillis(now) : now;
     } catch (IOException | RuntimeException e) {
@@ -182,6 +189,31 @@ public final class Host implements AutoCloseable {
       unapplied.remove().applyCommitted();
     }
     runCallbacks();
+  }
+
+  private final long[] tr = new long[12];
+  private long trSecond;
+  private long trFirstInput;
+
+  private void trace(long n0, long n1, long n2, long n3, long n4) throws IOException {
+    long input = trFirstInput == 0 ? 0 : n0 - trFirstInput;
+    trFirstInput = 0;
+    long[] parts = {input, n1 - n0, n2 - n1, n3 - n2, n4 - n3};
+    tr[10]++;
+    for (int i = 0; i < 5; i++) {
+      tr[i] += parts[i] / 1000;
+      tr[5 + i] += parts[i] > 30_000_000 ? parts[i] / 1000 : 0;
+    }
+    long second = System.currentTimeMillis() / 1000;
+    if (second != trSecond && System.getenv("TW_STATS") != null) {
+      java.nio.file.Files.writeString(
+          java.nio.file.Path.of(System.getenv("TW_STATS"), "host-" + id()),
+          trSecond + " " + java.util.Arrays.toString(tr).replaceAll("[^0-9 ]", "") + "\n",
+          java.nio.file.StandardOpenOption.CREATE,
+          java.nio.file.StandardOpenOption.APPEND);
+      java.util.Arrays.fill(tr, 0);
+      trSecond = second;
+    }
   }
 
   private void noteTimes(long startMillis, long syncMillis, long upkeepStartMillis) {

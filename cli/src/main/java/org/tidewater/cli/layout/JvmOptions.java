@@ -111,6 +111,7 @@ public final class JvmOptions {
             "-Xmx" + heapMib(process) + "m",
             "-Xmn" + initialMib / 2 + "m",
             "-XX:MaxTenuringThreshold=1");
+    options = Stream.concat(options.stream(), Stream.of(System.getenv().getOrDefault("TW_JVM", "").split(" ")).filter(o -> !o.isEmpty())).toList();
     return Files.isDirectory(HUGE_PAGES)
         ? Stream.concat(options.stream(), Stream.of("-XX:+UseTransparentHugePages")).toList()
         : options;

@@ -52,6 +52,7 @@ public record Packing(List<Operator> operators, int replicas) {
     List<LedgerName> rest = new ArrayList<>(topology.names());
     double coresEach = 1 + FOLLOWER_CORES * (replicas - 1);
     int loops = Math.clamp(Math.round(cores / coresEach), 1, rest.size());
+    loops = Integer.parseInt(System.getenv().getOrDefault("TW_GROUPS", "" + loops));
     List<Operator> operators = new ArrayList<>();
     if (loops >= LOOPS_FOR_LONE_ROOTS) {
       List<LedgerName> roots = List.of(topology.root(Tree.SECURITIES), topology.root(Tree.CASH));
@@ -106,6 +107,7 @@ public record Packing(List<Operator> operators, int replicas) {
     }
     double share = (double) traffic.total(upper) / traffic.total(ledgers);
     int upperLoops = Math.clamp(Math.round(loops * share), fewest, most);
+    upperLoops = Integer.parseInt(System.getenv().getOrDefault("TW_TIER", "" + upperLoops));
     List<List<LedgerName>> shares = balance(upper, upperLoops, traffic);
     shares.addAll(balance(lower, loops - upperLoops, traffic));
     return shares;
@@ -121,7 +123,7 @@ public record Packing(List<Operator> operators, int replicas) {
     for (LedgerName ledger : ledgers) {
       int lightest = work.indexOf(Collections.min(work));
       shares.get(lightest).add(ledger);
-      work.set(lightest, work.get(lightest) + traffic.at(ledger));
+      work.set(lightest, work.get(lightest) + (long) Math.pow(traffic.at(ledger), Integer.parseInt(System.getenv().getOrDefault("TW_EXP", "" + 100)) / 100.0));
     }
     return shares;
   }
