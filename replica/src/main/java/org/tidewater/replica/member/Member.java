@@ -241,8 +241,21 @@ public final class Member {
 
   public void applyCommitted() {
     for (Entry entry = raft.pollCommitted(); entry != null; entry = raft.pollCommitted()) {
-      EntryBody.apply(entry.body(), ledger, listener);
-      applied = entry.position();
+      apply(entry);
+    }
+  }
+
+  private void apply(Entry entry) {
+    EntryBody.apply(entry.body(), ledger, listener);
+    applied = entry.position();
+  }
+
+  /** A copy may lack pages of history, and the last way to make them may be from this log. */
+  private void applyIfLogged(Position committed) {
+    applyCommitted();
+    List<Entry> own = Objects.requireNonNull(raft.after(applied)).entries();
+    if (own.stream().map(Entry::position).anyMatch(committed::equals)) {
+      own.stream().filter(entry -> entry.index() <= committed.index()).forEach(this::apply);
     }
   }
 
@@ -271,6 +284,7 @@ public final class Member {
     if (!image.tail().last().isAfter(raft.last())) {
       return;
     }
+    applyIfLogged(image.position());
     stage = Stage.INSTALLING;
     if (image.position().index() <= applied.index()) {
       resume(new Replay(ledger, applied), copy);
