@@ -60,6 +60,7 @@ No known bug breaks a promise within its [stated limits](../docs/promises.md). T
 | A ledger whose clients' batches queued before its log refused nothing, so sellers were answered after their deadlines. | `scenario squeeze` on 16 cores; `WriteTest` | `d969e16` |
 | That fix's threshold was a quarter of the backlog's limit, so under a low limit a dozen waiting requests refused sound sales. | The simulator, on five seeds in 100,000, such as 43060880; `WriteTest` | `1b54971` |
 | In a group of five, [three successive disk losses](rejoining.md#three-disks-two-at-a-time), never more than two at once, could lose a committed entry. | The simulator, on seed 44033029, the only failure in 100,000; `SuccessiveLossesTest` | `8261345` |
+| One bad disk could lose a page of postings everywhere. After a restart, both its peers took its copy of the ledger, which lacked the page, in place of their own unapplied entries, which would have made it. Balances were not affected. | The simulator, on seed 45047718, the only failure in 51,000; `SeedsTest` | `0e5ff55` |
 
 ## What we assumed of other software
 
