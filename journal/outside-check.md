@@ -16,6 +16,9 @@ power loss is only a kill, and partitions are left out.
 | Rehearsal, 784 s | `1689856` | 67,031 | Passed, with three leaders at 900 ms a sync |
 | Separate machines, 801 s | `0aed63f` | 68,642 | Passed |
 | One machine, 180 s | `0aed63f` | 15,622 | **`retire-authority` refused** |
+| One machine, 180 s | `1b54971` | 15,491 | Passed. No two replacements overlapped |
+| Separate machines, 793 s | `1b54971` | 68,022 | Passed |
+| One machine, 180 s | `0e5ff55` | 15,832 | Passed, with two replacements at once |
 
 ### A slow leader
 
@@ -30,7 +33,7 @@ milder than the rehearsal's: it raised the median write from 15 ms to between 0.
 
 The rig replaced replicas of two ledgers 0.8 s apart, from one folder. Both commands succeeded, but the second wrote `network.json` without the first's change.
 `certificate renew` then put its new key in the retired replica's folder and gave the successor none, and `retire-authority` rightly refused. Two such commands
-on the network of `up` showed it again at the first try. The run was not repeated, and the rig still runs them together.
+on the network of `up` showed it again at the first try. Since `cbc6b4e`, `replace` locks the folder, and three such pairs lost nothing.
 
 ## Making the check sharper
 
@@ -50,3 +53,5 @@ each change of certificate, and separate machines have no relays.
 `acknowledge-before-sync` survived six power losses on whole ledgers, all three disks slowed beforehand. We guessed that the leader's synced disk had mended
 the others. So we slowed only the followers, cut all three, and emptied the leader's disk. It survived five of those as well. Our next guess, which we did not test, is that
 these machines finish a sync that has begun, so that the bug's window is only the moment before it.
+
+The power losses do drop unsynced writes. With `fsync` made to do nothing, one of them left a ledger behind its neighbours, and it raised that alarm. We ended that run before it was judged.
