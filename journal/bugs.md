@@ -5,7 +5,12 @@ checks, are in `planted/`. "Reading" means that no run had failed; a test named 
 
 ## Still open
 
-No known bug breaks a promise within its [stated limits](../docs/promises.md). These faults are known, and not mended:
+**One known bug breaks promise 3.** In simulator seed 46022951, at `0e5ff55`, a ledger of three replicas loses committed entries and freezes for good. Replicas 0 and 1
+commit them at 19.2 s, with replica 2 down. All three lose power, and replica 0 its disk. Replica 1 loses power twice more, and at 20.26 s finds page 7 of its outcomes damaged, so it
+drops its snapshot and its log. No disk fault had struck it since it last caught up, so a snapshot seems to have named a page that was not durable, or that was written again and torn.
+It had been killed while taking a copy at 18.47 s, and took another. The cause is not found. The change in `0e5ff55` is on that path, and may be to blame.
+
+These faults are known too, and not mended:
 
 | Fault | More |
 |---|---|
