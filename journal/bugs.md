@@ -7,8 +7,11 @@ checks, are in `planted/`. "Reading" means that no run had failed; a test named 
 
 **One known bug breaks promise 3.** In simulator seed 46022951, at `0e5ff55`, a ledger of three replicas loses committed entries and freezes for good. Replicas 0 and 1
 commit them at 19.2 s, with replica 2 down. All three lose power, and replica 0 its disk. Replica 1 loses power twice more, and at 20.26 s finds page 7 of its outcomes damaged, so it
-drops its snapshot and its log. No disk fault had struck it since it last caught up, so a snapshot seems to have named a page that was not durable, or that was written again and torn.
-It had been killed while taking a copy at 18.47 s, and took another. The cause is not found. The change in `0e5ff55` is on that path, and may be to blame.
+drops its snapshot and its log. No disk fault had struck it since it last caught up.
+
+A trace of its page writes shows the likely cause. At 17.98 s it refused its snapshot for a damaged page, but left the file. A copy wrote all the pages again, and the process was killed
+before they were synced. At the next start the old snapshot looked sound, from the cache, so its pages were never synced again. The remedy to try is to sync a snapshot's pages
+at a start, as is done for the log.
 
 These faults are known too, and not mended:
 
