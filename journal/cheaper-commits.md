@@ -76,7 +76,7 @@ figures are only a ranking under overload. Both designs were built on the backgr
 | Offered 23,000/s | 8,103 | 8,749 | 10,522 | 9,724 |
 
 Each matched or beat its base, by less than one build differs from itself, and neither beat the plain loop every time. Late applying is meant for a root that
-is alone on its machine and is the limit. We have no such run, so it has still not had a fair trial.
+is alone on its machine and is the limit. It had [that trial later](separate-machines.md#what-sets-the-ceiling), and lowered no p99.
 
 ## The collector
 

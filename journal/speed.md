@@ -64,7 +64,7 @@ and built an overlap (`experiments/speed/overlap-apply.patch`) that applies such
 while the next is replicated. With it, 25,000/s offered gave 20,468 a second and a p99 of 4.5 s, against
 21,814 and 3.0 s without. We then saw that the driver's one loop was 95% busy at that rate, so the driver
 had been the limit. The later runs had four driver loops, `-Xmn3g` and the patch together. The patch was
-never compared fairly, and is not shipped.
+not compared fairly until [later](separate-machines.md#what-sets-the-ceiling), and is not shipped.
 
 **A root's profile** had 20% of its samples in `TreeMap.put` and 13% in the method handles of records.
 That led to `UsedAttempts` and to written-out `hashCode` methods (`c60a820`). Their gain was not measured alone.
