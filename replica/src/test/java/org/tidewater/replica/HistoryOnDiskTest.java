@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.audit.Auditor;
 import org.tidewater.ledger.config.Limits;
@@ -103,6 +105,38 @@ class HistoryOnDiskTest {
     follower.cutPower();
 
     assertThat(follower.disk.get(file)[300]).isEqualTo(sound);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"outcomes-", "postings-"})
+  void aPageThatAKilledProcessMendedButNeverSyncedIsDurableOnceAStartReliesOnIt(String tape) {
+    String file = follower.disk.named(tape).getFirst();
+    byte[] sound = follower.disk.get(file);
+    follower.kill();
+    follower.disk.flipBit(file, 300);
+    follower.disk.putInCache(file, sound);
+    follower.start();
+    rig.settled();
+    follower.cutPower();
+
+    assertThat(follower.warnings).isEmpty();
+    assertThat(follower.disk.get(file)).isEqualTo(sound);
+  }
+
+  @Test
+  void aSnapshotThatWasRefusedIsKeptButNeverStartedFrom() {
+    byte[] snapshot = follower.disk.get("snapshot-csd");
+    follower.disk.flipBit(follower.disk.named("outcomes-").getFirst(), 300);
+    follower.restartWith(follower.disk);
+    follower.backgroundHeld = true;
+    rig.run(1_000); // A copy writes every page again, but not its snapshot.
+    follower.kill();
+    follower.start();
+
+    assertThat(follower.status().appliedIndex()).isZero();
+    assertThat(follower.disk.get("refused-snapshot-csd")).isEqualTo(snapshot);
+    follower.backgroundHeld = false;
+    assertWhole(follower, COUNT);
   }
 
   @Test

@@ -54,9 +54,14 @@ final class Machine implements Clock, Observer {
     dueMillis = 0;
   }
 
-  void cutPower() {
+  /** Ends the process. What it wrote and did not sync stays readable. */
+  void kill() {
     host = null;
     background.clear();
+  }
+
+  void cutPower() {
+    kill();
     disk.cutPower();
   }
 

@@ -60,6 +60,11 @@ final class MemoryDisk implements Disk {
     put(name, bytes);
   }
 
+  /** Writes a whole file, and does not sync it. */
+  void putInCache(String name, byte[] bytes) {
+    files.get(name).bytes = bytes.clone();
+  }
+
   List<String> named(String prefix) {
     return list().stream().filter(name -> name.startsWith(prefix)).toList();
   }

@@ -50,7 +50,7 @@ class SeedsTest {
 
   /** Each once lost data. A change of timing may blunt them, but cannot make them wrong. */
   @ParameterizedTest
-  @ValueSource(longs = {44_033_029, 45_047_718})
+  @ValueSource(longs = {44_033_029, 45_047_718, 46_022_951})
   void aSeedThatFoundABugKeepsEveryPromise(long seed) {
     assertThat(new SeedRun(seed).run().settlements()).isPositive();
   }

@@ -85,7 +85,7 @@ public final class PageExchange {
     }
     if (mended) {
       // A durable snapshot may name these already, and then no replay would write them again.
-      shelf.syncNow(new Extent(run.series(), run.first(), Math.min(number, ownEnd)));
+      shelf.syncNow(List.of(new Extent(run.series(), run.first(), Math.min(number, ownEnd))));
     }
     return further;
   }

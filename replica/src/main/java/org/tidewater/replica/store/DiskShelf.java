@@ -5,9 +5,11 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.config.LedgerConfig;
@@ -81,19 +83,31 @@ public final class DiskShelf implements Shelf {
     }
   }
 
-  /** Makes these pages durable, with one sync for each of their files. */
-  public void syncNow(Extent pages) {
+  /** Makes these pages durable, whoever wrote them. */
+  public void syncNow(List<Extent> pages) {
     try {
-      for (long page = pages.first();
-          page < pages.end();
-          page += pagesPerFile - page % pagesPerFile) {
-        try (Disk.File file = disk.open(fileName(pages.series(), page))) {
-          file.sync();
-        }
-      }
-      disk.syncNames();
+      syncFiles(pages);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private void syncFiles(List<Extent> pages) throws IOException {
+    Set<String> names = new LinkedHashSet<>();
+    for (Extent extent : pages) {
+      for (long page = extent.first();
+          page < extent.end();
+          page += pagesPerFile - page % pagesPerFile) {
+        names.add(fileName(extent.series(), page));
+      }
+    }
+    for (String name : names) {
+      try (Disk.File file = disk.open(name)) {
+        file.sync();
+      }
+    }
+    if (!names.isEmpty()) {
+      disk.syncNames();
     }
   }
 
@@ -123,15 +137,7 @@ public final class DiskShelf implements Shelf {
 
     /** Throws unless those of them that a snapshot names are now durable. */
     public void sync(List<Extent> named) throws IOException {
-      for (String name :
-          pages.stream().map(page -> fileName(page.series(), page.first())).distinct().toList()) {
-        try (Disk.File file = disk.open(name)) {
-          file.sync();
-        }
-      }
-      if (!pages.isEmpty()) {
-        disk.syncNames();
-      }
+      syncFiles(pages);
       // A write-back that failed while its file was closed may be forgotten along with the cached
       // file. The sync then reports nothing, but a read comes from the disk.
       for (Extent page : pages) {

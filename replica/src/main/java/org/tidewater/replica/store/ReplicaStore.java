@@ -49,6 +49,8 @@ public final class ReplicaStore {
    * @throws PageLostException if its outcomes are damaged, without which no entry can be applied
    */
   void startFrom(Image saved) {
+    // A process that was killed while it mended a page leaves it readable, yet not durable.
+    shelf.syncNow(Ledger.extents(saved.state()));
     replay = new Replay(Ledger.restore(config, saved.state(), shelf), saved.position());
     snapshotBytes = saved.state().stream().mapToLong(chunk -> chunk.length).sum();
   }

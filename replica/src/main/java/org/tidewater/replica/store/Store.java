@@ -78,6 +78,8 @@ public final class Store implements Closeable {
     try {
       store.startFrom(saved);
     } catch (PageLostException e) {
+      // Its pages will be written again with no sync, so no later start may count on them.
+      ports.disk().rename(file, "refused-" + file);
       ports
           .observer()
           .warn(ledger + ": " + e.getMessage() + "; what " + file + " held must come from peers");
