@@ -48,6 +48,9 @@ so that suspending one child does not refuse a request about another. The count 
 finds things already as it asks would succeed without raising it, and leave an opposite request free to land. An alarm raises the count only when its kind is new,
 or a neighbour that kept misbehaving could stop every clearing.
 
+The revision was optional at first, to keep `curl` short, which left the plainest request the unsafe one. It is now required. Having the server read it on
+arrival would guard nothing: a copy that was delayed on its way to the server would read the newest.
+
 ## Everything at once
 
 A listing of 200,000 open instructions was known to hold the loop. Timing a bare ledger showed worse, because instructions that name only a date all share one cut-off.

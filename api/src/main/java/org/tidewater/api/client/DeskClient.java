@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URLEncoder;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionPage;
 import org.tidewater.api.json.InstructionState;
@@ -53,14 +54,12 @@ public final class DeskClient {
   }
 
   public CompletableFuture<InstructionState> prioritise(String reference, int priority) {
-    return lookUp(reference)
-        .thenCompose(found ->
-            ledger.post(
-                query(reference, "/priority")
-                    .with("priority_revision", found.priorityRevision())
-                    .toString(),
-                new PriorityChange(priority),
-                STATE));
+    return control(
+        reference,
+        "/priority",
+        "priority_revision",
+        InstructionState::priorityRevision,
+        new PriorityChange(priority));
   }
 
   /** Ends an instruction now if it holds no lock, and otherwise if its attempt fails. */
@@ -88,12 +87,24 @@ public final class DeskClient {
   }
 
   private CompletableFuture<InstructionState> changeHold(String reference, String action) {
+    return control(reference, action, "hold_revision", InstructionState::holdRevision, Map.of());
+  }
+
+  /** An instruction that has its outcome has no revision, and no control can change it. */
+  private CompletableFuture<InstructionState> control(
+      String reference,
+      String action,
+      String parameter,
+      Function<InstructionState, @Nullable Long> revisionOf,
+      Object document) {
     return lookUp(reference)
-        .thenCompose(found ->
-            ledger.post(
-                query(reference, action).with("hold_revision", found.holdRevision()).toString(),
-                Map.of(),
-                STATE));
+        .thenCompose(found -> {
+          Long revision = revisionOf.apply(found);
+          return revision == null
+              ? CompletableFuture.completedFuture(found)
+              : ledger.post(
+                  query(reference, action).with(parameter, revision).toString(), document, STATE);
+        });
   }
 
   private String path(String reference, String action) {

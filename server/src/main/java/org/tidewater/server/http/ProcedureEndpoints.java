@@ -10,7 +10,6 @@ import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Procedure;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
-import org.tidewater.ledger.command.Revision;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.translate.Conditions;
 import org.tidewater.server.translate.Documents;
@@ -73,7 +72,7 @@ final class ProcedureEndpoints {
       Request request, @Nullable LedgerName child, boolean closed, Reply reply) {
     Field own = child == null ? Field.DRAIN_REVISION : Field.SUSPENSION_REVISION;
     Field other = child == null ? Field.SUSPENSION_REVISION : Field.DRAIN_REVISION;
-    if (!request.revision(other).equals(Revision.ANY)) {
+    if (request.query().containsKey(Json.name(other))) {
       throw Fields.invalid(Json.name(other), "this request takes " + Json.name(own) + " instead");
     }
     Write.submit(

@@ -74,9 +74,26 @@ record Request(
         parameter(name, text -> parseNumber(text, least, most)), otherwise);
   }
 
-  /** The revision that the sender last saw, if it names one. */
+  /** The revision that the sender last saw. Without one, a late copy could undo a later control. */
   Revision revision(Field field) {
-    return new Revision(number(Json.name(field), 0, Long.MAX_VALUE, Revision.ANY.number()));
+    String name = Json.name(field);
+    Long seen = parameter(name, text -> parseNumber(text, 0, Long.MAX_VALUE));
+    if (seen == null) {
+      throw new ApiException(
+          ErrorCode.MISSING_FIELD,
+          name,
+          "add the query parameter %s=N, so that a late copy undoes nothing; read N from %s"
+              .formatted(name, sourceOf(field)));
+    }
+    return new Revision(seen);
+  }
+
+  private static String sourceOf(Field revision) {
+    return switch (revision) {
+      case HOLD_REVISION, PRIORITY_REVISION -> "GET instructions/{reference}";
+      case SUSPENSION_REVISION -> "the child's link in GET condition?consistency=fresh";
+      default -> "GET condition?consistency=fresh";
+    };
   }
 
   <E extends Enum<E>> @Nullable E choice(String name, E[] constants) {

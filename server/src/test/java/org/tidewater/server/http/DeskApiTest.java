@@ -73,7 +73,7 @@ class DeskApiTest {
                 assertThat(line)
                     .matches("emea: Waiting for you to release it from hold. 2 d 23 h left."),
             line -> assertThat(line).matches("apac: Waiting for the other side. 2 d 23 h left."));
-    office.succeed("head", "instructions/out/release?client=emea", Map.of());
+    office.succeed("head", "instructions/out/release?client=emea&hold_revision=1", Map.of());
 
     office.succeed("head", "instructions/in/cancel?client=apac", Map.of());
 
@@ -147,8 +147,13 @@ class DeskApiTest {
 
   @Test
   void badRequestsNameTheirField() throws Exception {
-    assertRefused("emea", "instructions/x/priority", new PriorityChange(10), 400, "priority");
-    assertRefused("emea", "instructions/x/priority", Map.of(), 400, "priority");
+    assertRefused(
+        "emea",
+        "instructions/x/priority?priority_revision=0",
+        new PriorityChange(10),
+        400,
+        "priority");
+    assertRefused("emea", "instructions/x/priority?priority_revision=0", Map.of(), 400, "priority");
     assertRefused("emea", "instructions?status=short,settled", null, 400, "status");
     for (String cursor : List.of("", "!", "AQ", "AgAA", "AQB_______9_____")) {
       assertRefused("emea", "instructions?cursor=" + cursor, null, 400, "cursor");
@@ -275,16 +280,17 @@ class DeskApiTest {
   @Test
   void aDeskCannotReleaseItsSupervisorsHold() throws Exception {
     office.succeed("emea", "instructions", office.receipt("in", "bank/emea/a").hold(true).build());
-    office.succeed("head", "instructions/in/hold?client=emea", Map.of());
-    office.succeed("emea", "instructions/in/hold", Map.of());
+    office.succeed("head", "instructions/in/hold?client=emea&hold_revision=1", Map.of());
+    office.succeed("emea", "instructions/in/hold?hold_revision=2", Map.of());
 
-    assertThat(office.call("emea", "instructions/in/release", Map.of()).statusCode())
+    assertThat(
+            office.call("emea", "instructions/in/release?hold_revision=3", Map.of()).statusCode())
         .isEqualTo(403);
     assertThat(isHeld("in")).isTrue();
 
-    office.succeed("head", "instructions/in/release?client=emea", Map.of());
-    office.succeed("emea", "instructions/in/hold", Map.of());
-    office.succeed("emea", "instructions/in/release", Map.of());
+    office.succeed("head", "instructions/in/release?client=emea&hold_revision=3", Map.of());
+    office.succeed("emea", "instructions/in/hold?hold_revision=4", Map.of());
+    office.succeed("emea", "instructions/in/release?hold_revision=5", Map.of());
     assertThat(isHeld("in")).isFalse();
   }
 
@@ -292,7 +298,10 @@ class DeskApiTest {
   void aDeskCannotReleaseWhatItsSupervisorInstructedOnHold() throws Exception {
     office.succeed("head", "instructions", office.receipt("in", "bank/emea/a").hold(true).build());
 
-    assertThat(office.call("emea", "instructions/in/release?client=head", Map.of()).statusCode())
+    assertThat(
+            office
+                .call("emea", "instructions/in/release?client=head&hold_revision=1", Map.of())
+                .statusCode())
         .isEqualTo(403);
   }
 

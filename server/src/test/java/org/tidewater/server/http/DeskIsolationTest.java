@@ -58,7 +58,7 @@ class DeskIsolationTest {
             "instructions",
             "events?client=apac",
             "instructions/same?client=apac",
-            "instructions/open/hold?client=apac",
+            "instructions/open/hold?hold_revision=0&client=apac",
             "moves");
   }
 
@@ -99,7 +99,7 @@ class DeskIsolationTest {
     view.add(
         "instructions", view.office.payment("taken", "bank/emea/a", ticket).hold(true).build());
     view.add("instructions", view.office.payment("taken-twice", "bank/emea/a", ticket).build());
-    view.add("instructions/open/priority", new PriorityChange(3));
+    view.add("instructions/open/priority?priority_revision=0", new PriorityChange(3));
   }
 
   private static void probe(View view) throws Exception {
@@ -113,9 +113,13 @@ class DeskIsolationTest {
     }
     for (String reference : List.of("same", "open")) {
       view.add("instructions/" + reference + "?client=apac", null);
-      for (String action : List.of("hold", "release", "priority", "cancel")) {
-        view.add(
-            "instructions/" + reference + "/" + action + "?client=apac", new PriorityChange(1));
+      for (String action :
+          List.of(
+              "hold?hold_revision=0&",
+              "release?hold_revision=1&",
+              "priority?priority_revision=0&",
+              "cancel?")) {
+        view.add("instructions/" + reference + "/" + action + "client=apac", new PriorityChange(1));
       }
     }
     view.add(

@@ -92,11 +92,12 @@ class HttpLimitsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"cancel", "hold", "release"})
+  @ValueSource(strings = {"cancel", "hold?hold_revision=0", "release?hold_revision=0"})
   void countsAnswersToControlsOfBlocksAgainstTheQuota(String control) {
-    rig.instructLargestBlock(control);
+    String reference = control.split("\\?", -1)[0];
+    rig.instructLargestBlock(reference);
     EmbeddedChannel channel =
-        connect(head("POST instructions/" + control + "/" + control, OPERATOR).repeat(400));
+        connect(head("POST instructions/" + reference + "/" + control, OPERATOR).repeat(400));
     ChannelOutboundHandlerAdapter stall = stall(channel);
     replica.turn();
     channel.pipeline().remove(stall);

@@ -20,6 +20,7 @@ import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.client.OperatorClient;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
@@ -103,6 +104,43 @@ class LateCopyTest {
               rig.send(ApiRig.OPERATOR, "POST", "instructions/in/hold?hold_revision=0", "").body())
           .contains("\"held\":true,\"hold_revision\":1");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          instructions/in/hold     | {}                 | hold_revision       | GET instructions/
+          instructions/in/release  | {}                 | hold_revision       | GET instructions/
+          instructions/in/priority | {"priority": 9}    | priority_revision   | GET instructions/
+          suspend                  | {"child": "child"} | suspension_revision | GET condition
+          resume                   | {"child": "child"} | suspension_revision | GET condition
+          drain                    | {}                 | drain_revision      | GET condition
+          resume                   | {}                 | drain_revision      | GET condition
+          alarms/clear             | {}                 | alarm_revision      | GET condition
+          """)
+  void aControlThatNamesNoRevisionIsRefused(String path, String body, String field, String source)
+      throws Exception {
+    Instant deadline = Instant.now().plusSeconds(600);
+    client.instruct(InstructionRequest.receive("in", deadline).leg(SHARES, 1, "a").build()).join();
+    rig.replicas.getFirst().delaying = true;
+
+    assertThat(post(path, body))
+        .contains("missing_field", "\"field\":\"" + field, field + "=N", source);
+    assertThat(rig.replicas.getFirst().deliverDelayed()).isEmpty();
+  }
+
+  @Test
+  void theClientIsToldTheOutcomeOfWhatItControlsTooLate() {
+    Instant deadline = Instant.now().plusSeconds(600);
+    client.instruct(InstructionRequest.receive("in", deadline).leg(SHARES, 1, "a").build()).join();
+    DeskClient desk = client.desk();
+    desk.cancel("in").join();
+
+    assertThat(List.of(desk.hold("in"), desk.release("in"), desk.prioritise("in", 1)))
+        .map(answer -> answer.join().status())
+        .containsOnly(InstructionStatus.CANCELLED);
   }
 
   @Test

@@ -169,9 +169,12 @@ class OpenApiTest {
     for (String reference : List.of("i", "m", "r", "block")) {
       call(Endpoint.LOOK_UP, "instructions/" + reference, null);
     }
-    call(Endpoint.HOLD, "instructions/block/hold", null);
-    call(Endpoint.PRIORITISE, "instructions/block/priority", new PriorityChange(1));
-    call(Endpoint.RELEASE, "instructions/block/release", null);
+    call(Endpoint.HOLD, "instructions/block/hold?hold_revision=0", null);
+    call(
+        Endpoint.PRIORITISE,
+        "instructions/block/priority?priority_revision=0",
+        new PriorityChange(1));
+    call(Endpoint.RELEASE, "instructions/block/release?hold_revision=1", null);
     call(
         Endpoint.ISSUE_CREDENTIAL,
         "credentials",
@@ -185,13 +188,13 @@ class OpenApiTest {
     call(Endpoint.CANCEL, "instructions/block/cancel", null);
     call(Endpoint.BALANCES, "balances?levels=5", null);
     call(Endpoint.BALANCES, "balances?levels=5&limit=1&consistency=as_it_stands", null);
-    call(Endpoint.DRAIN, "drain", null);
+    call(Endpoint.DRAIN, "drain?drain_revision=0", null);
     call(Endpoint.CONDITION, "condition", null);
-    call(Endpoint.RESUME, "resume", new Procedure.Child(null));
+    call(Endpoint.RESUME, "resume?drain_revision=1", new Procedure.Child(null));
     call(Endpoint.HAND_OVER, "hand-over", new Procedure.HandOver(0));
     call(Endpoint.STATUS, "status?hash=true", null);
-    for (Endpoint endpoint :
-        List.of(Endpoint.EVENTS, Endpoint.HEALTH, Endpoint.CLEAR_ALARMS, Endpoint.VOUCH)) {
+    call(Endpoint.CLEAR_ALARMS, "alarms/clear?alarm_revision=0", null);
+    for (Endpoint endpoint : List.of(Endpoint.EVENTS, Endpoint.HEALTH, Endpoint.VOUCH)) {
       call(endpoint, endpoint.path(), null);
     }
     call(Endpoint.INTRODUCTION, "introduction", null);
