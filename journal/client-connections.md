@@ -38,3 +38,15 @@ On the six-ledger network of `./tidewater up`, on a busy 32-core machine (load a
   It was found by reading, and no run had failed on it.
 - "A retry is always safe" is true of the effect, but not of the answer. A copy left in a paused replica's socket can succeed after its
   retry was refused for want of funds. The client therefore reports such a refusal as `unknown_outcome`.
+
+## Order on one connection
+
+Reading long batches beside the loop let a short request overtake one, so a cancel could miss the instruction before it. The docs told clients to wait for each
+reply. Looking for the rest of the kind found that a file could be overtaken too, and that a read could miss the write before it.
+
+| Option | Verdict |
+|---|---|
+| One request at a time | A commit for each write, which ends pipelining |
+| Read a long batch only when its turn comes | One batch for each turn of the loop, and turns are longest under overload |
+| A control waits for the answers to earlier writes | Each cancel would empty a busy connection's pipeline twice |
+| Read at once, submit in order; reads and writes wait for each other's answers | Built, as `RequestOrder`. The Java client keeps its reads on other connections |

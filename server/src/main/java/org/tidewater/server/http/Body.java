@@ -1,6 +1,7 @@
 package org.tidewater.server.http;
 
 import io.netty.buffer.ByteBuf;
+import java.util.concurrent.CompletableFuture;
 
 /** What has arrived of a request's body. */
 interface Body {
@@ -9,9 +10,12 @@ interface Body {
   /** False if there is no room for it just now. The piece is lent for this call only. */
   boolean add(ByteBuf piece);
 
-  /** All of it is here. */
-  void serve();
+  /**
+   * All of it is here. Gives the step that carries the request out, and takes no effect itself. It
+   * may go on reading on another thread, and refuses only through the future or the step.
+   */
+  CompletableFuture<Runnable> read();
 
-  /** Called once, after {@link #serve} or in its place. */
+  /** Called once, after that step or in its place, when nothing is reading any more. */
   void close();
 }

@@ -124,6 +124,14 @@ enum Endpoint {
     };
   }
 
+  /** A file takes many entries of the log, and the procedures named here take none. */
+  RequestOrder.Kind kind() {
+    return switch (this) {
+      case UPLOAD, HAND_OVER, VOUCH, PUBLISH_CARD -> RequestOrder.Kind.ALONE;
+      default -> method.equals("GET") ? RequestOrder.Kind.READ : RequestOrder.Kind.WRITE;
+    };
+  }
+
   /** Whether a short request can bring a long reply. */
   boolean isBulky() {
     return this == OPEN_INSTRUCTIONS

@@ -4,7 +4,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,12 +36,8 @@ final class Errand {
    * there just after, whether or not the work failed.
    */
   CompletableFuture<Void> start(Supplier<Runnable> work) {
-    return start(work, task -> Thread.ofVirtual().name("errand").start(task));
-  }
-
-  /** The same, on a thread that is shared with other errands. */
-  CompletableFuture<Void> start(Supplier<Runnable> work, Executor thread) {
-    CompletableFuture<Runnable> finish = CompletableFuture.supplyAsync(work, thread);
+    CompletableFuture<Runnable> finish =
+        CompletableFuture.supplyAsync(work, task -> Thread.ofVirtual().name("errand").start(task));
     return finish.handleAsync(
         (_, _) -> {
           reply.guard(() -> await(finish).run());

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpResponseEncoder;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
@@ -74,12 +74,23 @@ public final class HttpApi {
   }
 
   /** Where a request's body goes as it arrives. */
-  Body expect(Request request, Reply reply, ByteBufAllocator allocator) {
+  Body expect(Request request, Reply reply) {
     Caller caller = request.caller();
     return request.endpoint() == Endpoint.UPLOAD
         ? new Upload(request, reply, row -> writes.instructions.command(caller, row))
-        : new ShortBody(
-            caller.quota(), allocator.heapBuffer(), body -> serve(request, body, reply));
+        : new ShortBody(caller.quota(), body -> read(request, body, reply));
+  }
+
+  private CompletableFuture<Runnable> read(Request request, ByteBuf body, Reply reply) {
+    Caller caller = request.caller();
+    return switch (request.endpoint()) {
+      case OPEN_BATCH -> writes.opens.batch(caller, body, reply);
+      case INSTRUCT_BATCH -> writes.instructions.batch(caller, body, reply);
+      case MOVE_BATCH -> writes.moves.batch(caller, body, reply);
+      case ISSUE_BATCH -> writes.issues.batch(caller, body, reply);
+      case REDEEM_BATCH -> writes.redemptions.batch(caller, body, reply);
+      default -> CompletableFuture.completedFuture(() -> serve(request, body, reply));
+    };
   }
 
   /** The body is lent for this call only. */
@@ -87,15 +98,10 @@ public final class HttpApi {
     Caller caller = request.caller();
     switch (request.endpoint()) {
       case OPEN -> writes.opens.one(caller, body, reply);
-      case OPEN_BATCH -> writes.opens.batch(caller, body, reply);
       case INSTRUCT -> writes.instructions.one(caller, body, reply);
-      case INSTRUCT_BATCH -> writes.instructions.batch(caller, body, reply);
       case MOVE -> writes.moves.one(caller, body, reply);
-      case MOVE_BATCH -> writes.moves.batch(caller, body, reply);
       case ISSUE -> writes.issues.one(caller, body, reply);
-      case ISSUE_BATCH -> writes.issues.batch(caller, body, reply);
       case REDEEM -> writes.redemptions.one(caller, body, reply);
-      case REDEEM_BATCH -> writes.redemptions.batch(caller, body, reply);
       case CANCEL -> DeskEndpoints.cancel(request, reply);
       case HOLD -> DeskEndpoints.hold(request, true, reply);
       case RELEASE -> DeskEndpoints.hold(request, false, reply);
@@ -113,7 +119,8 @@ public final class HttpApi {
       case DRAIN -> ProcedureEndpoints.drain(request, reply);
       case RESUME -> ProcedureEndpoints.resume(request, body, reply);
       case CLEAR_ALARMS -> ProcedureEndpoints.clearAlarms(request, reply);
-      case UPLOAD -> throw new IllegalStateException("an upload has a body of its own");
+      case UPLOAD, OPEN_BATCH, INSTRUCT_BATCH, MOVE_BATCH, ISSUE_BATCH, REDEEM_BATCH ->
+          throw new IllegalStateException("a file or a batch has a reader of its own");
       case ADVICE -> IsoReads.advice(request, reply);
       case CONFIRMATION -> IsoReads.confirmation(request, reply);
       case ADVICES -> IsoReads.advices(request, reply);

@@ -45,6 +45,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final Channel channel;
   private final ConnectionRoom room;
+  private final RequestOrder order;
   private final Deque<Reply> waiting = new ArrayDeque<>();
   private @Nullable Flow stream;
   private ScheduledFuture<?> idleCheck;
@@ -57,6 +58,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   HttpConnection(Channel channel, ConnectionRoom room) {
     this.room = room;
     this.channel = channel;
+    this.order = new RequestOrder(channel.eventLoop());
     this.idleCheck =
         channel.eventLoop().schedule(this::checkIdle, STRANGER_SECONDS, TimeUnit.SECONDS);
   }
@@ -92,6 +94,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     addLoad(weight - reply.weight());
     reply.admit(request.caller(), weight);
+  }
+
+  RequestOrder order() {
+    return order;
   }
 
   /** Refuses a request after which the connection's bytes can no longer be trusted. */
@@ -154,6 +160,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (!waiting.isEmpty() && waiting.getFirst().takeContinue()) {
       sendInterim(HttpResponseStatus.CONTINUE);
     }
+    order.advanceLater();
   }
 
   private void linger() {
@@ -205,6 +212,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void dropWaiting() {
     waiting.forEach(Reply::release);
     waiting.clear();
+    order.advanceLater();
   }
 
   private void addLoad(int change) {

@@ -42,7 +42,7 @@ final class Lister {
 
   private void carryOn(Runnable step, Reply reply) {
     boolean ran = share.allow(() -> reply.guard(step));
-    if (reply.response() == null && !reply.isReleased()) {
+    if (!reply.isOver()) {
       underWay++;
       var _ =
           reply

@@ -16,7 +16,7 @@ final class Quota {
   private long heldBytes;
 
   /**
-   * Counts heads until they are answered, bodies that are still arriving, and replies that the
+   * Counts heads until they are answered, bodies until they are carried out, and replies that the
    * client has not taken.
    */
   void hold(long bytes) {

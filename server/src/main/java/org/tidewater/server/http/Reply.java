@@ -87,6 +87,15 @@ final class Reply {
     }
   }
 
+  /** Runs the request's first step. Its credential may have been revoked since its head came. */
+  void begin(Runnable step) {
+    if (isRevoked()) {
+      fail(Doorkeeper.invalidToken());
+    } else {
+      guard(step);
+    }
+  }
+
   /** A replica's callback that goes on to {@code next}, or reports the failure. */
   <T> Consumer<Answer<T>> onAnswer(Consumer<T> next) {
     return answer ->
@@ -101,7 +110,11 @@ final class Reply {
 
   /** The books may have been behind when the read came. A write is judged in the log instead. */
   private boolean isRevokedRead() {
-    return caller != null && method.equals(HttpMethod.GET) && caller.isRevoked();
+    return method.equals(HttpMethod.GET) && isRevoked();
+  }
+
+  private boolean isRevoked() {
+    return caller != null && caller.isRevoked();
   }
 
   void ok(Object document) {
@@ -122,7 +135,7 @@ final class Reply {
   }
 
   void bytes(HttpResponseStatus status, CharSequence contentType, byte[] body) {
-    if (response == null && !released) {
+    if (!isOver()) {
       expect(body.length);
       headers.setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
       ByteBuf content =
@@ -199,6 +212,11 @@ final class Reply {
   /** Whether nobody is waiting for it any more. */
   boolean isReleased() {
     return released;
+  }
+
+  /** Whether its answer is known, or no longer wanted. */
+  boolean isOver() {
+    return response != null || released;
   }
 
   /** Runs the step once this reply is released, which may be now. */

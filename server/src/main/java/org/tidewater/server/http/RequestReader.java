@@ -1,6 +1,5 @@
 package org.tidewater.server.http;
 
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpContent;
@@ -28,7 +27,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
   private static final ApiError TOO_MANY =
       ApiError.of(ErrorCode.OVERLOADED, null, "too many requests came before any valid token");
 
-  private record Incoming(Reply reply, Body body, int maxBytes) {}
+  private record Incoming(RequestOrder.Kind kind, Reply reply, Body body, int maxBytes) {}
 
   private final HttpApi api;
   private final HttpConnection connection;
@@ -49,7 +48,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     if (part instanceof HttpRequest head) {
-      begin(head, context.alloc());
+      begin(head);
     } else if (part instanceof HttpContent content) {
       take(content);
       if (content instanceof LastHttpContent && !keepsAlive) {
@@ -63,7 +62,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     forget();
   }
 
-  private void begin(HttpRequest head, ByteBufAllocator allocator) {
+  private void begin(HttpRequest head) {
     Reply reply = connection.enqueue(head);
     keepsAlive = reply.keepsAlive();
     ConsoleFile file = head.method().equals(HttpMethod.GET) ? ConsoleFile.at(head.uri()) : null;
@@ -92,7 +91,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
           return;
         }
         connection.admit(reply, request);
-        incoming = new Incoming(reply, api.expect(request, reply, allocator), maxBytes);
+        incoming =
+            new Incoming(request.endpoint().kind(), reply, api.expect(request, reply), maxBytes);
         reply.inviteBody();
       });
     }
@@ -112,8 +112,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
       current.reply.fail(Quota.exceeded().error());
       forget();
     } else if (part instanceof LastHttpContent) {
-      current.reply.guard(current.body::serve);
-      forget();
+      incoming = null;
+      connection.order().add(current.kind, current.reply, current.body);
     }
   }
 

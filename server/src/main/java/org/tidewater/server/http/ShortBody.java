@@ -1,17 +1,21 @@
 package org.tidewater.server.http;
 
 import io.netty.buffer.ByteBuf;
-import java.util.function.Consumer;
+import io.netty.buffer.Unpooled;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
-/** A body that is read on the loop. It counts against its credential's quota while it arrives. */
+/** A body that is gathered whole. It counts against its credential's quota until it is closed. */
 final class ShortBody implements Body {
   private final Quota quota;
-  private final ByteBuf bytes;
-  private final Consumer<ByteBuf> reader;
 
-  ShortBody(Quota quota, ByteBuf empty, Consumer<ByteBuf> reader) {
+  /** Not from a pool, since a loop that stops may never get to close it. */
+  private final ByteBuf bytes = Unpooled.buffer(0);
+
+  private final Function<ByteBuf, CompletableFuture<Runnable>> reader;
+
+  ShortBody(Quota quota, Function<ByteBuf, CompletableFuture<Runnable>> reader) {
     this.quota = quota;
-    this.bytes = empty;
     this.reader = reader;
   }
 
@@ -31,8 +35,8 @@ final class ShortBody implements Body {
   }
 
   @Override
-  public void serve() {
-    reader.accept(bytes);
+  public CompletableFuture<Runnable> read() {
+    return reader.apply(bytes);
   }
 
   @Override

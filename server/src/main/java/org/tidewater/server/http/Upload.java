@@ -15,6 +15,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -89,7 +90,11 @@ final class Upload implements Body {
   }
 
   @Override
-  public void serve() {
+  public CompletableFuture<Runnable> read() {
+    return CompletableFuture.completedFuture(this::start);
+  }
+
+  private void start() {
     started = true;
     Errand errand = new Errand(caller, reply);
     var _ = errand.start(() -> answerOrRefuse(errand)).thenRunAsync(this::leave, reply.loop());

@@ -1,12 +1,12 @@
 package org.tidewater.server.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -100,21 +100,14 @@ final class Write<T> {
    * A long batch is read beside the loop. Under overload most of what arrives is refused, and
    * reading it would take the time of the busiest loop, on which every trade waits.
    */
-  void batch(Caller caller, ByteBuf body, Reply reply) {
-    byte[] bytes = ByteBufUtil.getBytes(body);
-    if (bytes.length < LONG_BATCH_BYTES) {
-      prepare(caller, bytes, reply).run();
-      return;
-    }
-    caller.quota().hold(bytes.length);
-    var _ =
-        new Errand(caller, reply)
-            .start(() -> prepare(caller, bytes, reply), longBatches)
-            .thenRunAsync(() -> caller.quota().release(bytes.length), reply.loop());
+  CompletableFuture<Runnable> batch(Caller caller, ByteBuf body, Reply reply) {
+    return CompletableFuture.supplyAsync(
+        () -> prepare(caller, body, reply),
+        body.readableBytes() < LONG_BATCH_BYTES ? Runnable::run : longBatches);
   }
 
   /** Reads a batch on any thread, and gives the step that submits it on the loop. */
-  private Runnable prepare(Caller caller, byte[] body, Reply reply) {
+  private Runnable prepare(Caller caller, ByteBuf body, Reply reply) {
     List<?> items =
         Fields.required(
             "items", ((Batch<?>) Documents.read(batchReader, body)).items(), Function.identity());

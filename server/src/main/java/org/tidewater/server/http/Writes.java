@@ -20,7 +20,7 @@ import org.tidewater.server.translate.Orders;
 final class Writes {
   private final SecureRandom random = newGenerator();
 
-  /** One at a time, which keeps them in order and bounds what they take of the heap. */
+  /** One at a time, which bounds what they take of the heap. */
   private final Executor longBatches =
       Executors.newSingleThreadExecutor(Thread.ofVirtual().name("batches").factory());
 

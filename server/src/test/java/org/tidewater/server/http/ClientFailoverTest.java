@@ -17,11 +17,7 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import javax.net.ssl.SSLSocket;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.client.BalanceRequest;
@@ -39,31 +35,12 @@ import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Limits;
-import org.tidewater.protocol.value.Asset;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.pki.Authority;
 
 /** The Java client against the real HTTP layer, while replicas fail. */
-@Timeout(120)
-class ClientFailoverTest {
-  private static final Asset SHARES = Asset.of(ApiRig.ISIN);
+class ClientFailoverTest extends WithClient {
   private static final long KEEP_MILLIS = Limits.DEFAULT.keepMillis();
-
-  @TempDir Path folder;
-  private ApiRig rig;
-  private LedgerClient client;
-
-  @BeforeEach
-  void start() throws Exception {
-    rig = new ApiRig(folder, Limits.DEFAULT);
-    client = rig.connector.client(rig.profile());
-    client.open(List.of("a", "b")).join();
-  }
-
-  @AfterEach
-  void stop() {
-    rig.close();
-  }
 
   @Test
   void resendsAnUnknownOutcomeWithoutRepeatingIt() {
@@ -250,10 +227,6 @@ class ClientFailoverTest {
       assertThat(outcome.event() + " " + outcome.reference())
           .isEqualTo((number + 1) + " issue-" + number);
     }
-  }
-
-  private LedgerClient client(ClientOptions options) {
-    return rig.connector.client(rig.profile(), options);
   }
 
   private static SupplyRequest issue(long number) {

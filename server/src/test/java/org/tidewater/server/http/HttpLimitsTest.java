@@ -4,18 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.server.http.ApiRig.DESK;
 import static org.tidewater.server.http.ApiRig.OPERATOR;
+import static org.tidewater.server.http.BareConnections.head;
+import static org.tidewater.server.http.BareConnections.pass;
+import static org.tidewater.server.http.BareConnections.replies;
+import static org.tidewater.server.http.BareConnections.send;
+import static org.tidewater.server.http.BareConnections.stall;
 
 import com.sun.management.ThreadMXBean;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -25,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.config.Limits;
 
-/** What Netty's decoder leaves to its user. These connections have no socket and no TLS. */
+/** What Netty's decoder leaves to its user. */
 class HttpLimitsTest {
   private static final String ACCOUNT = "{\"account\":\"a\"}";
   private static final String LENGTH = "Content-Length: " + ACCOUNT.length();
@@ -188,50 +189,7 @@ class HttpLimitsTest {
         .contains("connection: close");
   }
 
-  private static String head(String request, String token, String... fields) {
-    StringBuilder head = new StringBuilder(request.replace(" ", " /v1/ledgers/csd/"));
-    head.append(" HTTP/1.1\r\nAuthorization: Bearer ").append(token).append("\r\n");
-    Stream.of(fields).forEach(field -> head.append(field).append("\r\n"));
-    return head + "\r\n";
-  }
-
   private EmbeddedChannel connect(String text) {
-    EmbeddedChannel channel = new EmbeddedChannel();
-    channel.freezeTime();
-    api.configure(channel.pipeline());
-    send(channel, text);
-    return channel;
-  }
-
-  private static void send(EmbeddedChannel channel, String text) {
-    channel.writeInbound(Unpooled.copiedBuffer(text, UTF_8));
-  }
-
-  private static void pass(EmbeddedChannel channel, int seconds) {
-    channel.advanceTimeBy(seconds, TimeUnit.SECONDS);
-    channel.runPendingTasks();
-  }
-
-  /** Until the handler is removed, the client takes nothing. */
-  private static ChannelOutboundHandlerAdapter stall(EmbeddedChannel channel) {
-    ChannelOutboundHandlerAdapter stall =
-        new ChannelOutboundHandlerAdapter() {
-          @Override
-          public void flush(ChannelHandlerContext context) {}
-        };
-    channel.pipeline().addFirst(stall);
-    return stall;
-  }
-
-  private static String replies(EmbeddedChannel channel) {
-    if (channel.isOpen()) {
-      channel.flushOutbound().runPendingTasks();
-    }
-    StringBuilder text = new StringBuilder();
-    for (ByteBuf piece = channel.readOutbound(); piece != null; piece = channel.readOutbound()) {
-      text.append(piece.toString(UTF_8));
-      piece.release();
-    }
-    return text.toString();
+    return BareConnections.connect(api, text);
   }
 }

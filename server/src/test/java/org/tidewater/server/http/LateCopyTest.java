@@ -3,20 +3,14 @@ package org.tidewater.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.server.http.ApiRig.code;
 
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.DeskClient;
-import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.client.OperatorClient;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionRequest;
@@ -27,35 +21,15 @@ import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
-import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.context.Closures;
 import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 
 /** A write that was given up on, and arrives after its sender has gone on to do the opposite. */
-@Timeout(120)
-class LateCopyTest {
-  private static final Asset SHARES = Asset.of(ApiRig.ISIN);
-
-  @TempDir Path folder;
-  private ApiRig rig;
-  private LedgerClient client;
-
-  @BeforeEach
-  void start() throws Exception {
-    rig = new ApiRig(folder, Limits.DEFAULT);
-    client = client(ClientOptions.DEFAULT);
-    client.open("a").join();
-  }
-
-  @AfterEach
-  void stop() {
-    rig.close();
-  }
+class LateCopyTest extends WithClient {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -246,9 +220,5 @@ class LateCopyTest {
 
   private String post(String path, String body) throws Exception {
     return rig.send(ApiRig.OPERATOR, "POST", path, body).body();
-  }
-
-  private LedgerClient client(ClientOptions options) {
-    return rig.connector.client(rig.profile(), options);
   }
 }

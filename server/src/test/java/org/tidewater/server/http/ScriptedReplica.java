@@ -74,8 +74,9 @@ final class ScriptedReplica implements Replica {
         delayed.stream().map(late -> books.apply(System.currentTimeMillis(), late)).toList());
   }
 
+  /** A call that is made during a turn is answered in the next. */
   void turn() {
-    while (connected && !slow && !calls.isEmpty()) {
+    for (int due = calls.size(); due > 0 && connected && !slow; due--) {
       calls.remove().run();
     }
     long outcomes = locked(Ledger::outcomeCount);

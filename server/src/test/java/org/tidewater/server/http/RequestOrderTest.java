@@ -1,0 +1,138 @@
+package org.tidewater.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.server.http.ApiRig.OPERATOR;
+import static org.tidewater.server.http.BareConnections.head;
+import static org.tidewater.server.http.BareConnections.replies;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.Test;
+import org.tidewater.api.json.Batch;
+import org.tidewater.api.json.CredentialRole;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.Json;
+
+/** Requests on one connection take effect in the order in which they were sent. */
+class RequestOrderTest extends WithClient {
+  private static final Pattern STATUS = Pattern.compile("HTTP/1.1 (\\d+)");
+  private static final String LAST = head("GET health", OPERATOR, "Connection: close");
+
+  private final Instant deadline = Instant.now().plusSeconds(600);
+
+  @Test
+  void controlsDoNotOvertakeALongBatch() throws IOException {
+    String sent =
+        post("instructions/batch", longBatch())
+            + post("instructions/in-0/cancel", "")
+            + post("instructions/in-999/hold?hold_revision=0", "");
+
+    assertThat(statuses(exchange(sent))).containsExactly(200, 200, 200, 200);
+    assertThat(client.lookUp("in-0").join().status()).isEqualTo(InstructionStatus.CANCELLED);
+    assertThat(client.lookUp("in-999").join().held()).isTrue();
+  }
+
+  @Test
+  void aLongBatchThatCannotBeReadHoldsNothingUp() throws IOException {
+    String sent = post("instructions/batch", longBatch().substring(1)) + instruct("in");
+
+    assertThat(statuses(exchange(sent))).containsExactly(400, 201, 200);
+  }
+
+  @Test
+  void aCancelDoesNotOvertakeAFile() throws IOException {
+    String file =
+        "reference,side,isin,quantity,amount,currency,deadline,securities_account\n"
+            + "in,receive,%s,1,,,%s,a\n".formatted(ApiRig.ISIN, deadline);
+
+    assertThat(statuses(exchange(post("files", file) + post("instructions/in/cancel", ""))))
+        .containsExactly(200, 200, 200);
+  }
+
+  @Test
+  void writesGoTogetherAndReadsGoTogetherButNeitherPassesTheOther() {
+    ScriptedReplica replica = new ScriptedReplica(rig.csd, 0);
+    String lookUp = head("GET instructions/x", OPERATOR);
+    EmbeddedChannel channel =
+        connect(
+            replica,
+            instruct("x")
+                + instruct("y")
+                + post("instructions/y/cancel", "")
+                + lookUp.repeat(2)
+                + post("instructions/x/cancel", ""));
+
+    for (int together : List.of(3, 2, 1)) {
+      assertThat(replica.status().backlog()).isEqualTo(together);
+      replica.turn();
+      channel.runPendingTasks();
+    }
+    assertThat(statuses(replies(channel))).containsExactly(201, 201, 200, 200, 200, 200);
+  }
+
+  @Test
+  void whatStillWaitsWhenItsConnectionClosesIsDroppedAndFreesItsQuota() {
+    ScriptedReplica replica = new ScriptedReplica(rig.csd, 0);
+    HttpApi api = rig.api(List.of(replica), Long.MAX_VALUE);
+    String bulky = post("accounts", " ".repeat(1_000_000) + "{\"account\":\"c\"}");
+    EmbeddedChannel channel =
+        BareConnections.connect(api, head("GET instructions/x", OPERATOR) + bulky.repeat(33));
+    channel.finishAndReleaseAll();
+    replica.turn();
+    assertThat(replica.submissions).hasValue(0);
+
+    BareConnections.connect(api, bulky.repeat(2));
+    assertThat(replica.submissions).hasValue(2);
+  }
+
+  @Test
+  void aRequestThatWaitedBehindItsOwnRevocationIsRefused() {
+    client.credentials().issue("r", null, CredentialRole.READER, null, "r").join();
+    ScriptedReplica replica = new ScriptedReplica(rig.csd, 0);
+    EmbeddedChannel channel =
+        connect(replica, post("credentials/revoke", "{\"name\":\"r\"}") + head("GET status", "r"));
+    replica.turn();
+    channel.runPendingTasks();
+
+    assertThat(statuses(replies(channel))).containsExactly(200, 401);
+  }
+
+  private EmbeddedChannel connect(ScriptedReplica replica, String text) {
+    return BareConnections.connect(rig.api(List.of(replica), Long.MAX_VALUE), text);
+  }
+
+  /** Over a real socket, with a last request that closes it. */
+  private String exchange(String requests) throws IOException {
+    try (SSLSocket socket = rig.open(requests + LAST)) {
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  private String longBatch() {
+    return Json.MAPPER.writeValueAsString(
+        new Batch<>(IntStream.range(0, 1_000).mapToObj(i -> receipt("in-" + i)).toList()));
+  }
+
+  private String instruct(String reference) {
+    return post("instructions", Json.MAPPER.writeValueAsString(receipt(reference)));
+  }
+
+  private InstructionRequest receipt(String reference) {
+    return InstructionRequest.receive(reference, deadline).leg(SHARES, 1, "a").build();
+  }
+
+  private static String post(String path, String body) {
+    return head("POST " + path, OPERATOR, "Content-Length: " + body.length()) + body;
+  }
+
+  private static List<Integer> statuses(String replies) {
+    return STATUS.matcher(replies).results().map(found -> Integer.valueOf(found.group(1))).toList();
+  }
+}
