@@ -22,7 +22,6 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
-import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Scope;
@@ -33,18 +32,7 @@ class AdmissionTest {
   private static final Result PUT_OFF = new Result.Refused(Refusal.OVERLOADED, Field.NONE);
 
   private final TestNetwork net =
-      TestNetwork.standard(
-          new Limits(
-              100,
-              1_000,
-              10_000,
-              60_000,
-              1_000,
-              1_000,
-              10_000,
-              WINDOW,
-              Limits.DEFAULT.postingsMillis(),
-              Limits.DEFAULT.pageBytes()));
+      TestNetwork.standard(TestNetwork.limits(1_000, 1_000, 10_000, WINDOW));
 
   @BeforeEach
   void fund() {

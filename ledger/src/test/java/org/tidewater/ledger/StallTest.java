@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.LedgerName;
@@ -26,18 +25,7 @@ class StallTest {
   private static final int LOCKS = 40;
 
   private final TestNetwork net =
-      TestNetwork.standard(
-          new Limits(
-              100,
-              1_000,
-              10_000,
-              60_000,
-              EXPECTS,
-              LOCKS,
-              1_000,
-              1_000,
-              Limits.DEFAULT.postingsMillis(),
-              Limits.DEFAULT.pageBytes()));
+      TestNetwork.standard(TestNetwork.limits(EXPECTS, LOCKS, 1_000, 1_000));
 
   @BeforeEach
   void fund() {

@@ -97,6 +97,22 @@ final class TestNetwork {
     pass(1);
   }
 
+  /** Small tables, with these bounds on the work in flight. */
+  static Limits limits(
+      int expectsPerChild, int locksPerChild, int unacknowledged, int openAttempts) {
+    return new Limits(
+        100,
+        1_000,
+        10_000,
+        60_000,
+        expectsPerChild,
+        locksPerChild,
+        unacknowledged,
+        openAttempts,
+        Limits.DEFAULT.postingsMillis(),
+        Limits.DEFAULT.pageBytes());
+  }
+
   /** Two custodians and banks; "alpha" and "gamma" share theirs; "alpha" has two funds. */
   static TestNetwork standard(Limits limits) {
     return new TestNetwork(
