@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.cli.command.FolderLock;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Packing;
@@ -96,6 +97,12 @@ public final class BenchCommand extends Subcommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkOptions();
+    try (var _ = FolderLock.take(outFolder)) {
+      return bench();
+    }
+  }
+
+  private int bench() throws IOException, InterruptedException {
     PrintWriter out = out();
     ResultFiles results = new ResultFiles(outFolder);
     results.clear();

@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.cli.command.FolderLock;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.harness.generate.Load;
 import org.tidewater.harness.generate.Recipe;
@@ -70,7 +71,9 @@ public final class WorkloadCommand extends Subcommand {
         network == null
             ? recipe.generate(seed, load)
             : recipe.generate(seed, load, TopologyFile.read(network));
-    WorkloadFiles.write(workload, folder);
+    try (var _ = FolderLock.take(folder)) {
+      WorkloadFiles.write(workload, folder);
+    }
     out.printf(
         Locale.ROOT,
         "Wrote %s to %s with --seed %d --rate %d --seconds %d%n",

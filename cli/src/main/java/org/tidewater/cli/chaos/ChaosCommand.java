@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.cli.command.FolderLock;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Packing;
@@ -79,16 +80,18 @@ public final class ChaosCommand extends Subcommand {
     RunFolder folder = new RunFolder(outFolder);
     ChaosRun run =
         new ChaosRun(topology, Packing.unpacked(topology, replicas), folder, seed, out::println);
-    folder.prepare();
-    run.record(Duration.ofSeconds(seconds), dealsPerSecond);
-    out.println("Checking " + folder.history());
-    Verdict verdict = Checker.judge(History.read(folder.history()));
-    Files.write(folder.verdict(), verdict.lines());
-    if (verdict.passed() && !keep) {
-      NetworkFolder.deleteTree(folder.machines());
-    } else {
-      out.println("Disks and logs are kept in " + folder.machines());
+    try (var _ = FolderLock.take(outFolder)) {
+      folder.prepare();
+      run.record(Duration.ofSeconds(seconds), dealsPerSecond);
+      out.println("Checking " + folder.history());
+      Verdict verdict = Checker.judge(History.read(folder.history()));
+      Files.write(folder.verdict(), verdict.lines());
+      if (verdict.passed() && !keep) {
+        NetworkFolder.deleteTree(folder.machines());
+      } else {
+        out.println("Disks and logs are kept in " + folder.machines());
+      }
+      return CheckCommand.report(verdict, out);
     }
-    return CheckCommand.report(verdict, out);
   }
 }

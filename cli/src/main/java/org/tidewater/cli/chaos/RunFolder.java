@@ -35,7 +35,6 @@ record RunFolder(Path path) {
       throw new IOException(
           machines() + " is from an earlier run; delete it, or name another --out");
     }
-    Files.createDirectories(path);
     Files.deleteIfExists(verdict());
   }
 }

@@ -1,5 +1,6 @@
 package org.tidewater.cli.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -18,6 +19,7 @@ import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.IssuedCredential;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.text.Tokens;
+import org.tidewater.cli.command.FolderLock;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -85,9 +87,19 @@ public final class CredentialCommand {
         description = "The profile to write. Running the command again with the same file is safe.")
     private Path file = Path.of("");
 
-    /** The token is saved first, so that no credential can exist whose token was lost. */
     @Override
     protected boolean run(LedgerClient client) throws IOException {
+      Path target = file.toAbsolutePath().normalize();
+      require(!Files.isDirectory(target), "--out names a file, not a folder");
+      // Another command could otherwise replace or delete the token that this one issues.
+      try (var _ =
+          FolderLock.take(requireNonNull(target.getParent()), target.getFileName().toString())) {
+        return issue(client);
+      }
+    }
+
+    /** The token is saved first, so that no credential can exist whose token was lost. */
+    private boolean issue(LedgerClient client) throws IOException {
       boolean again = Files.exists(file);
       if (!again) {
         ClientProfile own = readProfile();

@@ -2,8 +2,10 @@ package org.tidewater.cli.layout;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +14,7 @@ import java.util.stream.Stream;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.text.Tokens;
+import org.tidewater.cli.command.FolderLock;
 import org.tidewater.harness.topology.TopologyFile;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Rights;
@@ -40,10 +43,20 @@ public record NetworkFolder(Path path) {
   }
 
   public Plan readPlan() throws IOException {
+    requireNetwork();
+    return ConfigFiles.read(planFile(), Plan.class, Plan.VERSION);
+  }
+
+  /** For a command that starts or stops processes, or changes the plan. Take it before reading. */
+  public FolderLock lock() throws IOException {
+    requireNetwork();
+    return FolderLock.take(path);
+  }
+
+  private void requireNetwork() throws IOException {
     if (!holdsNetwork()) {
       throw new IOException(path + " holds no network; start one with 'tidewater up'");
     }
-    return ConfigFiles.read(planFile(), Plan.class, Plan.VERSION);
   }
 
   /** Only the processes that {@code provision} placed on this machine. */
@@ -85,12 +98,23 @@ public record NetworkFolder(Path path) {
   /** The folder must be empty or absent, so that no key or data is ever overwritten. */
   public void createEmpty() throws IOException {
     try (Stream<Path> present = Files.list(PrivateFiles.createDirectories(path))) {
-      if (present.findAny().isPresent()) {
+      if (present.findAny().isPresent() || !claim()) {
         throw new IOException(path + " is not empty; name a new folder, or delete it");
       }
     }
-    PrivateFiles.createDirectories(authorities());
     PrivateFiles.createDirectories(clients());
+  }
+
+  /** Of several commands that find the folder empty at once, only one can make this in it. */
+  private boolean claim() throws IOException {
+    try {
+      Files.createDirectory(
+          authorities(),
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      return true;
+    } catch (FileAlreadyExistsException _) {
+      return false;
+    }
   }
 
   public void writeAuthority(String operator, Authority authority) throws IOException {

@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +19,7 @@ import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Peers;
+import org.tidewater.cli.command.FolderLock;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.LoopPlan;
 import org.tidewater.cli.layout.NetworkFolder;
@@ -56,14 +55,9 @@ abstract class OperatorCommand extends Subcommand {
   public final Integer call() throws IOException {
     String operator = processes().getFirst().operator();
     // Two commands at once could sign two editions with one number.
-    try (FileChannel file = openLock(folder().authorities().resolve(operator + ".lock"));
-        var _ = file.lock()) {
+    try (var _ = FolderLock.take(folder().authorities(), operator)) {
       return run(new Keyring(folder(), operator)) ? 0 : 1;
     }
-  }
-
-  static FileChannel openLock(Path file) throws IOException {
-    return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
   }
 
   final NetworkFolder folder() {

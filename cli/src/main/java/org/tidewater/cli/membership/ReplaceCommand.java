@@ -1,7 +1,6 @@
 package org.tidewater.cli.membership;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +52,7 @@ public final class ReplaceCommand extends OperatorCommand {
   @Override
   boolean run(Keyring keyring) throws IOException {
     // The plan holds every operator's processes, so one operator's lock does not protect it.
-    try (FileChannel file = openLock(folder().path().resolve("network.lock"));
-        var _ = file.lock()) {
+    try (var _ = folder().lock()) {
       replace(keyring);
       return true;
     }

@@ -2,6 +2,7 @@ package org.tidewater.cli.network;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.rig.LocalNetwork;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -13,7 +14,8 @@ public final class DownCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (LocalNetwork network = LocalNetwork.open(folder.path)) {
+    try (var _ = new NetworkFolder(folder.path).lock();
+        LocalNetwork network = LocalNetwork.open(folder.path)) {
       long running = network.processes().stream().filter(node -> node.pid().isPresent()).count();
       network.stop();
       System.out.printf(

@@ -2,6 +2,7 @@ package org.tidewater.cli.network;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.tidewater.cli.command.FolderLock;
 import org.tidewater.cli.rig.LocalNetwork;
 import org.tidewater.cli.rig.MachineProcesses;
 import picocli.CommandLine.Command;
@@ -26,6 +27,10 @@ public final class HostCommand {
         description = "Holds the files that provision listed for it.")
     Path directory = Path.of("");
 
+    FolderLock lock() throws IOException {
+      return FolderLock.take(directory.toRealPath());
+    }
+
     MachineProcesses open() throws IOException {
       return new MachineProcesses(directory, machine);
     }
@@ -33,7 +38,8 @@ public final class HostCommand {
 
   @Command(description = "Starts those that are not running, and waits until all are listening.")
   void start(@Mixin Which which) throws IOException, InterruptedException {
-    try (MachineProcesses processes = which.open()) {
+    try (var _ = which.lock();
+        MachineProcesses processes = which.open()) {
       int started = processes.start(LocalNetwork.START_TIMEOUT);
       System.out.printf(
           "Started %d of %d processes; all are running.%n", started, processes.count());
@@ -42,7 +48,8 @@ public final class HostCommand {
 
   @Command(description = "Kills them, and keeps their data.")
   void stop(@Mixin Which which) throws IOException {
-    try (MachineProcesses processes = which.open()) {
+    try (var _ = which.lock();
+        MachineProcesses processes = which.open()) {
       System.out.printf("Stopped %d of %d processes.%n", processes.stop(), processes.count());
     }
   }

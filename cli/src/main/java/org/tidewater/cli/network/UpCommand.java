@@ -42,13 +42,28 @@ public final class UpCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     NetworkFolder files = new NetworkFolder(folder.path);
-    Path funding = files.path().resolve("funding");
-    if (Files.exists(funding)) {
-      // Funding it again would double whatever had already arrived.
-      throw new IOException(
-          files.path() + " was stopped while it was being funded; delete it and start afresh");
+    if (files.holdsNetwork()) {
+      checkShape(files);
+      start(files);
+    } else {
+      // The new network keeps its ports from other rigs until its processes have taken them.
+      try (var _ = create()) {
+        start(files);
+      }
     }
-    try (LocalNetwork network = files.holdsNetwork() ? reopen(files) : create()) {
+    System.out.println("The network is up, in " + files.path());
+    return 0;
+  }
+
+  private void start(NetworkFolder files) throws IOException, InterruptedException {
+    try (var _ = files.lock();
+        LocalNetwork network = LocalNetwork.open(files.path())) {
+      Path funding = files.path().resolve("funding");
+      if (Files.exists(funding)) {
+        // Funding it again would double whatever had already arrived.
+        throw new IOException(
+            files.path() + " was stopped while it was being funded; delete it and start afresh");
+      }
       System.out.println("Starting " + network.plan().describe());
       network.startAndAwait(System.out::println);
       // An operator that has joined has its own folder, and does not know the network's shape.
@@ -65,9 +80,7 @@ public final class UpCommand implements Callable<Integer> {
         playground.suggestions(folder.asArgument()).forEach(System.out::println);
       }
       network.detach();
-      System.out.println("The network is up, in " + files.path());
     }
-    return 0;
   }
 
   private LocalNetwork create() throws IOException {
@@ -81,7 +94,7 @@ public final class UpCommand implements Callable<Integer> {
     return LocalNetwork.create(folder.path, topology, packing, Settings.DEFAULT);
   }
 
-  private LocalNetwork reopen(NetworkFolder files) throws IOException {
+  private void checkShape(NetworkFolder files) throws IOException {
     List<String> addresses =
         files.readProfile(files.readPlan().ledgers().toList().getFirst()).addresses();
     boolean otherShape =
@@ -92,6 +105,5 @@ public final class UpCommand implements Callable<Integer> {
       throw new IOException(
           files.path() + " already holds another network; choose a new folder with --dir");
     }
-    return LocalNetwork.open(folder.path);
   }
 }

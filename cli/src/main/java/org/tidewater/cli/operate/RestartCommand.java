@@ -10,6 +10,7 @@ import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Done;
 import org.tidewater.cli.client.LedgerCommand;
+import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.rig.LocalNetwork;
 import org.tidewater.cli.rig.NodeProcess;
 import org.tidewater.cli.rig.Patience;
@@ -46,26 +47,33 @@ public final class RestartCommand extends LedgerCommand {
 
   @Override
   protected boolean run(LedgerClient client) throws IOException {
-    client.operator().condition().join(); // Says so at once if the credential is not enough.
     Patience patience = new Patience(Duration.ofSeconds(waitSeconds));
     if (command != null) {
+      requireOperator(client);
       List<ClientProfile> profiles = new ArrayList<>(List.of(readProfile()));
       for (Path other : others) {
         profiles.add(ClientProfile.read(other));
       }
       restart(profiles, new ShellRestarter(command, patience), patience);
     } else {
-      restartLocally(new LedgerName(client.ledger()), patience);
+      restartLocally(client, patience);
     }
     print(new Done(true), "every replica of " + client.ledger() + " has restarted and caught up");
     return true;
   }
 
-  private void restartLocally(LedgerName ledger, Patience patience) throws IOException {
+  /** Says so before anything is stopped, if the credential is not enough. */
+  private static void requireOperator(LedgerClient client) {
+    client.operator().condition().join();
+  }
+
+  private void restartLocally(LedgerClient client, Patience patience) throws IOException {
     Path folder =
         localFolder().orElseThrow(() -> misuse("say how to restart a replica, with --with"));
-    try (LocalNetwork network = LocalNetwork.open(folder)) {
-      List<NodeProcess> processes = network.processesOf(ledger);
+    try (var _ = new NetworkFolder(folder).lock();
+        LocalNetwork network = LocalNetwork.open(folder)) {
+      requireOperator(client);
+      List<NodeProcess> processes = network.processesOf(new LedgerName(client.ledger()));
       if (processes.isEmpty() || processes.stream().allMatch(process -> process.pid().isEmpty())) {
         throw misuse("the processes are not this machine's; say how to restart one, with --with");
       }

@@ -2,12 +2,12 @@ package org.tidewater.cli.release;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.tidewater.api.disk.Sync;
+import org.tidewater.cli.command.FolderLock;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -25,12 +25,17 @@ public final class PackageCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Path jar = Path.of(System.getProperty("java.class.path")).toAbsolutePath().normalize();
     Path checkout = checkoutAround(jar);
-    if (Files.isRegularFile(folder)) {
-      throw new NotDirectoryException(folder.toString());
-    }
     String name = "tidewater-" + Version.number();
-    Path file = Files.createDirectories(folder).resolve(name + ".tar.gz");
-    Path draft = folder.resolve("." + name + ".part");
+    Path file = folder.resolve(name + ".tar.gz");
+    try (var _ = FolderLock.take(folder)) {
+      write(checkout, jar, name, file);
+    }
+    System.out.println(file);
+    return 0;
+  }
+
+  private static void write(Path checkout, Path jar, String name, Path file) throws IOException {
+    Path draft = file.resolveSibling("." + name + ".part");
     try {
       try (ReleaseArchive archive = new ReleaseArchive(draft, name)) {
         archive.add(checkout.resolve("release"), "");
@@ -46,8 +51,6 @@ public final class PackageCommand implements Callable<Integer> {
     } finally {
       Files.deleteIfExists(draft);
     }
-    System.out.println(file);
-    return 0;
   }
 
   private static Path checkoutAround(Path jar) throws IOException {

@@ -12,6 +12,7 @@ import org.tidewater.api.client.Connector;
 import org.tidewater.cli.bench.Bench;
 import org.tidewater.cli.bench.Scenario;
 import org.tidewater.cli.bench.Summary;
+import org.tidewater.cli.command.FolderLock;
 import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.layout.Traffic;
@@ -51,32 +52,39 @@ final class Stage {
   Summary run(Workload workload, List<LedgerName> apart, Scenario scenario)
       throws IOException, InterruptedException {
     ResultFiles results = results();
-    say(
-        "Drew "
-            + workload.describe()
-            + " with --seed "
-            + seed
-            + "; results in "
-            + results.folder());
-    Summary summary =
-        new Bench(workload, results, WarmUp.suitableFor(workload), this::say)
-            .runLocally(pack(workload, apart), Settings.DEFAULT, scenario, false);
-    summary.lines().subList(0, summary.lines().size() - 1).forEach(this::say);
-    failed |= !summary.holds();
-    return summary;
+    try (var _ = FolderLock.take(results.folder())) {
+      results.clear();
+      say(
+          "Drew "
+              + workload.describe()
+              + " with --seed "
+              + seed
+              + "; results in "
+              + results.folder());
+      Summary summary =
+          new Bench(workload, results, WarmUp.suitableFor(workload), this::say)
+              .runLocally(pack(workload, apart), Settings.DEFAULT, scenario, false);
+      summary.lines().subList(0, summary.lines().size() - 1).forEach(this::say);
+      failed |= !summary.holds();
+      return summary;
+    }
   }
 
   /** Starts, funds and warms up a network, for a script that trades on it in rounds. */
   void trade(Flood flood, List<LedgerName> apart, Script script)
       throws IOException, InterruptedException {
     Workload opening = flood.opening();
-    say("Drawing trades with --seed " + seed);
-    new Bench(opening, results(), Duration.ZERO, this::say)
-        .onNewNetwork(
-            pack(opening, apart),
-            Settings.DEFAULT,
-            network -> perform(network, flood, script),
-            passed -> passed);
+    ResultFiles results = results();
+    try (var _ = FolderLock.take(results.folder())) {
+      results.clear();
+      say("Drawing trades with --seed " + seed);
+      new Bench(opening, results, Duration.ZERO, this::say)
+          .onNewNetwork(
+              pack(opening, apart),
+              Settings.DEFAULT,
+              network -> perform(network, flood, script),
+              passed -> passed);
+    }
   }
 
   private boolean perform(LocalNetwork network, Flood flood, Script script)
@@ -93,10 +101,7 @@ final class Stage {
   }
 
   private ResultFiles results() throws IOException {
-    ResultFiles results =
-        new ResultFiles(outFolder != null ? outFolder : Files.createTempDirectory("tidewater-"));
-    results.clear();
-    return results;
+    return new ResultFiles(outFolder != null ? outFolder : Files.createTempDirectory("tidewater-"));
   }
 
   private static Packing pack(Workload workload, List<LedgerName> apart) {

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -22,7 +23,11 @@ import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.live.CommandRun;
+import org.tidewater.cli.manual.Overtaking;
+import org.tidewater.cli.manual.Terminal;
+import org.tidewater.cli.rig.PortLease;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.server.config.Address;
 
 /** Every client command, against real replicas in their own processes. */
 @Timeout(300)
@@ -127,6 +132,26 @@ class ClientCommandsTest {
     assertThat(fail(issue)).contains("has been revoked");
     assertThat(succeed("credential list --ledger alder")).contains("emea").doesNotContain("twk_");
     succeed("cancel --ledger alder --client emea later");
+  }
+
+  @Test
+  void aFailedIssueDoesNotDeleteTheTokenOfAnotherThatOvertookIt() throws IOException {
+    Path home = Files.createDirectory(folder.resolve("overtaken"));
+    ClientProfile alder =
+        new NetworkFolder(folder.resolve("network")).readProfile(new LedgerName("alder"));
+    try (Terminal terminal = new Terminal(home);
+        PortLease ports = new PortLease()) {
+      ports.take(1);
+      Address silent = ports.next();
+      alder.write(home.resolve("live.json"));
+      new ClientProfile("alder", List.of(silent.toString()), alder.caFile(), alder.token())
+          .write(home.resolve("silent.json"));
+      String issue = "./tidewater credential issue audit --role reader --out audit.json --profile ";
+
+      Overtaking.run(terminal, issue + "silent.json", silent.resolve(), issue + "live.json");
+    }
+
+    assertThat(succeed("whoami --profile " + home.resolve("audit.json"))).startsWith("audit");
   }
 
   @Test

@@ -1,40 +1,48 @@
 package org.tidewater.cli.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.cli.live.LiveNetwork.ALDER;
+import static org.tidewater.cli.live.LiveNetwork.SHAPE;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.ProcessPlan;
+import org.tidewater.cli.layout.Settings;
+import org.tidewater.cli.manual.Overtaking;
 import org.tidewater.cli.manual.Terminal;
+import org.tidewater.cli.rig.LocalNetwork;
 import org.tidewater.cli.rig.PortLease;
 
 @Timeout(300)
 class ReplaceCommandTest {
+  private static final String REPLACE =
+      "./tidewater replace --ledger %s --replica 0 --host %s --others-hold-the-data";
+
   @Test
-  void replacementsByDifferentOperatorsAtOnceAllReachThePlan(@TempDir Path folder)
+  void replacementsByDifferentOperatorsAtOnceBothReachThePlan(@TempDir Path folder)
       throws IOException {
-    List<String> ledgers = List.of("alder", "birch", "harbor-custody", "granite-bank");
-    try (Terminal terminal = new Terminal(folder);
-        PortLease ports = new PortLease()) {
-      ports.take(2 * ledgers.size());
-      terminal.type("./tidewater up && ./tidewater down");
-      StringBuilder commands = new StringBuilder();
-      for (String ledger : ledgers) {
-        commands.append(
-            "./tidewater replace --ledger %s --replica 0 --host %s --others-hold-the-data &\n"
-                .formatted(ledger, ports.next()));
-        ports.next();
-      }
-      terminal.type(commands + "wait");
+    Path home = folder.resolve(NetworkFolder.DEFAULT);
+    try (LocalNetwork network =
+            LocalNetwork.create(home, SHAPE, Packing.unpacked(SHAPE, 3), Settings.DEFAULT);
+        PortLease ports = new PortLease();
+        Terminal terminal = new Terminal(folder)) {
+      ports.take(3);
+      String alder = REPLACE.formatted("alder", ports.next());
+      ports.next();
+      String birch = REPLACE.formatted("birch", ports.next());
+      // The command asks after the other replicas between reading the plan and writing it.
+      ProcessPlan other = network.processesOf(ALDER).get(1).plan();
+
+      Overtaking.run(terminal, alder, other.loops().getFirst().api().resolve(), birch);
     }
 
-    assertThat(new NetworkFolder(folder.resolve(NetworkFolder.DEFAULT)).readPlan().processes())
+    assertThat(new NetworkFolder(home).readPlan().processes())
         .extracting(ProcessPlan::name)
-        .containsAll(ledgers.stream().map(ledger -> ledger + "-0.1").toList());
+        .contains("alder-0.1", "birch-0.1");
   }
 }

@@ -17,6 +17,8 @@ import org.tidewater.api.client.Connector;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.cli.Tidewater;
 import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.manual.Overtaking;
+import org.tidewater.cli.manual.Terminal;
 import org.tidewater.cli.rig.LocalNetwork;
 import org.tidewater.protocol.value.LedgerName;
 
@@ -70,6 +72,25 @@ class UpAndDownTest {
     } finally {
       byHand.destroyForcibly();
     }
+  }
+
+  @Test
+  void aSecondUpWaitsForTheFirstToFinishFunding() throws IOException {
+    String up = "./tidewater up --dir " + Terminal.quoted(network());
+    try (Terminal terminal = new Terminal(folder)) {
+      terminal.type(
+          """
+          %s --network %s &
+          first=$!
+          while kill -0 $first && [ ! -e */fund[ei]* ]; do sleep 0.01; done
+          kill -STOP $first || true
+          """
+              .formatted(up, Terminal.quoted(smallestShape())));
+      Overtaking.start(terminal, up);
+      terminal.type("kill -CONT $first || true; wait $first; wait $! || { cat fast.out; false; }");
+    }
+
+    assertThat(totals()).extracting(BalancePage.Holding::balance).contains("20000", "2000000.00");
   }
 
   @Test
