@@ -40,8 +40,8 @@ import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.HeapShelf;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.trade.Blotter;
-import org.tidewater.ledger.trade.Desk;
 import org.tidewater.ledger.trade.Parties;
+import org.tidewater.ledger.trade.Reception;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
@@ -78,7 +78,7 @@ public final class Ledger {
   private final Archive archive;
   private final Parties parties;
   private final Recovery recovery;
-  private final Desk desk;
+  private final Reception reception;
 
   /** A ledger with no disk, whose history stays on the heap. */
   public Ledger(LedgerConfig config) {
@@ -98,11 +98,11 @@ public final class Ledger {
         new Roster(config, links, (tree, child) -> trees.relay(tree).addChild(links.get(child)));
     recovery = new Recovery(context, links, this::confirmed);
     Restrictions restrictions = new Restrictions(context, links, recovery, trees::withdrawExpects);
-    desk = new Desk(context, restrictions, book, parties, archive, roster);
+    reception = new Reception(context, restrictions, book, parties, archive, roster);
   }
 
   private void confirmed() {
-    desk.distrustPast();
+    reception.distrustPast();
   }
 
   private void freed(Account account, Asset asset) {
@@ -127,7 +127,7 @@ public final class Ledger {
     }
     Result result = Result.DONE;
     switch (command) {
-      case Command.Request request -> result = desk.serve(request);
+      case Command.Request request -> result = reception.serve(request);
       case Command.Deliver delivery -> deliver(delivery);
       case Command.LinkState state -> changeLink(state);
       case Command.Recovering step -> recovery.apply(step);
@@ -257,11 +257,11 @@ public final class Ledger {
 
   /** For reading only. */
   public Credentials credentials() {
-    return desk.credentials();
+    return reception.credentials();
   }
 
   public @Nullable Instruction lookUp(ClientId client, Reference reference) {
-    return desk.lookUp(client, reference);
+    return reception.lookUp(client, reference);
   }
 
   /**
@@ -270,7 +270,7 @@ public final class Ledger {
    */
   public List<Result> rehearse(List<? extends Command.Request> instructions, long wallMillis) {
     long nowMillis = Math.max(wallMillis, nowMillis());
-    return instructions.stream().map(request -> desk.rehearse(request, nowMillis)).toList();
+    return instructions.stream().map(request -> reception.rehearse(request, nowMillis)).toList();
   }
 
   /** Up to {@code limit} accounts in order: within {@code top}, and past {@code after}. */
@@ -281,12 +281,12 @@ public final class Ledger {
 
   /** The places of the requests that would be refused as overloaded, if they were logged now. */
   public BitSet wouldPutOff(List<? extends Command.Request> requests, long wallMillis) {
-    return desk.wouldPutOff(requests, Math.max(wallMillis, nowMillis()));
+    return reception.wouldPutOff(requests, Math.max(wallMillis, nowMillis()));
   }
 
   /** The places of all the requests that overload may put off. */
   public BitSet newSales(List<? extends Command.Request> requests) {
-    return desk.newSales(requests);
+    return reception.newSales(requests);
   }
 
   /** Up to {@code limit} of a client's outcomes that follow the event numbered {@code after}. */

@@ -30,9 +30,9 @@ public final class DemoCommand implements Callable<Integer> {
       network.startAndAwait(narrator::say);
       narrator.chapter("Issuing shares and cash at the roots, and paying them down");
       network.fund(Cast.HOLDINGS, narrator::say);
-      Desks desks = new Desks(network, connector);
-      new Trading(network, desks, narrator).tell();
-      new Viewpoints(network, desks, narrator).tell();
+      Callers callers = new Callers(network, connector);
+      new Trading(network, callers, narrator).tell();
+      new Viewpoints(network, callers, narrator).tell();
       network.checkNoneCrashed();
     } catch (IOException | RuntimeException e) {
       System.err.println("The nodes' logs and data are kept in " + directory);

@@ -38,12 +38,12 @@ final class Trading {
   private static final Duration SHORT_NOTICE = Duration.ofSeconds(10);
 
   private final LocalNetwork network;
-  private final Desks desks;
+  private final Callers callers;
   private final Narrator narrator;
 
-  Trading(LocalNetwork network, Desks desks, Narrator narrator) {
+  Trading(LocalNetwork network, Callers callers, Narrator narrator) {
     this.network = network;
-    this.desks = desks;
+    this.callers = callers;
     this.narrator = narrator;
   }
 
@@ -96,7 +96,7 @@ final class Trading {
             .leg(SHARES, shares, from.path())
             .leg(CASH, cents, from.path())
             .build();
-    String ticket = Objects.requireNonNull(desks.at(ALDER).instruct(sale).join().ticket());
+    String ticket = Objects.requireNonNull(callers.at(ALDER).instruct(sale).join().ticket());
     narrator.say("birch buys with alder's ticket, " + ticket);
     InstructionRequest purchase =
         InstructionRequest.receive(reference, deadline)
@@ -104,7 +104,7 @@ final class Trading {
             .leg(CASH, cents, PENSIONS.path())
             .ticket(ticket)
             .build();
-    desks.at(BIRCH).instruct(purchase).join();
+    callers.at(BIRCH).instruct(purchase).join();
   }
 
   private void checkBoth(
@@ -115,7 +115,7 @@ final class Trading {
     List<InstructionStatus> statuses = new ArrayList<>();
     for (LedgerName party : List.of(ALDER, BIRCH)) {
       statuses.add(
-          Patience.KEEN.poll(() -> desks.at(party).lookUp(reference).join().status(), until));
+          Patience.KEEN.poll(() -> callers.at(party).lookUp(reference).join().status(), until));
     }
     narrator.check(claim, statuses, List.of(expected, expected));
   }

@@ -47,14 +47,14 @@ final class Viewpoints {
           new Position(PENSIONS, CASH), 62_500_00L);
 
   private final LocalNetwork network;
-  private final Desks desks;
+  private final Callers callers;
   private final Narrator narrator;
   private final Map<Position, Long> balances = new HashMap<>();
   private long locked;
 
-  Viewpoints(LocalNetwork network, Desks desks, Narrator narrator) {
+  Viewpoints(LocalNetwork network, Callers callers, Narrator narrator) {
     this.network = network;
-    this.desks = desks;
+    this.callers = callers;
     this.narrator = narrator;
   }
 
@@ -80,7 +80,7 @@ final class Viewpoints {
         ledgersThatName(ALDER.value(), BIRCH.value()).contains(MERIDIAN),
         false);
     Object answer =
-        desks
+        callers
             .visiting(HARBOR, ALDER)
             .balances(BalanceRequest.TOTALS)
             .handle(Viewpoints::answer)
@@ -95,7 +95,7 @@ final class Viewpoints {
 
   private void show(LedgerName ledger) {
     String label = ledger.value();
-    BalancePage page = desks.at(ledger).balances(BalanceRequest.TOTALS.withLevels(5)).join();
+    BalancePage page = callers.at(ledger).balances(BalanceRequest.TOTALS.withLevels(5)).join();
     for (BalancePage.Account account : page.accounts()) {
       List<String> amounts = new ArrayList<>();
       for (BalancePage.Holding holding : account.holdings()) {

@@ -31,17 +31,18 @@ final class Clerk {
   static Optional<Receipt> instruct(
       Deal deal, Deal.Side side, @Nullable String ticket, SplittableRandom random)
       throws IOException, InterruptedException {
-    return submit(side.desk(), deal.order(side, ticket, 0), deal.deadline(), random);
+    return submit(side.caller(), deal.order(side, ticket, 0), deal.deadline(), random);
   }
 
   /** One order in ten goes to every replica at once, so that copies race each other. */
-  static Optional<Receipt> submit(Desk desk, Order order, Instant until, SplittableRandom random)
+  static Optional<Receipt> submit(
+      Caller caller, Order order, Instant until, SplittableRandom random)
       throws IOException, InterruptedException {
     try (Crew copies = new Crew()) {
       if (random.nextInt(10) == 0) {
-        desk.replicas().forEach(replica -> copies.start(() -> desk.submit(replica, order)));
+        caller.replicas().forEach(replica -> copies.start(() -> caller.submit(replica, order)));
       }
-      Submitted last = insist(until, () -> desk.submit(desk.anywhere(random), order));
+      Submitted last = insist(until, () -> caller.submit(caller.anywhere(random), order));
       copies.finish();
       return Optional.ofNullable(last.receipt());
     }

@@ -28,18 +28,18 @@ record Closing(Floor floor, Recorder recorder) {
       quiet = isQuiet() ? quiet + 1 : 0;
     }
     recorder.add(new Drained(recorder.now()));
-    Crew.forEach(floor.desks().values(), desk -> () -> finalWord(desk));
+    Crew.forEach(floor.callers().values(), caller -> () -> finalWord(caller));
   }
 
   private boolean isQuiet() throws InterruptedException {
-    for (Desk desk : floor.desks().values()) {
-      for (int replica : desk.replicas()) {
-        LedgerStatus status = desk.survey(replica, false).status();
+    for (Caller caller : floor.callers().values()) {
+      for (int replica : caller.replicas()) {
+        LedgerStatus status = caller.survey(replica, false).status();
         if (status == null
             || !status.isCaughtUp()
             || !History.isQuiet(status)
-            || status.lastEvent() != desk.newestEvent()
-            || !desk.streamsAreLevel()) {
+            || status.lastEvent() != caller.newestEvent()
+            || !caller.streamsAreLevel()) {
           return false;
         }
       }
@@ -47,23 +47,23 @@ record Closing(Floor floor, Recorder recorder) {
     return true;
   }
 
-  private static void finalWord(Desk desk) throws IOException, InterruptedException {
+  private static void finalWord(Caller caller) throws IOException, InterruptedException {
     Instant end = Floor.inMillis(ANSWER_MILLIS);
-    for (int replica : desk.replicas()) {
-      Clerk.insist(end, () -> desk.read(replica, History.WHOLE_LEDGER));
-      listAll(desk, replica, end);
+    for (int replica : caller.replicas()) {
+      Clerk.insist(end, () -> caller.read(replica, History.WHOLE_LEDGER));
+      listAll(caller, replica, end);
     }
     // A root's log never rests, so it can take a few tries to find its replicas at one index.
-    while (!hashAtOneIndex(desk) && Instant.now().isBefore(end)) {
+    while (!hashAtOneIndex(caller) && Instant.now().isBefore(end)) {
       Thread.sleep(POLL.dividedBy(7));
     }
   }
 
-  private static void listAll(Desk desk, int replica, Instant end) throws InterruptedException {
+  private static void listAll(Caller caller, int replica, Instant end) throws InterruptedException {
     for (long next = 0; ; ) {
       long after = next;
       Outcome.Page page =
-          Clerk.insist(end, () -> desk.list(replica, after, Wire.DEFAULT_PAGE_SIZE)).page();
+          Clerk.insist(end, () -> caller.list(replica, after, Wire.DEFAULT_PAGE_SIZE)).page();
       if (page == null || page.events().isEmpty()) {
         return;
       }
@@ -71,17 +71,17 @@ record Closing(Floor floor, Recorder recorder) {
     }
   }
 
-  private static boolean hashAtOneIndex(Desk desk) throws IOException, InterruptedException {
+  private static boolean hashAtOneIndex(Caller caller) throws IOException, InterruptedException {
     Queue<Long> indexes = new ConcurrentLinkedQueue<>();
     Crew.forEach(
-        desk.replicas(),
+        caller.replicas(),
         replica ->
             () -> {
-              LedgerStatus status = desk.survey(replica, true).status();
+              LedgerStatus status = caller.survey(replica, true).status();
               if (status != null && status.isCaughtUp()) {
                 indexes.add(status.appliedIndex());
               }
             });
-    return indexes.size() == desk.replicas().size() && Set.copyOf(indexes).size() == 1;
+    return indexes.size() == caller.replicas().size() && Set.copyOf(indexes).size() == 1;
   }
 }

@@ -24,17 +24,18 @@ record Deal(Side seller, Side buyer, Instant deadline) {
    * @param legs each asset's units by account
    */
   record Side(
-      Desk desk,
+      Caller caller,
       String reference,
       Map<Asset, Map<String, Long>> legs,
       @Nullable Integer internal,
       @Nullable Instant date,
       boolean held) {
-    static Side of(Desk desk, Desk other, Topology topology, Map<Asset, Map<String, Long>> legs) {
-      Scope scope = topology.scope(desk.name(), other.name());
+    static Side of(
+        Caller caller, Caller other, Topology topology, Map<Asset, Map<String, Long>> legs) {
+      Scope scope = topology.scope(caller.name(), other.name());
       return new Side(
-          desk,
-          desk.newReference(),
+          caller,
+          caller.newReference(),
           legs,
           scope.isInternal() ? scope.stepsUp() : null,
           null,
@@ -42,11 +43,11 @@ record Deal(Side seller, Side buyer, Instant deadline) {
     }
 
     Side deferred(@Nullable Instant until, boolean onHold) {
-      return new Side(desk, reference, legs, internal, until, onHold);
+      return new Side(caller, reference, legs, internal, until, onHold);
     }
 
     CompletableFuture<Outcome> outcome() {
-      return desk.outcome(reference);
+      return caller.outcome(reference);
     }
   }
 

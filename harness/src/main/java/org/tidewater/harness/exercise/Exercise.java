@@ -48,11 +48,12 @@ public final class Exercise implements AutoCloseable {
     this.recorder = recorder;
     this.dealsPerSecond = dealsPerSecond;
     random = new SplittableRandom(seed);
-    Map<LedgerName, Desk> desks = new LinkedHashMap<>();
+    Map<LedgerName, Caller> callers = new LinkedHashMap<>();
     for (LedgerName name : topology.names()) {
-      desks.put(name, new Desk(profiles.apply(name), Accounts.draw(random), connector, recorder));
+      callers.put(
+          name, new Caller(profiles.apply(name), Accounts.draw(random), connector, recorder));
     }
-    floor = new Floor(topology, desks);
+    floor = new Floor(topology, callers);
     trading = new Trading(floor);
     witnesses = Witness.upTo(Math.ceilDiv(dealsPerSecond, DEALS_A_WITNESS), floor);
   }
@@ -67,13 +68,13 @@ public final class Exercise implements AutoCloseable {
   public void trade(Duration length) throws InterruptedException {
     Instant start = Instant.now();
     Instant end = start.plus(length);
-    for (Desk desk : floor.desks().values()) {
-      for (int replica : desk.replicas()) {
-        repeat(readers, () -> reading, new Reader(floor, desk, replica)::next);
+    for (Caller caller : floor.callers().values()) {
+      for (int replica : caller.replicas()) {
+        repeat(readers, () -> reading, new Reader(floor, caller, replica)::next);
       }
     }
-    for (Desk desk : floor.institutions()) {
-      repeat(readers, () -> reading, new Keyholder(desk, tokenWord(desk.name()))::next);
+    for (Caller caller : floor.institutions()) {
+      repeat(readers, () -> reading, new Keyholder(caller, tokenWord(caller.name()))::next);
     }
     witnesses.forEach(each -> repeat(traders, () -> Instant.now().isBefore(end), each::next));
     for (Instant due = start; due.isBefore(end); ) {
@@ -86,9 +87,9 @@ public final class Exercise implements AutoCloseable {
 
   /** Whether each replica gives a fresh answer, which takes a leader that it has caught up with. */
   public boolean everyReplicaAnswers(LedgerName ledger) throws InterruptedException {
-    Desk desk = floor.desk(ledger);
-    for (int replica : desk.replicas()) {
-      if (desk.list(replica, desk.newestEvent(), 1).page() == null) {
+    Caller caller = floor.caller(ledger);
+    for (int replica : caller.replicas()) {
+      if (caller.list(replica, caller.newestEvent(), 1).page() == null) {
         return false;
       }
     }
@@ -105,7 +106,7 @@ public final class Exercise implements AutoCloseable {
 
   /** The word that is in all of a ledger's account names and references. */
   public String marker(LedgerName ledger) {
-    return floor.desk(ledger).accounts().marker();
+    return floor.caller(ledger).accounts().marker();
   }
 
   /** The word that is in every token that a ledger has issued. */

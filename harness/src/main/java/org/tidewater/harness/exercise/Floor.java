@@ -16,7 +16,7 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 
 /** Every ledger's desk, and the assets that they deal in. */
-record Floor(Topology topology, Map<LedgerName, Desk> desks) {
+record Floor(Topology topology, Map<LedgerName, Caller> callers) {
   static final List<Asset> SECURITIES =
       IntStream.rangeClosed(1, 3).mapToObj(Instruments::isin).toList();
   static final Asset CASH = Instruments.CURRENCY;
@@ -33,31 +33,31 @@ record Floor(Topology topology, Map<LedgerName, Desk> desks) {
     return Instant.ofEpochMilli(System.currentTimeMillis() + millis);
   }
 
-  Desk desk(LedgerName ledger) {
-    return requireNonNull(desks.get(ledger));
+  Caller caller(LedgerName ledger) {
+    return requireNonNull(callers.get(ledger));
   }
 
-  List<Desk> institutions() {
-    return topology.names(LedgerKind.INSTITUTION).stream().map(this::desk).toList();
+  List<Caller> institutions() {
+    return topology.names(LedgerKind.INSTITUTION).stream().map(this::caller).toList();
   }
 
   /** The ledgers that can hold an asset, its root among them. */
-  List<Desk> holders(Asset asset) {
+  List<Caller> holders(Asset asset) {
     return topology.members().stream()
         .filter(member -> member.kind().isIn(asset.tree()))
-        .map(member -> desk(member.name()))
+        .map(member -> caller(member.name()))
         .toList();
   }
 
-  Desk root(Asset asset) {
-    return desk(topology.root(asset.tree()));
+  Caller root(Asset asset) {
+    return caller(topology.root(asset.tree()));
   }
 
   /** A deal in which {@code legs} says how each of the two desks splits each asset. */
   Deal deal(
-      Desk seller,
-      Desk buyer,
-      Function<Desk, Map<Asset, Map<String, Long>>> legs,
+      Caller seller,
+      Caller buyer,
+      Function<Caller, Map<Asset, Map<String, Long>>> legs,
       Instant deadline) {
     return new Deal(
         Deal.Side.of(seller, buyer, topology, legs.apply(seller)),

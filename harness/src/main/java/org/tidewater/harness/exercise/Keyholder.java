@@ -12,28 +12,29 @@ final class Keyholder {
   private static final long PATIENCE_MILLIS = 20_000;
   private static final long MEAN_PAUSE_MILLIS = 1_500;
 
-  private final Desk desk;
+  private final Caller caller;
   private final String tokenWord;
   private int issued;
 
   /** Every token holds {@code tokenWord}, so that one search finds any of them. */
-  Keyholder(Desk desk, String tokenWord) {
-    this.desk = desk;
+  Keyholder(Caller caller, String tokenWord) {
+    this.caller = caller;
     this.tokenWord = tokenWord;
   }
 
   void next(SplittableRandom random) throws IOException, InterruptedException {
     int number = ++issued;
     Instant end = Floor.inMillis(PATIENCE_MILLIS);
-    String top = desk.accounts().groups().get(1);
-    if (Clerk.insist(end, () -> desk.issue(desk.anywhere(random), name(number), top, token(number)))
+    String top = caller.accounts().groups().get(1);
+    if (Clerk.insist(
+                end, () -> caller.issue(caller.anywhere(random), name(number), top, token(number)))
             .call()
             .error()
         != null) {
       return;
     }
     tryEverywhere(number, random);
-    Clerk.insist(end, () -> desk.revoke(desk.anywhere(random), name(number)));
+    Clerk.insist(end, () -> caller.revoke(caller.anywhere(random), name(number)));
     tryEverywhere(number, random);
     Thread.sleep(random.nextLong(2 * MEAN_PAUSE_MILLIS));
     // An old one, which may since have been through snapshots, failovers and lost disks.
@@ -44,12 +45,12 @@ final class Keyholder {
       throws IOException, InterruptedException {
     boolean inside = random.nextInt(4) > 0;
     boolean write = random.nextBoolean();
-    String account = inside ? desk.accounts().ample().getFirst() : desk.accounts().thin();
+    String account = inside ? caller.accounts().ample().getFirst() : caller.accounts().thin();
     Crew.forEach(
-        desk.replicas(),
+        caller.replicas(),
         replica ->
             () ->
-                desk.present(
+                caller.present(
                     replica,
                     name(number),
                     token(number),
@@ -64,7 +65,7 @@ final class Keyholder {
   }
 
   private String name(int number) {
-    return desk.accounts().marker() + "-key-" + number;
+    return caller.accounts().marker() + "-key-" + number;
   }
 
   private String token(int number) {

@@ -24,7 +24,7 @@ record Opening(Floor floor, List<Asset> witnessAssets) {
 
   void run(SplittableRandom random) throws IOException, InterruptedException {
     Instant end = Floor.inMillis(TIME_ALLOWED_MILLIS);
-    Crew.forEach(floor.desks().values(), desk -> () -> open(desk, end));
+    Crew.forEach(floor.callers().values(), caller -> () -> open(caller, end));
     try (Crew crew = new Crew()) {
       for (Asset asset : Stream.concat(Floor.ASSETS.stream(), witnessAssets.stream()).toList()) {
         SplittableRandom own = random.split();
@@ -34,24 +34,24 @@ record Opening(Floor floor, List<Asset> witnessAssets) {
     }
   }
 
-  private static void open(Desk desk, Instant end) throws IOException, InterruptedException {
-    for (String account : desk.accounts().leaves()) {
-      ApiError error = Clerk.insist(end, () -> desk.open(account)).call().error();
+  private static void open(Caller caller, Instant end) throws IOException, InterruptedException {
+    for (String account : caller.accounts().leaves()) {
+      ApiError error = Clerk.insist(end, () -> caller.open(account)).call().error();
       if (error != null) {
-        throw new IOException("cannot open an account at " + desk.name() + ": " + error);
+        throw new IOException("cannot open an account at " + caller.name() + ": " + error);
       }
     }
   }
 
   private void fund(Asset asset, Instant end, SplittableRandom random)
       throws IOException, InterruptedException {
-    Desk root = floor.root(asset);
+    Caller root = floor.root(asset);
     for (String account : root.accounts().ample()) {
       SupplyRequest issue = SupplyRequest.of(root.newReference(), account, asset, 1_000 * AMPLE);
       Clerk.submit(root, new Order.Issue(issue), end, random);
     }
     List<Deal> transfers = new ArrayList<>();
-    for (Desk holder :
+    for (Caller holder :
         witnessAssets.contains(asset) ? floor.institutions() : floor.holders(asset)) {
       if (!holder.equals(root)) {
         Map<String, Long> shares = shares(holder.accounts(), asset);
@@ -59,7 +59,7 @@ record Opening(Floor floor, List<Asset> witnessAssets) {
         Map<String, Long> source = Map.of(root.accounts().ample().getFirst(), total);
         transfers.add(
             floor.deal(
-                root, holder, desk -> Map.of(asset, desk.equals(root) ? source : shares), end));
+                root, holder, caller -> Map.of(asset, caller.equals(root) ? source : shares), end));
         Clerk.instruct(transfers.getLast(), random);
       }
     }
@@ -70,7 +70,7 @@ record Opening(Floor floor, List<Asset> witnessAssets) {
           buyer.outcome().copy().completeOnTimeout(null, leftMillis, TimeUnit.MILLISECONDS).join();
       if (outcome == null || outcome.status() != InstructionStatus.SETTLED) {
         throw new IOException(
-            "funding " + buyer.desk().name() + " with " + asset + " did not settle");
+            "funding " + buyer.caller().name() + " with " + asset + " did not settle");
       }
     }
   }

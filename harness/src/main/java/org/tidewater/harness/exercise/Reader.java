@@ -5,16 +5,16 @@ import org.tidewater.api.client.BalanceRequest;
 import org.tidewater.protocol.value.Asset;
 
 /** Keeps asking one replica all that a client can ask, whatever is being done to it. */
-record Reader(Floor floor, Desk desk, int replica) {
+record Reader(Floor floor, Caller caller, int replica) {
   private static final long MEAN_PAUSE_MILLIS = 300;
 
   void next(SplittableRandom random) throws InterruptedException {
     switch (random.nextInt(10)) {
-      case 0, 1 -> desk.query(replica, desk.recentReference(random), false);
-      case 2 -> desk.list(replica, Math.max(0, desk.newestEvent() - random.nextInt(10)), 20);
-      case 3 -> desk.survey(replica, true);
-      case 4, 5 -> desk.read(replica, BalanceRequest.TOTALS.withLevels(1).asItStands());
-      default -> desk.read(replica, request(random));
+      case 0, 1 -> caller.query(replica, caller.recentReference(random), false);
+      case 2 -> caller.list(replica, Math.max(0, caller.newestEvent() - random.nextInt(10)), 20);
+      case 3 -> caller.survey(replica, true);
+      case 4, 5 -> caller.read(replica, BalanceRequest.TOTALS.withLevels(1).asItStands());
+      default -> caller.read(replica, request(random));
     }
     Thread.sleep(random.nextLong(2 * MEAN_PAUSE_MILLIS));
   }
@@ -23,13 +23,13 @@ record Reader(Floor floor, Desk desk, int replica) {
     BalanceRequest request = BalanceRequest.TOTALS.withLevels(random.nextInt(6));
     Asset asset =
         Floor.pick(
-            Floor.ASSETS.stream().filter(each -> floor.holders(each).contains(desk)).toList(),
+            Floor.ASSETS.stream().filter(each -> floor.holders(each).contains(caller)).toList(),
             random);
     return switch (random.nextInt(5)) {
       case 0 -> request.withAsset(asset.code());
       case 1 -> request.withTree(asset.tree());
-      case 2 -> request.withAccount(Floor.pick(desk.accounts().groups(), random));
-      case 3 -> request.withLevels(0).withAccount(Floor.pick(desk.accounts().leaves(), random));
+      case 2 -> request.withAccount(Floor.pick(caller.accounts().groups(), random));
+      case 3 -> request.withLevels(0).withAccount(Floor.pick(caller.accounts().leaves(), random));
       default -> request;
     };
   }

@@ -53,19 +53,20 @@ final class Trading {
     }
   }
 
-  private Deal draw(List<Desk> desks, List<Asset> assets, SplittableRandom random) {
-    Desk seller = Floor.pick(desks, random);
+  private Deal draw(List<Caller> callers, List<Asset> assets, SplittableRandom random) {
+    Caller seller = Floor.pick(callers, random);
     // Only an institution can deal with itself.
     boolean alone = floor.institutions().contains(seller) && random.nextInt(3) == 0;
-    Desk buyer =
-        Floor.pick(desks.stream().filter(desk -> alone || !desk.equals(seller)).toList(), random);
+    Caller buyer =
+        Floor.pick(
+            callers.stream().filter(caller -> alone || !caller.equals(seller)).toList(), random);
     Map<Asset, Long> sizes = new TreeMap<>();
     assets.forEach(asset -> sizes.put(asset, random.nextLong(10, Floor.LARGEST)));
     // A few deadlines are too near, or only just far enough.
     long millis =
         random.nextInt(20) == 0 ? random.nextLong(5_000, 9_000) : random.nextLong(10_500, 19_000);
     Deal deal =
-        floor.deal(seller, buyer, desk -> split(desk, sizes, random), Floor.inMillis(millis));
+        floor.deal(seller, buyer, caller -> split(caller, sizes, random), Floor.inMillis(millis));
     return switch (millis < 10_500 ? -1 : random.nextInt(12)) {
       case 0 -> deal.deferred(random.nextBoolean(), Floor.inMillis(random.nextLong(3_000)), false);
       case 1 -> deal.deferred(random.nextBoolean(), null, true);
@@ -74,21 +75,21 @@ final class Trading {
   }
 
   private static Map<Asset, Map<String, Long>> split(
-      Desk desk, Map<Asset, Long> sizes, SplittableRandom random) {
+      Caller caller, Map<Asset, Long> sizes, SplittableRandom random) {
     Map<Asset, Map<String, Long>> legs = new TreeMap<>();
     int parts = random.nextInt(8) == 0 ? 4 : 1;
     sizes.forEach((asset, units) -> {
       Map<String, Long> shares = new TreeMap<>();
       for (int part = 0; part < parts; part++) {
-        shares.merge(account(desk, random), (units + part) / parts, Long::sum);
+        shares.merge(account(caller, random), (units + part) / parts, Long::sum);
       }
       legs.put(asset, shares);
     });
     return legs;
   }
 
-  private static String account(Desk desk, SplittableRandom random) {
-    Accounts accounts = desk.accounts();
+  private static String account(Caller caller, SplittableRandom random) {
+    Accounts accounts = caller.accounts();
     return random.nextInt(8) == 0 ? accounts.thin() : Floor.pick(accounts.ample(), random);
   }
 
@@ -125,10 +126,10 @@ final class Trading {
   /** Always at a named replica, so that the history shows every copy that was sent. */
   private static void control(Deal deal, Deal.Side side, Change change, SplittableRandom random)
       throws InterruptedException {
-    Desk desk = side.desk();
+    Caller caller = side.caller();
     Clerk.insist(
         deal.deadline(),
-        () -> desk.control(Floor.pick(desk.replicas(), random), side.reference(), change));
+        () -> caller.control(Floor.pick(caller.replicas(), random), side.reference(), change));
   }
 
   /** Cancels, holds, resends or contradicts an acknowledged order: mid-flight, or seconds later. */
@@ -146,21 +147,21 @@ final class Trading {
       return;
     }
     Thread.sleep(random.nextLong(random.nextInt(3) == 0 ? 10_000 : 30));
-    Desk desk = side.desk();
+    Caller caller = side.caller();
     Clerk.insist(
         deal.deadline(),
         () ->
             switch (kind) {
-              case 0, 1 -> desk.query(desk.anywhere(random), side.reference(), true);
-              case 2 -> desk.submit(desk.anywhere(random), deal.order(side, ticket, 1));
-              default -> desk.submit(desk.anywhere(random), deal.order(side, ticket, 0));
+              case 0, 1 -> caller.query(caller.anywhere(random), side.reference(), true);
+              case 2 -> caller.submit(caller.anywhere(random), deal.order(side, ticket, 1));
+              default -> caller.submit(caller.anywhere(random), deal.order(side, ticket, 0));
             });
   }
 
   private void noteIfInternal(Deal.Side side, String ticket) {
     Integer stepsUp = side.internal();
     if (stepsUp != null) {
-      LedgerName decider = floor.topology().route(side.desk().name(), Tree.CASH).get(stepsUp);
+      LedgerName decider = floor.topology().route(side.caller().name(), Tree.CASH).get(stepsUp);
       internalHashes
           .computeIfAbsent(decider, _ -> new ConcurrentLinkedQueue<>())
           .add(Ticket.parse(ticket).hash());
@@ -168,18 +169,19 @@ final class Trading {
   }
 
   private void move(Asset asset, SplittableRandom random) throws IOException, InterruptedException {
-    Desk desk = Floor.pick(floor.holders(asset), random);
-    String from = account(desk, random);
+    Caller caller = Floor.pick(floor.holders(asset), random);
+    String from = account(caller, random);
     String to =
-        Floor.pick(desk.accounts().ample().stream().filter(a -> !a.equals(from)).toList(), random);
+        Floor.pick(
+            caller.accounts().ample().stream().filter(a -> !a.equals(from)).toList(), random);
     MoveRequest move =
-        MoveRequest.of(desk.newReference(), from, to, asset, random.nextLong(1, Floor.LARGEST));
-    Clerk.submit(desk, new Order.Move(move), Floor.inMillis(PATIENCE_MILLIS), random);
+        MoveRequest.of(caller.newReference(), from, to, asset, random.nextLong(1, Floor.LARGEST));
+    Clerk.submit(caller, new Order.Move(move), Floor.inMillis(PATIENCE_MILLIS), random);
   }
 
   private void changeSupply(Asset asset, SplittableRandom random)
       throws IOException, InterruptedException {
-    Desk root = floor.root(asset);
+    Caller root = floor.root(asset);
     SupplyRequest request =
         SupplyRequest.of(
             root.newReference(), account(root, random), asset, random.nextLong(1, Floor.LARGEST));

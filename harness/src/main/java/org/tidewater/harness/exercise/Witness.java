@@ -64,18 +64,18 @@ record Witness(Floor floor, Asset security, Asset currency) {
   }
 
   private Deal draw(SplittableRandom random) {
-    List<Desk> desks = new ArrayList<>(floor.institutions());
-    Collections.shuffle(desks, random);
+    List<Caller> callers = new ArrayList<>(floor.institutions());
+    Collections.shuffle(callers, random);
     List<Asset> assets = random.nextInt(4) == 0 ? List.of(Floor.pick(assets(), random)) : assets();
     long units = random.nextLong(1, Floor.LARGEST);
     return floor.deal(
-        desks.get(0),
-        desks.get(1),
-        desk ->
+        callers.get(0),
+        callers.get(1),
+        caller ->
             assets.stream()
                 .collect(
                     Collectors.toMap(
-                        asset -> asset, _ -> Map.of(desk.accounts().witness(), units))),
+                        asset -> asset, _ -> Map.of(caller.accounts().witness(), units))),
         Floor.inMillis(DEADLINE_MILLIS));
   }
 
@@ -85,12 +85,12 @@ record Witness(Floor floor, Asset security, Asset currency) {
       for (Asset asset : deal.seller().legs().keySet()) {
         BalanceRequest request = History.WHOLE_LEDGER.withAsset(asset.code());
         Stream.of(deal.seller(), deal.buyer())
-            .flatMap(side -> floor.topology().route(side.desk().name(), asset.tree()).stream())
+            .flatMap(side -> floor.topology().route(side.caller().name(), asset.tree()).stream())
             .distinct()
-            .map(floor::desk)
-            .forEach(desk -> {
-              int replica = Floor.pick(desk.replicas(), random);
-              readers.start(() -> desk.read(replica, request));
+            .map(floor::caller)
+            .forEach(caller -> {
+              int replica = Floor.pick(caller.replicas(), random);
+              readers.start(() -> caller.read(replica, request));
             });
       }
       readers.finish();

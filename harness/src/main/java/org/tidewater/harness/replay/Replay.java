@@ -57,8 +57,8 @@ public final class Replay {
   private final Schedule schedule;
   private final Answers answers;
   private final Clients.Job job;
-  private final Map<LedgerName, Desk> desks = new HashMap<>();
-  private final Set<Desk> stirred = new LinkedHashSet<>();
+  private final Map<LedgerName, Tray> trays = new HashMap<>();
+  private final Set<Tray> stirred = new LinkedHashSet<>();
   private final Queue<Resend> resends = new ArrayDeque<>();
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
   private final @Nullable String[] tickets;
@@ -86,10 +86,10 @@ public final class Replay {
             .max()
             .orElse(0);
     for (Trade trade : trades) {
-      desks.computeIfAbsent(trade.seller().ledger(), Desk::new);
-      desks.computeIfAbsent(trade.buyer().ledger(), Desk::new);
+      trays.computeIfAbsent(trade.seller().ledger(), Tray::new);
+      trays.computeIfAbsent(trade.buyer().ledger(), Tray::new);
     }
-    clients.follow(desks.keySet());
+    clients.follow(trays.keySet());
     job = clients.startJob(this::onOutcome);
   }
 
@@ -162,13 +162,13 @@ public final class Replay {
         releaseBuyer(Party.tradeOf(instruction));
       }
     }
-    for (Desk desk : stirred) {
-      desk.review(nowMillis, seller -> giveUp(Party.tradeOf(seller), nowMillis));
-      while (desk.canSend()) {
-        send(desk, desk.takeBatch());
+    for (Tray tray : stirred) {
+      tray.review(nowMillis, seller -> giveUp(Party.tradeOf(seller), nowMillis));
+      while (tray.canSend()) {
+        send(tray, tray.takeBatch());
       }
     }
-    stirred.removeIf(desk -> !desk.hasPutOff());
+    stirred.removeIf(tray -> !tray.hasPutOff());
   }
 
   private void giveUp(int trade, long nowMillis) {
@@ -192,20 +192,20 @@ public final class Replay {
 
   private void enqueue(int instruction) {
     Trade trade = trades.get(Party.tradeOf(instruction));
-    Desk desk = requireNonNull(desks.get(Party.of(instruction).account(trade).ledger()));
-    desk.add(instruction);
-    stirred.add(desk);
+    Tray tray = requireNonNull(trays.get(Party.of(instruction).account(trade).ledger()));
+    tray.add(instruction);
+    stirred.add(tray);
   }
 
-  private void send(Desk desk, int[] batch) {
+  private void send(Tray tray, int[] batch) {
     List<InstructionRequest> requests = Arrays.stream(batch).mapToObj(this::request).toList();
     var _ =
         clients
-            .of(desk.ledger)
+            .of(tray.ledger)
             .offer(requests)
             .whenComplete((results, failure) -> {
               long atMillis = now();
-              mailbox.add(() -> onReply(desk, batch, results, failure, atMillis));
+              mailbox.add(() -> onReply(tray, batch, results, failure, atMillis));
             });
   }
 
@@ -230,29 +230,29 @@ public final class Replay {
   }
 
   private void onReply(
-      Desk desk,
+      Tray tray,
       int[] batch,
       @Nullable List<ItemResult<Receipt>> results,
       @Nullable Throwable failure,
       long atMillis) {
-    desk.answered();
-    stirred.add(desk);
+    tray.answered();
+    stirred.add(tray);
     if (results != null) {
       for (int index = 0; index < batch.length; index++) {
-        onResult(desk, batch[index], results.get(index), atMillis);
+        onResult(tray, batch[index], results.get(index), atMillis);
       }
       return;
     }
     ApiError error = ApiException.errorOf(requireNonNull(failure));
     if (error == null || !error.retry()) {
-      throw new IllegalStateException(desk.ledger + " refused a batch: " + failure.getMessage());
+      throw new IllegalStateException(tray.ledger + " refused a batch: " + failure.getMessage());
     }
     for (int instruction : batch) {
       resends.add(new Resend(instruction, atMillis + RESEND_MILLIS));
     }
   }
 
-  private void onResult(Desk desk, int instruction, ItemResult<Receipt> result, long atMillis) {
+  private void onResult(Tray tray, int instruction, ItemResult<Receipt> result, long atMillis) {
     int trade = Party.tradeOf(instruction);
     Party party = Party.of(instruction);
     ApiError error = result.error();
@@ -261,7 +261,7 @@ public final class Replay {
       tickets[trade] = party == Party.SELLER ? result.orThrow().ticket() : null;
     } else if (error.code() == ErrorCode.OVERLOADED && party == Party.SELLER) {
       answers.countPutOff();
-      desk.putOff(instruction, trades.get(trade).deadlineMillis() - LAST_CALL_MILLIS, atMillis);
+      tray.putOff(instruction, trades.get(trade).deadlineMillis() - LAST_CALL_MILLIS, atMillis);
     } else if (error.retry()) {
       resends.add(new Resend(instruction, atMillis + RESEND_MILLIS));
     } else {

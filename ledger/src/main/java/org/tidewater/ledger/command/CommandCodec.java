@@ -23,8 +23,8 @@ public final class CommandCodec {
         OrderCodec.write(instruct.order(), out);
         out.writeNullable(instruct.secret(), Secret::write);
       }
-      case Control control -> DeskCodec.write(control, out.writeByte(3));
-      case Access access -> DeskCodec.write(access, out.writeByte(ACCESS));
+      case Control control -> ControlCodec.write(control, out.writeByte(3));
+      case Access access -> AccessCodec.write(access, out.writeByte(ACCESS));
       case Command.ClearAlarms clear -> clear.revision().write(out.writeByte(4));
       case Command.Deliver deliver -> {
         deliver.from().write(out.writeByte(5));
@@ -55,7 +55,7 @@ public final class CommandCodec {
   /** What a signature covers. It cannot be another, so no bytes make the decoder recurse deeply. */
   static Command readUnsigned(ByteReader in) {
     int tag = in.readByte();
-    return tag == ACCESS ? DeskCodec.readUnsignedAccess(in.readByte(), in) : decode(tag, in);
+    return tag == ACCESS ? AccessCodec.readUnsigned(in.readByte(), in) : decode(tag, in);
   }
 
   private static Command decode(int tag, ByteReader in) {
@@ -67,8 +67,8 @@ public final class CommandCodec {
               Reference.read(in),
               OrderCodec.read(in),
               in.readNullable(Secret::read));
-      case 3 -> DeskCodec.readControl(in);
-      case ACCESS -> DeskCodec.readAccess(in);
+      case 3 -> ControlCodec.read(in);
+      case ACCESS -> AccessCodec.read(in);
       case 4 -> new Command.ClearAlarms(Revision.read(in));
       case 5 ->
           new Command.Deliver(

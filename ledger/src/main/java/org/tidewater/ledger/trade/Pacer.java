@@ -13,7 +13,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  *
  * <p>Each READY earns a quarter of a new sale if it is crowded, and one and an eighth if not, so
  * the root's queue stays short but not empty. A heavy seller earns less as its own sales spend
- * longer {@link Queueing}, which keeps the links short too. Buyers are never held: their sellers
+ * longer {@link Queueing}, which keeps the links short too. Buyers are never paced: their sellers
  * are already waiting.
  */
 final class Pacer {
@@ -52,7 +52,7 @@ final class Pacer {
     long nowMillis = context.nowMillis();
     boolean crowded = saysCrowded || surge.isOn();
     long queuedMillis = surge.isHeavy() ? queueing.millis() : 0;
-    boolean paced = holds(order, nowMillis);
+    boolean paced = paces(order, nowMillis);
     if (paced) {
       add(crowded ? CROWDED_READY : earnedAfter(queuedMillis));
     } else {
@@ -97,11 +97,11 @@ final class Pacer {
   }
 
   boolean admits(Order.Settle order) {
-    return !holds(order, context.nowMillis()) || hasRoom(order, 0, context.nowMillis());
+    return !paces(order, context.nowMillis()) || hasRoom(order, 0, context.nowMillis());
   }
 
   void started(Order.Settle order) {
-    if (holds(order, context.nowMillis())) {
+    if (paces(order, context.nowMillis())) {
       add(-SALE);
     }
   }
@@ -115,7 +115,7 @@ final class Pacer {
   }
 
   /** Whether this order must keep to the pace. */
-  boolean holds(Order.Settle order, long nowMillis) {
+  boolean paces(Order.Settle order, long nowMillis) {
     return nowMillis < pacedUntilMillis && isNetworkSale(order);
   }
 

@@ -33,7 +33,7 @@ import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
 
 /** Takes clients' requests. A reference is carried out once, however often it is sent. */
-public final class Desk {
+public final class Reception {
   private final Context context;
   private final Book book;
   private final Parties parties;
@@ -44,7 +44,7 @@ public final class Desk {
   private final Restrictions restrictions;
   private final Roster roster;
 
-  public Desk(
+  public Reception(
       Context context,
       Restrictions restrictions,
       Book book,
@@ -110,7 +110,7 @@ public final class Desk {
     for (int place = 0; place < requests.size(); place++) {
       if (Access.unsigned(requests.get(place)) instanceof Command.Instruct request
           && request.order() instanceof Order.Settle order
-          && parties.pacer().holds(order, nowMillis)) {
+          && parties.pacer().paces(order, nowMillis)) {
         if (parties.pacer().hasRoom(order, taken, nowMillis)) {
           taken++;
         } else if (lookUp(request.client(), request.reference()) == null) {

@@ -15,7 +15,7 @@ import org.tidewater.protocol.value.LedgerName;
  * first. Sellers that get a 429 wait as long as it asks, and return in batches that start small,
  * those with the most time left first.
  */
-final class Desk {
+final class Tray {
   /** What falls due behind these joins the next batch, so batches grow as a ledger slows. */
   private static final int BATCHES_IN_FLIGHT = 2;
 
@@ -35,7 +35,7 @@ final class Desk {
   private int nextReturn;
   private long restUntilMillis;
 
-  Desk(LedgerName ledger) {
+  Tray(LedgerName ledger) {
     this.ledger = ledger;
   }
 

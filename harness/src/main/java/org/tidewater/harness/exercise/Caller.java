@@ -46,7 +46,7 @@ import org.tidewater.harness.history.Recorder;
 import org.tidewater.protocol.value.LedgerName;
 
 /** One ledger's client. Each call blocks, goes where it is told, and is recorded. */
-final class Desk {
+final class Caller {
   private static final Duration ONE_TRY = Duration.ofSeconds(4);
   private static final Duration MANY_TRIES = Duration.ofSeconds(8);
 
@@ -66,7 +66,7 @@ final class Desk {
   private final AtomicLong references = new AtomicLong();
   private final AtomicLong newestEvent = new AtomicLong();
 
-  Desk(ClientProfile profile, Accounts accounts, Connector connector, Recorder recorder) {
+  Caller(ClientProfile profile, Accounts accounts, Connector connector, Recorder recorder) {
     this.name = new LedgerName(profile.ledger());
     this.accounts = accounts;
     this.recorder = recorder;

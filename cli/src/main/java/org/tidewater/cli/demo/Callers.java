@@ -9,13 +9,13 @@ import org.tidewater.cli.rig.LocalNetwork;
 import org.tidewater.protocol.value.LedgerName;
 
 /** A client for each party, with that party's own credential. */
-final class Desks {
+final class Callers {
 
   private final LocalNetwork network;
   private final Connector connector;
   private final Map<LedgerName, LedgerClient> clients = new HashMap<>();
 
-  Desks(LocalNetwork network, Connector connector) {
+  Callers(LocalNetwork network, Connector connector) {
     this.network = network;
     this.connector = connector;
   }

@@ -1,0 +1,43 @@
+package org.tidewater.ledger.command;
+
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
+
+/** Encodes an {@link Access} request, after {@link CommandCodec}'s tag. */
+final class AccessCodec {
+  private AccessCodec() {}
+
+  static void write(Access access, ByteWriter out) {
+    switch (access) {
+      case Access.Issue issue -> issue.grant().write(out.writeByte(1));
+      case Access.Revoke revoke -> out.writeByte(2).writeString(revoke.name().value());
+      case Access.Signed signed ->
+          CommandCodec.write(
+              signed.request(), out.writeByte(3).writeString(signed.signer().value()));
+    }
+  }
+
+  static Access read(ByteReader in) {
+    int tag = in.readByte();
+    return tag == 3
+        ? new Access.Signed(CredentialName.read(in), readRequest(in))
+        : readUnsigned(tag, in);
+  }
+
+  static Access readUnsigned(int tag, ByteReader in) {
+    return switch (tag) {
+      case 1 -> new Access.Issue(Grant.read(in));
+      case 2 -> new Access.Revoke(CredentialName.read(in));
+
+      default -> throw new MalformedException("no such request about credentials");
+    };
+  }
+
+  private static Command.Request readRequest(ByteReader in) {
+    if (CommandCodec.readUnsigned(in) instanceof Command.Request request) {
+      return request;
+    }
+    throw new MalformedException("only a request is signed");
+  }
+}
