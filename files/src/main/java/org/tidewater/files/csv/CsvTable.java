@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +119,22 @@ public record CsvTable(List<String> required, List<String> optional) {
       throw problem(
           source, best.line(), "the header repeats " + String.join(", ", best.repeated()));
     }
+    refuseLookAlikes(source, best);
     return best;
+  }
+
+  /** Skipping such a column would silently drop a hold, or pay from another account. */
+  private void refuseLookAlikes(String source, CsvHeader header) {
+    for (String column : optional) {
+      Optional<String> title = header.lookAlikeOf(column);
+      if (title.isPresent()) {
+        throw problem(
+            source,
+            header.line(),
+            "the column %s may mean %s; call it that, or if it is your own, add an empty column %2$s"
+                .formatted(Problems.quote(title.get()), column));
+      }
+    }
   }
 
   /** The earliest row that names the most columns. */

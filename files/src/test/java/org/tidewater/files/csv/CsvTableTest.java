@@ -10,12 +10,16 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.files.FileException;
 import org.tidewater.files.Problems;
 
 class CsvTableTest {
-  private static final CsvTable TABLE = CsvTable.of("desk_name", "amount");
+  private static final CsvTable TABLE =
+      new CsvTable(
+          List.of("desk_name", "amount"),
+          List.of("cash_account", "settlement_date", "hold", "ticket", "internal"));
 
   @ParameterizedTest
   @ValueSource(
@@ -45,6 +49,40 @@ class CsvTableTest {
     assertThatThrownBy(() -> read("desk_name\na\n")).hasMessageContaining("lacks amount");
     assertThatThrownBy(() -> read("desk_name,amount,Amount\n"))
         .hasMessageContaining("repeats amount");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "cash_acount, cash_account",
+    "cash_accoumt, cash_account",
+    "Cash Acct., cash_account",
+    "Cash Accounts, cash_account",
+    "Cash Account No, cash_account",
+    "Settle Date, settlement_date",
+    "Intended Settlement Date, settlement_date",
+    "On Hold, hold",
+    "hold?, hold",
+    "hodl, hold"
+  })
+  void refusesToSkipAColumnThatMayBeAnOptionalOneMisspelt(String title, String meant) {
+    assertThatThrownBy(() -> read("desk_name,amount," + title + "\na,1,x\n"))
+        .hasMessageContaining("row 1: the column '" + title + "' may mean " + meant);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ticker",
+        "holder",
+        "threshold",
+        "Internal ID",
+        "cash",
+        "Cash Amount",
+        "Trade Date",
+        "On Hold,hold"
+      })
+  void skipsAColumnOfTheUsersOwn(String titles) throws IOException {
+    assertThat(read("desk_name,amount," + titles + "\na,1,x\n")).containsExactly("a=1");
   }
 
   @Test
