@@ -4,8 +4,10 @@ import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.tidewater.files.csv.CsvRow;
 import org.tidewater.files.csv.CsvTable;
 import org.tidewater.server.config.Address;
@@ -23,7 +25,8 @@ public record Machine(String name, int cores, long memoryMib, String site) {
 
   /** Checks what a user gave. */
   public static Machine of(String name, int cores, int memoryGb, String site) {
-    return new Machine(checkName(name), checkSize(cores), 1_024L * checkSize(memoryGb), site);
+    return new Machine(
+        checkName(name), checkSize(cores), 1_024L * checkSize(memoryGb), plain(site));
   }
 
   public static Machine thisOne() {
@@ -50,6 +53,15 @@ public record Machine(String name, int cores, long memoryMib, String site) {
   private static int size(CsvRow row, String column) {
     long number = row.wholeNumber(column);
     return row.parse(column, _ -> checkSize(number));
+  }
+
+  /** Two spellings of one site would pass for two, and could be given a majority of replicas. */
+  private static String plain(String site) {
+    return Normalizer.normalize(site, Normalizer.Form.NFKC)
+        .toLowerCase(Locale.ROOT)
+        .replaceAll("[^\\p{L}\\p{M}\\p{N}]+", " ")
+        .strip()
+        .replace(' ', '-');
   }
 
   private static String checkName(String name) {

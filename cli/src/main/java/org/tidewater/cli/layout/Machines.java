@@ -10,6 +10,7 @@ import static java.util.stream.Collectors.toList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import org.tidewater.harness.topology.Topology;
@@ -42,10 +43,16 @@ public final class Machines {
 
   /** Each machine's ports will count up from {@code firstPort}. */
   public Machines(Packing packing, Traffic traffic, List<Machine> machines, int firstPort) {
-    long names = machines.stream().map(Machine::name).distinct().count();
+    long names =
+        machines.stream().map(each -> each.name().toLowerCase(Locale.ROOT)).distinct().count();
     if (names != machines.size() || names < packing.replicas()) {
       throw new IllegalArgumentException(
           "list at least " + packing.replicas() + " hosts, one for each replica, and none twice");
+    }
+    List<Machine> nowhere = machines.stream().filter(each -> each.site().isEmpty()).toList();
+    if (!nowhere.isEmpty() && nowhere.size() < machines.size()) {
+      throw new IllegalArgumentException(
+          nowhere.getFirst().name() + " has no site; give one for every host, or for none");
     }
     this.packing = packing;
     this.traffic = traffic;

@@ -26,12 +26,12 @@ import org.tidewater.server.config.OperatorConfig;
 
 /** Cuts each process's configuration out of the whole plan, leaving in only its neighbours. */
 final class NodeConfigs {
-  record Site(ProcessPlan process, LoopPlan loop) {}
+  record Seat(ProcessPlan process, LoopPlan loop) {}
 
   private final Topology topology;
   private final Settings settings;
   private final @Nullable String listenHost;
-  private final Map<LedgerName, List<Site>> sites = new HashMap<>();
+  private final Map<LedgerName, List<Seat>> seats = new HashMap<>();
 
   NodeConfigs(Topology topology, Plan plan, Settings settings, @Nullable String listenHost) {
     this.topology = topology;
@@ -40,15 +40,15 @@ final class NodeConfigs {
     for (ProcessPlan process : plan.processes()) {
       for (LoopPlan loop : process.loops()) {
         for (LedgerName ledger : loop.ledgers()) {
-          sites.computeIfAbsent(ledger, _ -> new ArrayList<>()).add(new Site(process, loop));
+          seats.computeIfAbsent(ledger, _ -> new ArrayList<>()).add(new Seat(process, loop));
         }
       }
     }
   }
 
   /** In the order of the ledger's replicas. */
-  List<Site> sites(LedgerName ledger) {
-    return Objects.requireNonNull(sites.get(ledger));
+  List<Seat> seats(LedgerName ledger) {
+    return Objects.requireNonNull(seats.get(ledger));
   }
 
   NodeConfig of(ProcessPlan process) throws IOException {
@@ -70,13 +70,13 @@ final class NodeConfigs {
       throws IOException {
     Map<String, Map<HostId, Address>> hosts = new TreeMap<>();
     for (LedgerName ledger : known) {
-      for (Site site : sites(ledger)) {
+      for (Seat seat : seats(ledger)) {
         Map<HostId, Address> addresses =
-            hosts.computeIfAbsent(site.process().operator(), _ -> new LinkedHashMap<>());
-        if (!addresses.containsKey(site.loop().host())) {
+            hosts.computeIfAbsent(seat.process().operator(), _ -> new LinkedHashMap<>());
+        if (!addresses.containsKey(seat.loop().host())) {
           Routing routing =
-              site.process().name().equals(from.name()) ? Routing.DIRECT : settings.routing();
-          addresses.put(site.loop().host(), routing.dial(from, site.process(), site.loop()));
+              seat.process().name().equals(from.name()) ? Routing.DIRECT : settings.routing();
+          addresses.put(seat.loop().host(), routing.dial(from, seat.process(), seat.loop()));
         }
       }
     }
@@ -117,6 +117,6 @@ final class NodeConfigs {
   }
 
   private List<HostId> hosts(LedgerName ledger) {
-    return sites(ledger).stream().map(site -> site.loop().host()).toList();
+    return seats(ledger).stream().map(seat -> seat.loop().host()).toList();
   }
 }

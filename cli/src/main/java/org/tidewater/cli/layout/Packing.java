@@ -27,7 +27,7 @@ public record Packing(List<Operator> operators, int replicas) {
   public record Operator(String name, List<List<LedgerName>> loops) {}
 
   /** Gives out addresses, two for each loop. */
-  public interface Sites {
+  public interface Ports {
     Address next(Operator operator, int replica);
   }
 
@@ -72,7 +72,7 @@ public record Packing(List<Operator> operators, int replicas) {
     return 2 * replicas * operators.stream().mapToInt(operator -> operator.loops().size()).sum();
   }
 
-  public Plan plan(Sites sites) {
+  public Plan plan(Ports ports) {
     List<ProcessPlan> processes = new ArrayList<>();
     for (Operator operator : operators) {
 
@@ -81,8 +81,8 @@ public record Packing(List<Operator> operators, int replicas) {
         List<LoopPlan> loops = new ArrayList<>();
         for (List<LedgerName> ledgers : operator.loops()) {
           HostId host = new HostId(operator.loops().size() == 1 ? name : name + "." + loops.size());
-          Address peer = sites.next(operator, replica);
-          loops.add(new LoopPlan(host, peer, sites.next(operator, replica), ledgers));
+          Address peer = ports.next(operator, replica);
+          loops.add(new LoopPlan(host, peer, ports.next(operator, replica), ledgers));
         }
         processes.add(new ProcessPlan(name, operator.name(), replica, loops));
       }

@@ -64,7 +64,7 @@ public final class Provisioner {
     folder.writeAuthority(operator, authority);
     for (LedgerName ledger : ledgers) {
       List<String> addresses =
-          configs.sites(ledger).stream().map(site -> site.loop().api().toString()).toList();
+          configs.seats(ledger).stream().map(seat -> seat.loop().api().toString()).toList();
       credentials.put(ledger, folder.writeProfile(operator, ledger, addresses));
     }
   }

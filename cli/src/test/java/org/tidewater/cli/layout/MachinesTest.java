@@ -6,12 +6,16 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.harness.generate.Networks;
 import org.tidewater.harness.topology.Member;
 import org.tidewater.harness.topology.Topology;
@@ -51,6 +55,32 @@ class MachinesTest {
         assertThat(sites.get(member.name())).isNotEqualTo(sites.get(member.parent(tree)));
       }
     }
+  }
+
+  @Test
+  void aSiteIsOneSiteHoweverItIsTyped(@TempDir Path folder) throws IOException {
+    Path hosts =
+        Files.writeString(
+            folder.resolve("hosts.csv"),
+            """
+            host,cores,memory_gb,site
+            a1,8,32,Zürich west
+            a2,8,32,ZU\u0308RICH-West.
+            b1,8,32,Zürich east
+            """);
+
+    assertThat(Machine.readAll(hosts).stream().map(Machine::site).distinct()).hasSize(2);
+  }
+
+  @Test
+  void aListThatCouldHideTwoReplicasInOnePlaceIsRefused() {
+    Machine a = Machine.of("a.example", 8, 32, "north");
+    Machine b = Machine.of("b.example", 8, 32, "south");
+
+    assertThatThrownBy(() -> machines(List.of(a, b, Machine.of("A.example", 8, 32, "west"))))
+        .hasMessageContaining("none twice");
+    assertThatThrownBy(() -> machines(List.of(a, b, Machine.of("c.example", 8, 32, ""))))
+        .hasMessageContaining("c.example has no site");
   }
 
   @Test

@@ -15,7 +15,7 @@ import org.tidewater.harness.topology.Topology;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 
-/** Every ledger's desk, and the assets that they deal in. */
+/** Every ledger's caller, and the assets that they deal in. */
 record Floor(Topology topology, Map<LedgerName, Caller> callers) {
   static final List<Asset> SECURITIES =
       IntStream.rangeClosed(1, 3).mapToObj(Instruments::isin).toList();
@@ -53,7 +53,7 @@ record Floor(Topology topology, Map<LedgerName, Caller> callers) {
     return caller(topology.root(asset.tree()));
   }
 
-  /** A deal in which {@code legs} says how each of the two desks splits each asset. */
+  /** A deal in which {@code legs} says how each of the two callers splits each asset. */
   Deal deal(
       Caller seller,
       Caller buyer,
