@@ -34,6 +34,7 @@ public final class Oracle {
     cluster.watch(transcript);
     cluster.watch(privacy);
     cluster.watch(new ElectionJudge());
+    cluster.watch(new RecoveryJudge());
     history.listen(durability);
     history.listen(outcomes);
     history.listen(new ControlJudge(trust));

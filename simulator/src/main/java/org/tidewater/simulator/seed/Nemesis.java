@@ -105,6 +105,11 @@ final class Nemesis {
     return lastDeadlineMillis;
   }
 
+  /** Strikes one ledger's replicas as they recover, on top of any other fault. */
+  void causeRelapses(LedgerName ledger, int busyMillis) {
+    new Relapses(simulation, strikes, ledger, dice).strikeFor(2 * busyMillis);
+  }
+
   /** A run that leaves some kinds of fault out reaches states that the full mix would disturb. */
   private <T> List<T> someOf(List<T> kinds) {
     return dice.shuffled(kinds).subList(0, dice.between(2, kinds.size()));

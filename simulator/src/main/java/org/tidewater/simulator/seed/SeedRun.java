@@ -123,6 +123,13 @@ public final class SeedRun {
         Optional.of(dice.pick(simulation.cluster().topology().names()))
             .filter(_ -> dice.percent(50));
     besieged.ifPresent(traffic::keepBusy);
+    Dice lots = dice.fork("relapses");
+    for (LedgerName ledger : simulation.cluster().topology().names()) {
+      if (lots.percent(4)) {
+        traffic.keepBusy(ledger);
+        nemesis.causeRelapses(ledger, Traffic.BUSY_MILLIS);
+      }
+    }
     return nemesis.strikeAnything(Traffic.BUSY_MILLIS, Traffic.LAST_DEADLINE_MILLIS, besieged);
   }
 

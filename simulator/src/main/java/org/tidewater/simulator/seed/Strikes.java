@@ -120,7 +120,7 @@ final class Strikes {
 
   /** No protocol survives a majority's disks, so past a minority this only cuts the power. */
   Fault loseDisk(Machine machine) {
-    if (!cluster.tolerates(machine, Machine::isDiskSuspect)) {
+    if (!maySpoilDisk(machine)) {
       return faults.cutPower(machine);
     }
     return switch (dice.nextInt(3)) {
@@ -128,6 +128,15 @@ final class Strikes {
       case 1 -> faults.corruptDisk(machine);
       default -> faults.oldDisk(machine, requireNonNull(moments.get(machine)));
     };
+  }
+
+  /** Leaves the rest of a disk, so that recovery has the most to get wrong. */
+  Fault corruptDisk(Machine machine) {
+    return maySpoilDisk(machine) ? faults.corruptDisk(machine) : faults.cutPower(machine);
+  }
+
+  private boolean maySpoilDisk(Machine machine) {
+    return cluster.tolerates(machine, Machine::isDiskSuspect);
   }
 
   private Fault cutPowerMidWrite(LedgerName ledger) {

@@ -24,6 +24,7 @@ public final class Drive {
 
   private boolean full;
   private int harmedWrites;
+  private int damages;
 
   Drive(Dice dice) {
     this.dice = dice;
@@ -41,6 +42,7 @@ public final class Drive {
   }
 
   public void wipe() {
+    damages++;
     files.clear();
     newNames.clear();
   }
@@ -51,6 +53,7 @@ public final class Drive {
     if (names.isEmpty()) {
       return;
     }
+    damages++;
     String victim = dice.pick(names);
     if (dice.percent(15)) {
       delete(victim);
@@ -67,6 +70,11 @@ public final class Drive {
   /** How many unsynced writes have been lost or torn. */
   public int harmedWrites() {
     return harmedWrites;
+  }
+
+  /** How often it has been wiped, rolled back or corrupted. */
+  public int damages() {
+    return damages;
   }
 
   /** Whether a file that would survive a power cut holds this text. */

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,8 @@ import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.replica.answer.ReplicaStatus;
+import org.tidewater.replica.answer.ReplicaStatus.Phase;
 import org.tidewater.replica.port.Disk;
 import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.simulator.Simulation;
@@ -119,6 +122,19 @@ class JudgesTest {
   }
 
   @Test
+  void onlyDamageExcusesForgettingATermOrAnAppliedEntry() {
+    RecoveryJudge judge = new RecoveryJudge();
+    Machine machine = sim.leader("alice");
+    judge.judge(machine, status(3, 12, 10));
+    judge.judge(machine, status(3, 10, 0));
+
+    assertObjects("with no damage", () -> judge.judge(machine, status(3, 9, 0)));
+    assertObjects("with no damage", () -> judge.judge(machine, status(2, 12, 10)));
+    machine.drive().corrupt();
+    judge.judge(machine, status(0, 0, 0));
+  }
+
+  @Test
   void aLinkHasOneMessageAtEachPosition() {
     Transcript transcript = new Transcript(sim.world());
     Simulation one = new Simulation(LAYOUT, 1);
@@ -191,6 +207,11 @@ class JudgesTest {
     sim.fund("alice", SHARES, 100);
     sim.fund("bob", CASH, 5_000);
     return sim;
+  }
+
+  private ReplicaStatus status(int term, long last, long applied) {
+    return new ReplicaStatus(
+        sim.ledger("alice"), 0, Phase.PROBING, OptionalInt.empty(), term, last, applied, 0);
   }
 
   private Deal trade() {
