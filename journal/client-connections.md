@@ -50,3 +50,7 @@ reply. Looking for the rest of the kind found that a file could be overtaken too
 | Read a long batch only when its turn comes | One batch for each turn of the loop, and turns are longest under overload |
 | A control waits for the answers to earlier writes | Each cancel would empty a busy connection's pipeline twice |
 | Read at once, submit in order; reads and writes wait for each other's answers | Built, as `RequestOrder`. The Java client keeps its reads on other connections |
+
+There was a second hole below HTTP. When a follower's batch was lost on its way to the leader, later ones committed and it followed 500 ms afterwards.
+Each batch now names the one before it. Keeping early batches at the leader would need its own bounds and expiry, so the leader ignores them
+and the sender repeats all from the lost one on. Repeating each on its own timer would never catch up, as every new batch would find the one before it missing.

@@ -28,7 +28,7 @@ public interface Replica {
 
   /**
    * Commits the requests in one log entry, at most once, and gives their results in order. There
-   * must be at least one.
+   * must be at least one. Calls that succeed were committed in the order in which they were made.
    */
   void submit(List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done);
 

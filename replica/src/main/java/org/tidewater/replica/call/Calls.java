@@ -40,6 +40,17 @@ public final class Calls<T, C extends Call<T>> {
     return open.get(id);
   }
 
+  /** The id of the open call before this one, or its own if it is the oldest. */
+  public long idBefore(C call) {
+    long id = call.id;
+    if (id != oldest().id) {
+      do {
+        id--;
+      } while (!open.containsKey(id));
+    }
+    return id;
+  }
+
   public List<C> all() {
     return List.copyOf(open.values());
   }
@@ -68,9 +79,11 @@ public final class Calls<T, C extends Call<T>> {
       return open.isEmpty() ? Long.MAX_VALUE : oldest().deadlineMillis;
     }
     boolean review = term != reviewedTerm || nowMillis >= nextReviewMillis;
+    // All that follow a call go again with it, since a leader ignores a batch that comes too soon.
+    boolean due = false;
     for (C call : review ? all() : fresh) {
-      if ((call.term != term || nowMillis - call.sentMillis >= RESEND_MILLIS)
-          && open.containsKey(call.id)) {
+      due |= call.term != term || nowMillis - call.sentMillis >= RESEND_MILLIS;
+      if (due && open.containsKey(call.id)) {
         PeerMessage message = call.message(term, member.appliedIndex());
         call.term = term;
         call.sentMillis = nowMillis;

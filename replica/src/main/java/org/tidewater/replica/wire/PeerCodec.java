@@ -21,7 +21,11 @@ final class PeerCodec {
     switch (message) {
       case PeerMessage.Raft m -> writeRaft(m, out);
       case PeerMessage.Forward m -> {
-        out.writeByte(6).writeInt(m.term()).writeLong(m.id()).writeLong(m.since());
+        out.writeByte(6)
+            .writeInt(m.term())
+            .writeLong(m.id())
+            .writeLong(m.after())
+            .writeLong(m.since());
         m.requests().write(out);
       }
       case PeerMessage.Overloaded m -> out.writeByte(7).writeInt(m.term()).writeLong(m.id());
@@ -119,7 +123,8 @@ final class PeerCodec {
               in.readBoolean(), in.readBoolean(), in.readInt(), Position.read(in));
       case 5 -> new PeerMessage.VoteReply(in.readBoolean(), in.readInt(), in.readBoolean());
       case 6 ->
-          new PeerMessage.Forward(in.readInt(), in.readLong(), in.readLong(), Requests.read(in));
+          new PeerMessage.Forward(
+              in.readInt(), in.readLong(), in.readLong(), in.readLong(), Requests.read(in));
       case 7 -> new PeerMessage.Overloaded(in.readInt(), in.readLong());
       case 8 -> new PeerMessage.BarrierRequest(in.readLong(), readTrees(in));
       case 9 -> new PeerMessage.Barrier(in.readLong(), in.readLong());

@@ -53,9 +53,11 @@ public sealed interface PeerMessage {
   /**
    * A client's batch, for the leader of exactly this term.
    *
+   * @param after the sender's last batch before this that has no answer yet, or else {@code id}
    * @param since the sender's applied index when it first sent this to that leader
    */
-  record Forward(int term, long id, long since, Requests requests) implements PeerMessage {}
+  record Forward(int term, long id, long after, long since, Requests requests)
+      implements PeerMessage {}
 
   /** That leader will never propose the batch. */
   record Overloaded(int term, long id) implements PeerMessage {}

@@ -6,7 +6,10 @@ import java.util.SequencedMap;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.wire.PeerMessage;
 
-/** The batches that one term's leader has yet to propose. It takes each at most once. */
+/**
+ * The batches that one term's leader has yet to propose. It takes each at most once, and each
+ * replica's in the order of their submission.
+ */
 public final class Intake {
   private static final int REMEMBERED = 65_536;
   private static final int REMEMBERED_MILLIS = 5_000;
@@ -30,6 +33,9 @@ public final class Intake {
   public boolean offer(PeerMessage.Forward batch, long appliedIndex, long nowMillis) {
     if (batch.term() != term || batch.since() <= horizon || seen.containsKey(batch.id())) {
       return true;
+    }
+    if (batch.after() != batch.id() && !seen.containsKey(batch.after())) {
+      return true; // The one before it was lost, and its sender will repeat both.
     }
     while (!seen.isEmpty() && isForgettable(seen.firstEntry().getValue(), nowMillis)) {
       horizon = seen.pollFirstEntry().getValue().appliedIndex();

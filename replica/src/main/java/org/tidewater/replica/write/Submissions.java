@@ -48,9 +48,14 @@ public final class Submissions implements Member.Listener {
   @Override
   public void applied(long id, List<Result> results) {
     Submission submission = calls.find(id);
-    if (submission != null) {
-      calls.finish(submission, new Answer.Ok<>(results));
+    if (submission == null) {
+      return;
     }
+    // An older one was refused unheard. It must not go to a new leader, and commit out of order.
+    while (calls.oldest().id() != id) {
+      calls.finish(calls.oldest(), new Answer.Failed<>(Failure.UNKNOWN_OUTCOME));
+    }
+    calls.finish(submission, new Answer.Ok<>(results));
   }
 
   public void receive(PeerMessage.Overloaded refusal) {
@@ -101,7 +106,7 @@ public final class Submissions implements Member.Listener {
       if (leaderTerm != term()) {
         since = appliedIndex;
       }
-      return new PeerMessage.Forward(leaderTerm, id(), since, requests);
+      return new PeerMessage.Forward(leaderTerm, id(), calls.idBefore(this), since, requests);
     }
 
     @Override

@@ -41,7 +41,7 @@ class PacketCodecTest {
                 new PeerMessage.Invitation(3),
                 new PeerMessage.VoteRequest(true, false, 1, position),
                 new PeerMessage.VoteReply(false, 1, true),
-                new PeerMessage.Forward(1, 2, 3, requests),
+                new PeerMessage.Forward(1, 2, 4, 3, requests),
                 new PeerMessage.Overloaded(1, 2),
                 new PeerMessage.BarrierRequest(1, Set.of(Tree.CASH)),
                 new PeerMessage.Barrier(1, 2),
