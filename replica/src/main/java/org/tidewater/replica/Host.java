@@ -46,7 +46,7 @@ public final class Host implements AutoCloseable {
   private final RecentPeak longestSync = new RecentPeak();
   private final RecentPeak longestTurn = new RecentPeak();
   private boolean stopped;
-  private long timedSyncs;
+
   private long totalSyncMillis;
   private long turns;
   private long refusedFrames;
@@ -153,15 +153,13 @@ public final class Host implements AutoCloseable {
       long now = loop.nowMillis();
       loop.agenda().visit(now, number -> step(replicas.get(number), now));
       loop.outgoing().releaseEarly(this::send);
-      long syncStart = loop.nowMillis();
-      loop.store().sync();
-      long syncEnd = loop.nowMillis();
+      long syncMillis = loop.store().sync();
       loop.outgoing().release(this::send);
       runCallbacks();
       applyAtFollowers();
       long upkeepStart = loop.nowMillis();
       loop.store().maintain();
-      noteTimes(now, syncEnd - syncStart, upkeepStart);
+      noteTimes(now, syncMillis, upkeepStart);
       return packetsToSelf.isEmpty() ? loop.agenda().nextDueMillis(now) : now;
     } catch (IOException | RuntimeException e) {
       halt(e);
@@ -186,11 +184,8 @@ public final class Host implements AutoCloseable {
 
   private void noteTimes(long startMillis, long syncMillis, long upkeepStartMillis) {
     long end = loop.nowMillis();
-    if (loop.store().syncs() != timedSyncs) {
-      timedSyncs = loop.store().syncs();
-      totalSyncMillis += syncMillis;
-      longestSync.note(syncMillis, end);
-    }
+    totalSyncMillis += syncMillis;
+    longestSync.note(syncMillis, end);
     longestTurn.note(end - startMillis, end);
     if (end - startMillis >= SLOW_TURN_MILLIS) {
       String parts = syncMillis + " to sync and " + (end - upkeepStartMillis) + " to compact";

@@ -25,11 +25,10 @@ public final class DiskHealth {
   }
 
   /** Notes a sync that has just ended. */
-  void synced(long startMillis) {
-    long nowMillis = clock.monotonicMillis();
-    long tookMillis = nowMillis - startMillis;
+  void synced(long startMillis, long tookMillis) {
     if (tookMillis >= SLOW_SYNC_MILLIS) {
-      paidOffMillis = nowMillis + Math.min(debtAt(startMillis) + tookMillis, MOST_DEBT_MILLIS);
+      long debtMillis = Math.min(debtAt(startMillis) + tookMillis, MOST_DEBT_MILLIS);
+      paidOffMillis = startMillis + tookMillis + debtMillis;
     }
   }
 

@@ -116,9 +116,9 @@ public final class Store implements Closeable {
     reviewDue |= chores.collect();
   }
 
-  /** Makes everything that was saved durable. */
-  public void sync() throws IOException {
-    wal.sync();
+  /** Makes everything that was saved durable, and returns how many milliseconds that took. */
+  public long sync() throws IOException {
+    return wal.sync();
   }
 
   /**

@@ -97,15 +97,17 @@ final class WriteAheadLog implements Closeable {
     return number;
   }
 
-  void sync() throws IOException {
+  /** Returns how many milliseconds it took, which is none for an empty batch. */
+  long sync() throws IOException {
     if (batch.size() == Segment.BATCH_HEADER_BYTES) {
-      return;
+      return 0;
     }
     Disk.File current = Objects.requireNonNull(file);
     long startMillis = clock.monotonicMillis();
     current.write(length, Segment.seal(batch, salt, length));
     syncOrDisown(current);
-    health.synced(startMillis);
+    long tookMillis = clock.monotonicMillis() - startMillis;
+    health.synced(startMillis, tookMillis);
     syncs++;
     writtenBytes += batch.size();
     length += batch.size();
@@ -113,6 +115,7 @@ final class WriteAheadLog implements Closeable {
     if (length >= segmentBytes / 2) {
       spares.prepare();
     }
+    return tookMillis;
   }
 
   /**
