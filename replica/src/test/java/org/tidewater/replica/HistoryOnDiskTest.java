@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.audit.Auditor;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.PageLostException;
@@ -197,6 +199,30 @@ class HistoryOnDiskTest {
   }
 
   @Test
+  void aPageThatOnlyTheLeaderMadeAndThenLostIsMadeAgainFromItsPeersLogs() {
+    long committed = leader.status().appliedIndex();
+    rig.drop =
+        sent ->
+            sent.peerMessage() instanceof PeerMessage.Append append
+                && append.committed() > committed;
+    rig.submit(leader, issues("logged"));
+    // Its own log runs on, so its snapshot passes that entry and the others must copy from it.
+    for (int batch = 0; batch < 8; batch++) {
+      leader.replica().submit(List.of(issues("lone" + batch + "-")), _ -> {});
+      rig.run(50);
+    }
+    rig.group(Rig.CSD).forEach(Machine::cutPower);
+    leader.disk.named("postings-").forEach(leader.disk::delete);
+    rig.drop = _ -> false;
+    rig.group(Rig.CSD).forEach(Machine::start);
+    rig.assertAgreed(Rig.CSD);
+
+    assertThat(follower.notices).anyMatch(text -> text.contains("copying"));
+    assertThat(Orders.has(follower.replica().inspect(), "logged0")).isTrue();
+    assertThat(audit(follower).findings().failed()).isEmpty();
+  }
+
+  @Test
   void aFileLostWhileRunningFailsOneReadAndIsMadeGoodFromPeers() {
     rig.run(5_000); // Past the check that follows a start.
     leader.disk.delete(leader.disk.named("postings-").get(1));
@@ -238,6 +264,12 @@ class HistoryOnDiskTest {
     assertThat(Orders.has(follower.replica().inspect(), "round3-0")).isTrue();
     assertThat(audit(follower).findings().failed()).isEmpty();
     assertThat(follower.warnings).isEmpty();
+  }
+
+  private static Command.Request[] issues(String prefix) {
+    return IntStream.range(0, 100)
+        .mapToObj(i -> Orders.issue(prefix + i, Orders.SHARE))
+        .toArray(Command.Request[]::new);
   }
 
   private void awaitWarning(Machine machine, String words) {
