@@ -30,9 +30,10 @@ def _parser() -> argparse.ArgumentParser:
     load.add_argument("--tidewater", type=Path, default=_HERE.parent / "tidewater", help="the launcher")
     parser = argparse.ArgumentParser(prog="python3 -m outside", description="Checks Tidewater's promises from outside.")
     commands = parser.add_subparsers(dest="command", required=True)
-    commands.add_parser(
+    running = commands.add_parser(
         "run", parents=[load], help="starts a network here, records it under faults, and checks the record"
     )
+    running.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="for each ledger (default 3)")
     recording = commands.add_parser("record", parents=[load], help="records a new network that is running elsewhere")
     recording.add_argument("--network", type=Path, required=True, help="the folder that provision wrote")
     scanning = commands.add_parser("scan", help="prints one running process's line of scans.jsonl")
@@ -69,6 +70,7 @@ def main() -> int:
             run(
                 _prepare(arguments, arguments.out / "network", _LEDGERS),
                 _LEDGERS,
+                arguments.replicas,
                 arguments.seed,
                 arguments.rate,
                 arguments.seconds,

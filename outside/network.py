@@ -9,7 +9,6 @@ from typing import Literal
 
 Tree = Literal["securities", "cash"]
 TREES: tuple[Tree, ...] = ("securities", "cash")
-REPLICAS = range(3)
 MARKER = re.compile(r"mk[0-9a-f]{10}")
 
 

@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 
-from ..network import REPLICAS
 from .evidence import Cases, Evidence
 from .history import outcomes
 
@@ -23,7 +22,7 @@ def acknowledged_is_kept(evidence: Evidence) -> Cases:
                 yield f"{instruction} was unknown to {denials[0]}"
             else:
                 held = holders[instruction.key]
-                yield None if held == set(REPLICAS) else f"{instruction} ended only at replicas {sorted(held)}"
+                yield None if held == set(evidence.replicas) else f"{instruction} ended only at replicas {sorted(held)}"
 
 
 def sending_again_is_safe(evidence: Evidence) -> Cases:
@@ -74,7 +73,7 @@ def replicas_recover(evidence: Evidence) -> Cases:
 def ends_clean(evidence: Evidence) -> Cases:
     """At the end every replica serves, with no alarm and nothing open, locked or promised"""
     statuses, balances = evidence.closing("status"), evidence.closing("balances")
-    for key in ((ledger, replica) for ledger in evidence.network.ledgers for replica in REPLICAS):
+    for key in ((ledger, replica) for ledger in evidence.network.ledgers for replica in evidence.replicas):
         if key not in statuses or key not in balances:
             yield f"{key} did not answer"
             continue

@@ -28,6 +28,11 @@ class Evidence:
         )
 
     @cached_property
+    def replicas(self) -> range:
+        """The recorder calls every replica that a profile lists, whether or not it answers."""
+        return range(1 + max((call.replica for call in self.calls), default=0))
+
+    @cached_property
     def by_key(self) -> dict[Key, Instruction]:
         return gather(self.calls, self.events)
 
@@ -38,7 +43,7 @@ class Evidence:
 
     @cached_property
     def outages(self) -> Outages:
-        return Outages(self.steps, self.calls)
+        return Outages(self.steps, self.calls, self.replicas)
 
     @cached_property
     def postings(self) -> dict[str, list[Posting]]:

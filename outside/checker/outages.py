@@ -4,7 +4,6 @@ import itertools
 import math
 from collections import defaultdict
 
-from ..network import REPLICAS
 from ..record import Call
 from ..timeline import Step
 
@@ -13,7 +12,7 @@ _ALLOWANCE = 4.0
 
 
 class Outages:
-    def __init__(self, steps: list[Step], calls: list[Call]) -> None:
+    def __init__(self, steps: list[Step], calls: list[Call], replicas: range) -> None:
         self._serving: dict[tuple[str, int], list[float]] = defaultdict(list)
         for call in calls:
             if call.path == "status" and call.ok and call.reply["role"] in ("leader", "follower"):
@@ -22,13 +21,13 @@ class Outages:
         for step in steps:
             for replica in step.replicas:
                 failed[step.ledger, replica].append((step.start, self.back(step, replica)))
-        self._spans = [
-            (ledger, max(one[0], other[0]), min(one[1], other[1]) + _ALLOWANCE)
+        overlaps = [
+            (ledger, max(began for began, _ in failures), min(ended for _, ended in failures))
             for ledger in {step.ledger for step in steps}
-            for first, second in itertools.combinations(REPLICAS, 2)
-            for one, other in itertools.product(failed[ledger, first], failed[ledger, second])
-            if max(one[0], other[0]) < min(one[1], other[1])
+            for majority in itertools.combinations(replicas, len(replicas) // 2 + 1)
+            for failures in itertools.product(*(failed[ledger, replica] for replica in majority))
         ]
+        self._spans = [(ledger, began, ended + _ALLOWANCE) for ledger, began, ended in overlaps if began < ended]
 
     def back(self, step: Step, replica: int) -> float:
         """A replica counts as failed until it is seen to have caught up."""

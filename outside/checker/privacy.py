@@ -3,7 +3,7 @@
 import json
 import re
 
-from ..network import REPLICAS, Network, marker
+from ..network import Network, marker
 from ..scan import telltales
 from .evidence import Cases, Evidence
 
@@ -18,7 +18,7 @@ def files_keep_secrets(evidence: Evidence) -> Cases:
     """No process's files hold another ledger's names or a non-neighbour, and no log holds an account or reference"""
     network, scans = evidence.network, {scan.process: scan for scan in evidence.scans}
     for ledger in network.ledgers:
-        for process in (f"{ledger}-{replica}" for replica in REPLICAS):
+        for process in (f"{ledger}-{replica}" for replica in evidence.replicas):
             found = set(scans[process].found) if process in scans else set()
             # Its own names must be there, or the scan could not have seen anybody else's.
             missing = {ledger, *([marker(ledger)] if ledger in network.institutions else [])} - found

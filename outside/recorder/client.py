@@ -11,7 +11,6 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlencode
 
-from ..network import REPLICAS
 from ..record import Call, Event, Writer, now
 from .wire import BROKEN, Replica
 
@@ -28,18 +27,19 @@ def _address(profile: Path, replica: int) -> str:
 class Client:
     def __init__(self, ledger: str, name: str, token: str, replicas: list[Replica], writer: Writer) -> None:
         self.ledger, self.name, self.token = ledger, name, token
-        self._replicas, self._writer = replicas, writer
+        self._connections, self._writer = replicas, writer
+        self.replicas = range(len(replicas))
         self.outcomes: dict[str, asyncio.Future[str]] = defaultdict(asyncio.Future)
 
     @staticmethod
     def of_profile(path: Path, writer: Writer) -> "Client":
         profile = json.loads(path.read_text())
         tls = ssl.create_default_context(cafile=path.parent / profile["ca_file"])
-        replicas = [Replica(partial(_address, path, replica), tls) for replica in REPLICAS]
+        replicas = [Replica(partial(_address, path, replica), tls) for replica in range(len(profile["addresses"]))]
         return Client(profile["ledger"], "operator", profile["token"], replicas, writer)
 
     def using(self, name: str, token: str) -> "Client":
-        return Client(self.ledger, name, token, self._replicas, self._writer)
+        return Client(self.ledger, name, token, self._connections, self._writer)
 
     async def once(
         self, purpose: str, replica: int, path: str, body: Any = None, query: Query | None = None, timeout: float = 5.0
@@ -48,7 +48,7 @@ class Client:
         sent, status, reply = now(), 0, None
         with suppress(*BROKEN):
             async with asyncio.timeout(timeout):
-                status, headers, text = await self._replicas[replica].exchange(
+                status, headers, text = await self._connections[replica].exchange(
                     self._target(path, query), self.token, content
                 )
             reply = json.loads(text) if "json" in headers["content-type"] else text.decode()
@@ -60,9 +60,11 @@ class Client:
         self, purpose: str, path: str, body: Any = None, query: Query | None = None, timeout: float = 1.5
     ) -> Call:
         """Sends the same request to one replica after another, until one gives an answer."""
-        replica, give_up, tries = random.choice(REPLICAS), now() + _PATIENCE, 0
+        replica, give_up, tries = random.choice(self.replicas), now() + _PATIENCE, 0
         while True:
-            call = await self.once(purpose, (replica + tries) % len(REPLICAS), path, body, query, timeout + tries / 2)
+            call = await self.once(
+                purpose, (replica + tries) % len(self.replicas), path, body, query, timeout + tries / 2
+            )
             if call.definite or now() > give_up:
                 return call
             await asyncio.sleep(1.0 if call.status == 429 else min(1.0, tries / 10))
@@ -70,10 +72,10 @@ class Client:
 
     async def follow(self) -> None:
         """Follows this client's events for ever. It also changes replica every few seconds, to try resuming."""
-        last, replica = 0, random.choice(REPLICAS)
+        last, replica = 0, random.choice(self.replicas)
         while True:
-            replica, leave = (replica + 1) % len(REPLICAS), now() + random.uniform(2, 10)
-            stream = self._replicas[replica].lines(
+            replica, leave = (replica + 1) % len(self.replicas), now() + random.uniform(2, 10)
+            stream = self._connections[replica].lines(
                 self._target("events/stream", {"after": str(last)}), self.token, _SILENCE
             )
             with suppress(*BROKEN):

@@ -2,7 +2,6 @@
 
 import asyncio
 
-from ..network import REPLICAS
 from ..record import now
 from .client import Client
 from .market import Market
@@ -14,7 +13,7 @@ async def await_quiet(market: Market, patience: float) -> None:
     """Returns when every replica serves and has nothing open, or after `patience`, which the checker will notice."""
     give_up = now() + patience
     for operator in market.operators.values():
-        for replica in REPLICAS:
+        for replica in operator.replicas:
             while not await _quiet(operator, replica) and now() < give_up:
                 await asyncio.sleep(0.5)
 
@@ -31,8 +30,10 @@ async def _quiet(operator: Client, replica: int) -> bool:
 async def read_everything(market: Market) -> None:
     for operator in market.operators.values():
         await operator.insist("closing", "statement", timeout=60)
-        await asyncio.gather(*(operator.once("closing", r, "status", query={"hash": "true"}) for r in REPLICAS))
-        for replica in REPLICAS:
+        await asyncio.gather(
+            *(operator.once("closing", r, "status", query={"hash": "true"}) for r in operator.replicas)
+        )
+        for replica in operator.replicas:
             await operator.once("closing", replica, "balances", query={"levels": "5"}, timeout=30)
             await operator.once("closing", replica, "metrics", timeout=30)
             clients = await operator.insist("closing", "whoami")

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from ..network import REPLICAS, decimal, units
+from ..network import decimal, units
 from ..record import Json, now, to_rfc3339
 from .client import Client
 from .deal import Deal
@@ -61,7 +61,7 @@ async def revoked(market: Market) -> None:
     client = await market.credential(desk.client.ledger, market.reference(desk.client), role, desk.client.name)
     if client:
         await client.insist("move" if role == "trader" else "forbidden", "moves", _move(market, client, desk))
-        racers = [_race(market, client, desk, replica) for replica in REPLICAS if role == "trader"]
+        racers = [_race(market, client, desk, replica) for replica in client.replicas if role == "trader"]
         await asyncio.gather(_revoke(market, client, desk), *racers)
 
 
@@ -82,8 +82,8 @@ async def _race(market: Market, client: Client, desk: Desk, replica: int) -> Non
 
 async def _revoke(market: Market, client: Client, desk: Desk | None) -> None:
     if (await market.operators[client.ledger].insist("credential", "credentials/revoke", {"name": client.name})).ok:
-        writes = [client.once("revoked", r, "moves", _move(market, client, desk)) for r in REPLICAS if desk]
-        await asyncio.gather(*writes, *(client.once("revoked", replica, "balances") for replica in REPLICAS))
+        writes = [client.once("revoked", r, "moves", _move(market, client, desk)) for r in client.replicas if desk]
+        await asyncio.gather(*writes, *(client.once("revoked", replica, "balances") for replica in client.replicas))
 
 
 def _move(market: Market, client: Client, desk: Desk) -> Json:

@@ -3,7 +3,6 @@
 import asyncio
 import itertools
 
-from ..network import REPLICAS
 from ..record import Json, now
 from .client import Client
 from .late import FRESH, send_late
@@ -48,4 +47,6 @@ async def _close(operator: Client, action: str, body: Json) -> None:
 
 
 def watchers(market: Market) -> list[asyncio.Task[None]]:
-    return [asyncio.create_task(watch(operator, r)) for operator in market.operators.values() for r in REPLICAS]
+    return [
+        asyncio.create_task(watch(operator, r)) for operator in market.operators.values() for r in operator.replicas
+    ]

@@ -1,13 +1,13 @@
 """Stories of reading. A read goes to any replica, however sick, since that is where a stale answer would come from."""
 
-from ..network import REPLICAS, tree_of
+from ..network import tree_of
 from ..record import now, to_rfc3339
 from .client import Client, Query
 from .market import ASSETS, Market
 
 
 async def read_balances(market: Market, client: Client, query: Query) -> None:
-    await client.once("read", market.random.choice(REPLICAS), "balances", query=query, timeout=15)
+    await client.once("read", market.random.choice(client.replicas), "balances", query=query, timeout=15)
 
 
 async def whole_ledger(market: Market) -> None:
@@ -28,7 +28,8 @@ async def any_level(market: Market) -> None:
 
 async def listing(market: Market) -> None:
     path = market.random.choice(["locks", "instructions"])
-    await market.any_desk().client.once("listing", market.random.choice(REPLICAS), path, query={"limit": "10"})
+    client = market.any_desk().client
+    await client.once("listing", market.random.choice(client.replicas), path, query={"limit": "10"})
 
 
 async def statement(market: Market) -> None:
@@ -38,4 +39,4 @@ async def statement(market: Market) -> None:
     if market.random.random() < 0.5:
         query["account"] = f"@{client.ledger}"
         client = market.operators[market.network.parents[client.ledger, tree_of(asset)]]
-    await client.once("statement", market.random.choice(REPLICAS), "statement", query=query)
+    await client.once("statement", market.random.choice(client.replicas), "statement", query=query)

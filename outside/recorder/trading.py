@@ -2,7 +2,7 @@
 
 import asyncio
 
-from ..network import REPLICAS, TREES, decimal, marker, tree_of, units
+from ..network import TREES, decimal, marker, tree_of, units
 from ..record import now, to_rfc3339
 from .deal import Deal
 from .market import ASSETS, Market
@@ -114,7 +114,8 @@ async def tight(market: Market) -> None:
 
 async def sent_to_all(market: Market) -> None:
     deal = Deal(market)
-    await asyncio.gather(*(deal.first.client.once("funded", r, "instructions", deal.first.request) for r in REPLICAS))
+    client = deal.first.client
+    await asyncio.gather(*(client.once("funded", r, "instructions", deal.first.request) for r in client.replicas))
     await _play(deal, "funded")
 
 

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 from .. import timeline
@@ -17,6 +18,7 @@ from .relays import Relays
 
 Group = list[Process]
 Kind = Callable[[Group], None]
+Blow = Callable[[Process], None]
 
 
 class Striker:
@@ -25,19 +27,12 @@ class Striker:
     def __init__(self, launcher: Launcher, relays: Relays, groups: list[Group], seed: int) -> None:
         self._relays = relays
         self._launcher, self._groups, self._random = launcher, groups, random.Random(seed)
+        self._blows: list[Blow] = [self._kill, self._kill, self._pause, self._pause, self._wipe, self._old_disk]
+        self._blows += [self._cut_off, self._cut_off, self._cut_off, self._fail_disk]
 
     def strike_until(self, until: float) -> None:
         """Only minorities fail in the first half, so that every trade then is held to its deadline."""
-        kinds: list[Kind] = [
-            self._kill,
-            self._pause,
-            self._kill,
-            self._pause,
-            self._wipe,
-            self._old_disk,
-            self._replace,
-        ]
-        kinds += [self._cut_off, self._cut_off, self._cut_off, self._fail_disk]
+        kinds: list[Kind] = [partial(self._strike_a_minority, blow) for blow in [*self._blows, self._replace]]
         kinds += [self._hand_over, self._restart, self._back_up, self._renew, self._change_authority]
         self._take_turns(kinds, (now() + until) / 2)
         self._take_turns([*kinds, self._kill_all, self._pause_all, self._cut_off_all, self._cut_off_all], until)
@@ -55,21 +50,29 @@ class Striker:
                     return
                 kind(group)
 
-    def _kill(self, group: Group) -> None:
-        with self._down("kill", [self._victim(group)]):
+    def _strike_a_minority(self, blow: Blow, group: Group) -> None:
+        """In a group of five a second is struck too, so one may rejoin while a peer is silent or rejoining."""
+        victim = self._victim(group)
+        with ThreadPoolExecutor(1) as pool:
+            first = pool.submit(blow, victim)
+            if len(group) == 5:
+                time.sleep(self._random.uniform(0, 2))
+                self._random.choice(self._blows)(self._victim([other for other in group if other is not victim]))
+            first.result()
+
+    def _kill(self, victim: Process) -> None:
+        with self._down("kill", [victim]):
             time.sleep(self._random.uniform(0, 4))
 
     def _kill_all(self, group: Group) -> None:
         with self._down("kill-all", group):
             time.sleep(self._random.uniform(0, 10))
 
-    def _wipe(self, group: Group) -> None:
-        victim = self._victim(group)
+    def _wipe(self, victim: Process) -> None:
         with self._down("wiped-disk", [victim]):
             victim.wipe()
 
-    def _old_disk(self, group: Group) -> None:
-        victim = self._victim(group)
+    def _old_disk(self, victim: Process) -> None:
         with self._paused("pause", [victim]):
             time.sleep(0.1)
             shutil.copytree(victim.folder / "data", victim.folder / "data.old")
@@ -78,24 +81,23 @@ class Striker:
             victim.wipe()
             (victim.folder / "data.old").rename(victim.folder / "data")
 
-    def _pause(self, group: Group) -> None:
-        with self._paused("pause", [self._victim(group)]):
+    def _pause(self, victim: Process) -> None:
+        with self._paused("pause", [victim]):
             time.sleep(self._random.uniform(0.5, 6))
 
     def _pause_all(self, group: Group) -> None:
         with self._paused("pause-all", group):
             time.sleep(self._random.uniform(2, 12))
 
-    def _fail_disk(self, group: Group) -> None:
-        victim = self._victim(group)
+    def _fail_disk(self, victim: Process) -> None:
         with self._noted("failed-disk", [victim]):
             victim.refuse_writes()
             time.sleep(4)
             victim.kill()
             victim.start()
 
-    def _cut_off(self, group: Group) -> None:
-        self._partition("", [self._victim(group)], self._random.uniform(2, 7))
+    def _cut_off(self, victim: Process) -> None:
+        self._partition("", [victim], self._random.uniform(2, 7))
 
     def _cut_off_all(self, group: Group) -> None:
         self._partition("-all", group, self._random.uniform(2, 12))
@@ -118,11 +120,10 @@ class Striker:
         ledger = group[0].ledger
         self._launcher.perform("hand-over", ledger, ["hand-over", *self._launcher.profile(ledger)])
 
-    def _replace(self, group: Group) -> None:
-        victim = self._victim(group)
+    def _replace(self, victim: Process) -> None:
         with self._down("replaced", [victim]):
             place = ["--replica", str(victim.replica), "--host", f"{HOSTS[victim.replica]}:{free_ports(2)}"]
-            self._launcher.perform("replace", victim.ledger, ["replace", *place, *self._operator(group)])
+            self._launcher.perform("replace", victim.ledger, ["replace", *place, *self._operator(victim.ledger)])
 
     def _renew(self, group: Group) -> None:
         self._rotate("renew", group, ["renew"], ["revoke", "--superseded"])
@@ -131,13 +132,13 @@ class Striker:
         self._rotate("new-authority", group, ["new-authority", "renew"], ["retire-authority"])
 
     def _rotate(self, what: str, group: Group, begin: list[str], end: list[str]) -> None:
-        ledger, operator = group[0].ledger, self._operator(group)
+        ledger, operator = group[0].ledger, self._operator(group[0].ledger)
         self._launcher.perform(what, ledger, *(["certificate", command, *operator] for command in begin))
         time.sleep(2)
         self._launcher.perform(end[0], ledger, ["certificate", *end, *operator])
 
-    def _operator(self, group: Group) -> list[str | Path]:
-        return ["--dir", self._launcher.network_folder, "--ledger", group[0].ledger]
+    def _operator(self, ledger: str) -> list[str | Path]:
+        return ["--dir", self._launcher.network_folder, "--ledger", ledger]
 
     def _back_up(self, group: Group) -> None:
         ledger = group[0].ledger

@@ -13,9 +13,9 @@ import urllib.request
 from pathlib import Path
 
 from ..launcher import Launcher
-from ..network import REPLICAS, Network
+from ..network import Network
 
-HOSTS = ("127.0.0.1", "127.0.0.2", "127.0.0.3")
+HOSTS = tuple(f"127.0.0.{number}" for number in range(1, 6))
 
 
 class Process:
@@ -70,16 +70,16 @@ class Process:
             return None
 
 
-def provision(launcher: Launcher, ledgers: Path) -> None:
+def provision(launcher: Launcher, ledgers: Path, replicas: int) -> None:
     port = free_ports(2 * len(Network.read(ledgers).ledgers))
-    hosts = ["--hosts", ",".join(HOSTS), "--first-port", str(port)]
+    hosts = ["--hosts", ",".join(HOSTS[:replicas]), "--replicas", str(replicas), "--first-port", str(port)]
     made = launcher.run("provision", "--network", ledgers, "--dir", launcher.network_folder, *hosts)
     if made.returncode:
         raise RuntimeError(made.stdout)
 
 
-def start_ledger(launcher: Launcher, ledger: str) -> list[Process]:
-    return [Process(launcher, ledger, replica) for replica in REPLICAS]
+def start_ledger(launcher: Launcher, ledger: str, replicas: int) -> list[Process]:
+    return [Process(launcher, ledger, replica) for replica in range(replicas)]
 
 
 def free_ports(count: int) -> int:

@@ -15,13 +15,13 @@ from .processes import provision, start_ledger
 from .relays import Relays
 
 
-def run(launcher: Launcher, ledgers: Path, seed: int, rate: float, seconds: float) -> None:
-    provision(launcher, ledgers)
+def run(launcher: Launcher, ledgers: Path, replicas: int, seed: int, rate: float, seconds: float) -> None:
+    provision(launcher, ledgers, replicas)
     network, strikes = Network.read(ledgers), list[Future[None]]()
     groups: list[Group] = []
     relays = Relays(launcher.network_folder)
     try:
-        groups.extend(start_ledger(launcher, ledger) for ledger in network.ledgers)
+        groups.extend(start_ledger(launcher, ledger, replicas) for ledger in network.ledgers)
         with ThreadPoolExecutor(2) as pool:
 
             def strike() -> None:

@@ -52,11 +52,19 @@ class OutageTest(unittest.TestCase):
             for r, t in ((0, 25), (1, 31))
         ]
         first = Step(10, 20, "kill", "a", [0])
-        self.assertFalse(Outages([first, Step(26, 30, "kill", "a", [1])], serving).touch({"a"}, 0, 99))
-        before_it_caught_up = Outages([first, Step(22, 30, "kill", "a", [1])], serving)
+        self.assertFalse(Outages([first, Step(26, 30, "kill", "a", [1])], serving, range(3)).touch({"a"}, 0, 99))
+        before_it_caught_up = Outages([first, Step(22, 30, "kill", "a", [1])], serving, range(3))
         self.assertTrue(before_it_caught_up.touch({"a"}, 23, 24))
         self.assertFalse(before_it_caught_up.touch({"a"}, 30, 99))
         self.assertFalse(before_it_caught_up.touch({"b"}, 0, 99))
+
+    def test_a_group_of_five_is_out_only_while_three_have_failed(self) -> None:
+        serving = [Call("watch", "a", r, "", "status", {}, None, 21, 21, 200, {"role": "follower"}) for r in range(5)]
+        two = [Step(10, 20, "kill", "a", [0]), Step(12, 20, "pause", "a", [3])]
+        self.assertFalse(Outages(two, serving, range(5)).touch({"a"}, 0, 99))
+        three = Outages([*two, Step(15, 20, "kill", "a", [4])], serving, range(5))
+        self.assertFalse(three.touch({"a"}, 0, 15))
+        self.assertTrue(three.touch({"a"}, 15, 16))
 
     def test_a_calm_starts_again_after_each_outage(self) -> None:
         serving = [
@@ -64,7 +72,7 @@ class OutageTest(unittest.TestCase):
             for t in (21, 31, 91)
             for r in (0, 1)
         ]
-        outages = Outages([Step(start, start + 2, "kill", "a", [0, 1]) for start in (18, 28, 88)], serving)
+        outages = Outages([Step(start, start + 2, "kill", "a", [0, 1]) for start in (18, 28, 88)], serving, range(3))
         self.assertEqual(35 + 5, outages.calm_for({"a"}, 15, 5))
         self.assertEqual(15 + 5, outages.calm_for({"b"}, 15, 5))
 
