@@ -11,6 +11,7 @@ _DEADLINE = re.compile(r"\d{4}-\d\d-\d\dT[\d:.]+Z")
 _DUE_REFUSALS = {
     "conflict": "reference_conflict",
     "mismatch": "ticket_mismatch",
+    "no-revision": "missing_field",
     "overdrawn": "insufficient_balance",
     "forbidden": "forbidden",
     "hidden": "unknown_reference",
@@ -49,8 +50,8 @@ def dates_hold(evidence: Evidence) -> Cases:
 
 
 def mistakes_are_refused(evidence: Evidence) -> Cases:
-    """Changed terms and overdrafts are refused by name"""
-    return _refused(evidence, {"conflict", "mismatch", "overdrawn"})
+    """Changed terms, overdrafts and controls with no revision are refused by name"""
+    return _refused(evidence, {"conflict", "mismatch", "no-revision", "overdrawn"})
 
 
 def malformed_files_are_refused(evidence: Evidence) -> Cases:

@@ -27,6 +27,15 @@ async def too_near(market: Market) -> None:
     await seller.instruct("too-near")
 
 
+async def no_revision(market: Market) -> None:
+    """The hold is refused, so the trade must settle."""
+    deal = Deal(market)
+    sale = await deal.first.instruct("funded")
+    if sale.ok:
+        await deal.first.client.insist("no-revision", f"instructions/{deal.first.request['reference']}/hold", {})
+        await deal.answer("funded", sale.reply["ticket"])
+
+
 async def overdrawn(market: Market) -> None:
     desk = market.any_desk()
     await desk.client.insist("overdrawn", "moves", _move(market, desk.client, desk) | {"from": desk.empty})

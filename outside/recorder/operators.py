@@ -33,15 +33,15 @@ async def _close(operator: Client, action: str, body: Json) -> None:
     if not condition.ok:
         return
     if action == "drain":
-        revision = {"drain_revision": str(condition.reply["drain_revision"])}
+        name, shown = "drain_revision", condition.reply
     else:
-        link = next(link for link in condition.reply["links"] if link["neighbour"] == body["child"])
-        revision = {"suspension_revision": str(link["suspension_revision"])}
-    await operator.insist(action, action, body, revision, timeout=45)
+        name = "suspension_revision"
+        shown = next(link for link in condition.reply["links"] if link["neighbour"] == body["child"])
+    revision = {name: str(shown[name])}
+    await operator.insist(action, action, body, revision)
     late_resume = asyncio.create_task(send_late(operator, "resume", body, revision))
     await asyncio.sleep(2)
-    # This names no revision, so it must outwait any pause rather than leave a copy behind.
-    await operator.insist("resume", "resume", body, timeout=45)
+    await operator.insist("resume", "resume", body, {name: str(shown[name] + 1)})
     await late_resume
     await send_late(operator, action, body, revision)
 

@@ -35,6 +35,7 @@ _WEIGHTS: dict[Story, float] = {
     bulk.malformed_file: 0.5,
     mistakes.changed_terms: 1,
     mistakes.too_near: 0.5,
+    mistakes.no_revision: 0.5,
     mistakes.overdrawn: 0.5,
     mistakes.outside_desk: 0.5,
     mistakes.wrong_ledger: 0.5,

@@ -7,6 +7,8 @@ from ..record import now, to_rfc3339
 from .deal import Deal
 from .market import ASSETS, Market
 
+_NEVER_HELD, _HELD_ONCE = {"hold_revision": "0"}, {"hold_revision": "1"}
+
 
 async def funded(market: Market) -> None:
     await _play(Deal(market), "funded")
@@ -82,7 +84,7 @@ async def starts_held(market: Market) -> None:
         await side.instruct("again")
         await asyncio.gather(deal.first.look_up(), deal.second.look_up())
         if market.random.random() < 0.7:
-            await side.control("release")
+            await side.control("release", query=_HELD_ONCE)
         await deal.finish()
 
 
@@ -92,10 +94,10 @@ async def controlled(market: Market) -> None:
     if await deal.instruct("controlled"):
         await asyncio.sleep(market.random.choice([0, 0.01, 0.05, 0.1]))
         side = deal.either()
-        await side.control(action)
+        await side.control(action, query=_NEVER_HELD if action == "hold" else None)
         if action == "hold" and market.random.random() < 0.5:
             await asyncio.sleep(market.random.uniform(0.5, 3))
-            await side.control("release")
+            await side.control("release", query=_HELD_ONCE)
         await deal.finish()
 
 
