@@ -76,8 +76,14 @@ final class NumberSpelling {
   }
 
   private DecimalMark settle(String text, int scale, char separator) {
-    // Where the comma is the decimal mark, spreadsheets separate fields with something else.
-    if (separator == ',' && !seen.contains(DecimalMark.COMMA)) {
+    // Where the comma is the decimal mark, spreadsheets separate fields with something else. But
+    // someone who types 2.500 there may mean thousands, and its spare zero would pass as a decimal.
+    boolean unproved =
+        seen.isEmpty()
+            && scale < GROUP_DIGITS
+            && DecimalMark.POINT.isIn(text)
+            && text.endsWith("0");
+    if (separator == ',' && !seen.contains(DecimalMark.COMMA) && !unproved) {
       return DecimalMark.POINT;
     }
     if (seen.size() == 1) {
