@@ -32,10 +32,6 @@ import org.tidewater.protocol.wire.ByteWriter;
  * claims, and the other pays in answer. Each has one live attempt at most.
  */
 final class Party implements Holder.Owner {
-  private static final long FIRST_BACKOFF_MILLIS = 4;
-  private static final int MAX_DOUBLINGS = 10;
-  private static final int MAX_COUNTED_FAILURES = 200;
-
   private final Parties parties;
   private final Context context;
   private final Book book;
@@ -59,9 +55,8 @@ final class Party implements Holder.Owner {
   /** Whether the client has its outcome. The party stays until its last record has ended. */
   private boolean finished;
 
-  private int failures;
+  private final Backoff backoff;
   private Timeline timeline;
-  private long restUntilMillis;
   private final Agenda.Timer<Long> timer;
 
   Party(Parties parties, Context context, Book book, Brief brief) {
@@ -69,6 +64,7 @@ final class Party implements Holder.Owner {
     this.context = context;
     this.book = book;
     this.brief = brief;
+    this.backoff = new Backoff(context);
 
     this.priority = brief.order().priority();
     this.timeline =
@@ -104,8 +100,8 @@ final class Party implements Holder.Owner {
   private void beginWhenAble(long expiryMillis) {
     if (parties.waitIfStranded(brief) || shadowed) {
       setTimer(expiryMillis);
-    } else if (context.nowMillis() < restUntilMillis) {
-      setTimer(Math.min(restUntilMillis, expiryMillis));
+    } else if (context.nowMillis() < backoff.untilMillis()) {
+      setTimer(Math.min(backoff.untilMillis(), expiryMillis));
     } else {
       setTimer(expiryMillis);
       begin();
@@ -130,7 +126,7 @@ final class Party implements Holder.Owner {
     } else {
       // Near the deadline every retry would get the same T, and a root takes each T once.
       Cutoff latest = context.ladder().cutoff(context.nowMillis(), brief.order().deadline());
-      lock(new Cutoff(Math.max(0, latest.epochMillis() - failures)));
+      lock(new Cutoff(Math.max(0, latest.epochMillis() - backoff.failures())));
     }
   }
 
@@ -202,7 +198,7 @@ final class Party implements Holder.Owner {
       receiving = null;
     } else {
       if (requireNonNull(paying).hasPassed(context.nowMillis())) {
-        rest(parties.staggerMillis(requireNonNull(brief.gives())));
+        backoff.rest(parties.staggerMillis(requireNonNull(brief.gives())), expiryMillis());
       }
       paying = null;
       parties.pacer().unlocked(brief.order());
@@ -257,16 +253,8 @@ final class Party implements Holder.Owner {
   /** Counts a failed attempt when its last record ends. */
   private void backOff() {
     if (!expecting && paying == null && receiving == null) {
-      rest(FIRST_BACKOFF_MILLIS << Math.min(failures, MAX_DOUBLINGS));
-      failures = Math.min(failures + 1, MAX_COUNTED_FAILURES);
+      backoff.failed(expiryMillis());
     }
-  }
-
-  /** A long rest must not use up the last chance. */
-  private void rest(long millis) {
-    long leftMillis = expiryMillis() - context.nowMillis();
-    long restMillis = Math.min(millis, Math.max(context.ladder().hopMillis(), leftMillis / 2));
-    restUntilMillis = Math.max(restUntilMillis, context.nowMillis() + restMillis);
   }
 
   private void end() {
@@ -398,7 +386,8 @@ final class Party implements Holder.Owner {
         .writeBoolean(received)
         .writeBoolean(cancelRequested)
         .writeBoolean(finished);
-    out.writeByte(failures).writeLong(restUntilMillis).writeLong(timer.dueMillis());
+    backoff.write(out);
+    out.writeLong(timer.dueMillis());
 
     hold.write(out);
     timeline.write(out.writeBoolean(shadowed).writeByte(priority));
@@ -413,10 +402,9 @@ final class Party implements Holder.Owner {
     received = in.readBoolean();
     cancelRequested = in.readBoolean();
     finished = in.readBoolean();
-    failures = in.readByte();
-
-    restUntilMillis = in.readLong();
+    backoff.restore(in);
     setTimer(in.readLong());
+
     hold = HoldState.read(in);
     shadowed = in.readBoolean();
     priority = in.readByte();
