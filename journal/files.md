@@ -55,3 +55,9 @@ that a local node gets. With the answer gathered in pieces, that heap takes 100,
 A public sample with every term but no `SttlmParams` was accepted at first. That element is mandatory and is where a hold would be, so it
 is now required. A buyer's sese.023 could have taken its deadline from the ticket, which would let it meet any seller. But then a wrong
 settlement date would pass unseen, so its deadline is always its own day's cut-off.
+
+Columns of the user's own are skipped, and at first so were `On Hold` and `cash acct`, which sent a row ahead unheld and on the wrong account.
+Refusing every unknown column would refuse most real exports. So only a title that resembles a missing optional column is refused. One wrong
+letter counts only in a long name, or `ticker` would pass for `ticket`. A synonym, such as `Value Date`, is still skipped.
+
+A comma as the separator was taken to prove a decimal point, so a typed `2.500` became 2.50. It now takes another number, or the option, to prove it.
