@@ -3,6 +3,7 @@ package org.tidewater.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -74,6 +75,7 @@ final class ApiRig implements AutoCloseable {
 
   private final List<Address> addresses = new ArrayList<>();
   private final List<Throwable> escaped = new CopyOnWriteArrayList<>();
+  private final List<EmbeddedChannel> bare = new ArrayList<>();
   private final Path caFile;
   private final Neighbourhood neighbourhood;
   private final SSLContext trust;
@@ -140,8 +142,23 @@ final class ApiRig implements AutoCloseable {
     return socket;
   }
 
+  /** The same with no socket and no TLS. Its time passes only when a test says. */
+  EmbeddedChannel connect(HttpApi api, String text) {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    bare.add(channel);
+    channel.freezeTime();
+    api.configure(channel.pipeline());
+    BareConnections.send(channel, text);
+    return channel;
+  }
+
+  EmbeddedChannel connect(ScriptedReplica replica, String text) {
+    return connect(api(List.of(replica), Long.MAX_VALUE), text);
+  }
+
   @Override
   public void close() {
+    bare.forEach(EmbeddedChannel::finishAndReleaseAll);
     connector.close();
     http.shutdownNow();
     loops.forEach(EventLoop::close);

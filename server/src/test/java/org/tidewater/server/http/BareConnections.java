@@ -10,7 +10,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** Connections to the API with no socket and no TLS, whose time passes only when a test says. */
+/** Drives the connections that {@link ApiRig#connect} gives. */
 final class BareConnections {
   private BareConnections() {}
 
@@ -19,14 +19,6 @@ final class BareConnections {
     head.append(" HTTP/1.1\r\nAuthorization: Bearer ").append(token).append("\r\n");
     Stream.of(fields).forEach(field -> head.append(field).append("\r\n"));
     return head + "\r\n";
-  }
-
-  static EmbeddedChannel connect(HttpApi api, String text) {
-    EmbeddedChannel channel = new EmbeddedChannel();
-    channel.freezeTime();
-    api.configure(channel.pipeline());
-    send(channel, text);
-    return channel;
   }
 
   static void send(EmbeddedChannel channel, String text) {

@@ -55,7 +55,6 @@ class HttpLimitsTest {
     assertThat(replies(connect(head("GET health", OPERATOR)))).startsWith("HTTP/1.1 200");
     assertThat(known.isOpen()).isTrue();
     assertThat(strangers.stream().filter(EmbeddedChannel::isOpen).count()).isEqualTo(1_023);
-    strangers.forEach(EmbeddedChannel::finishAndReleaseAll);
   }
 
   @Test
@@ -190,6 +189,6 @@ class HttpLimitsTest {
   }
 
   private EmbeddedChannel connect(String text) {
-    return BareConnections.connect(api, text);
+    return rig.connect(api, text);
   }
 }

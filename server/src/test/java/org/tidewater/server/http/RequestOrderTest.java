@@ -61,7 +61,7 @@ class RequestOrderTest extends WithClient {
     ScriptedReplica replica = new ScriptedReplica(rig.csd, 0);
     String lookUp = head("GET instructions/x", OPERATOR);
     EmbeddedChannel channel =
-        connect(
+        rig.connect(
             replica,
             instruct("x")
                 + instruct("y")
@@ -83,12 +83,12 @@ class RequestOrderTest extends WithClient {
     HttpApi api = rig.api(List.of(replica), Long.MAX_VALUE);
     String bulky = post("accounts", " ".repeat(1_000_000) + "{\"account\":\"c\"}");
     EmbeddedChannel channel =
-        BareConnections.connect(api, head("GET instructions/x", OPERATOR) + bulky.repeat(33));
+        rig.connect(api, head("GET instructions/x", OPERATOR) + bulky.repeat(33));
     channel.finishAndReleaseAll();
     replica.turn();
     assertThat(replica.submissions).hasValue(0);
 
-    BareConnections.connect(api, bulky.repeat(2));
+    rig.connect(api, bulky.repeat(2));
     assertThat(replica.submissions).hasValue(2);
   }
 
@@ -97,15 +97,12 @@ class RequestOrderTest extends WithClient {
     client.credentials().issue("r", null, CredentialRole.READER, null, "r").join();
     ScriptedReplica replica = new ScriptedReplica(rig.csd, 0);
     EmbeddedChannel channel =
-        connect(replica, post("credentials/revoke", "{\"name\":\"r\"}") + head("GET status", "r"));
+        rig.connect(
+            replica, post("credentials/revoke", "{\"name\":\"r\"}") + head("GET status", "r"));
     replica.turn();
     channel.runPendingTasks();
 
     assertThat(statuses(replies(channel))).containsExactly(200, 401);
-  }
-
-  private EmbeddedChannel connect(ScriptedReplica replica, String text) {
-    return BareConnections.connect(rig.api(List.of(replica), Long.MAX_VALUE), text);
   }
 
   /** Over a real socket, with a last request that closes it. */
