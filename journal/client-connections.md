@@ -54,3 +54,9 @@ reply. Looking for the rest of the kind found that a file could be overtaken too
 There was a second hole below HTTP. When a follower's batch was lost on its way to the leader, later ones committed and it followed 500 ms afterwards.
 Each batch now names the one before it. Keeping early batches at the leader would need its own bounds and expiry, so the leader ignores them
 and the sender repeats all from the lost one on. Repeating each on its own timer would never catch up, as every new batch would find the one before it missing.
+
+## A new stream under a slow leader
+
+A stream's head waited for a fresh read, which took 1.8 s [in one rehearsal](outside-check.md#a-slow-leader). The Java client heard `102 Processing` meanwhile, but a plain
+client heard nothing. Starting from the books as they stand would have given events to a token that was just revoked elsewhere. Always sending the head first
+would have turned every refusal into a closed stream. So only the head and comments go early, only after 400 ms, and only if the local books would accept the request.

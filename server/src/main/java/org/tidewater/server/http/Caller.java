@@ -70,6 +70,11 @@ record Caller(
     return asked != null ? asked : subtree().top();
   }
 
+  /** Whether it may read that client's events. */
+  boolean mayFollow(ClientId other, Ledger books) {
+    return subtree().covers(books.credentials().subtreeOf(other));
+  }
+
   void require(Rights needed, @Nullable String field) {
     if (!rights.include(needed)) {
       String whose = needed == Rights.OPERATOR ? "an operator's" : "a " + Json.name(needed) + "'s";

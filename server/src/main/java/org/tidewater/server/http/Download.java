@@ -94,9 +94,6 @@ final class Download implements Flow {
 
   /** The reply logs what is unexpected, and can give an error only if nothing has been sent. */
   private void fail(RuntimeException cause) {
-    if (begun) {
-      var _ = channel.close();
-    }
     reply.guard(() -> {
       throw cause instanceof PageLostException ? new ApiException(HISTORY_LOST) : cause;
     });

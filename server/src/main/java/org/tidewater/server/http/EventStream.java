@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.tape.PageLostException;
@@ -31,15 +32,59 @@ final class EventStream implements Flow {
 
   private final Caller caller;
   private final ClientId client;
+  private final Reply reply;
   private @Nullable HttpConnection connection;
+  private boolean confirmed;
   private long last;
   private boolean scheduled;
   private int missedHeartbeats;
 
-  EventStream(Caller caller, ClientId client, long after) {
+  EventStream(Caller caller, ClientId client, long after, Reply reply) {
+    this.reply = reply;
     this.client = client;
     this.caller = caller;
     this.last = after;
+  }
+
+  /** Fresh books have accepted the credential and the cursor, so events may flow. */
+  void confirm() {
+    confirmed = true;
+    if (!reply.isOver()) {
+      begin();
+    } else if (connection != null) {
+      pumpLater();
+    }
+  }
+
+  /**
+   * Under a slow leader that takes seconds, and a silent replica looks dead. So the head and the
+   * heartbeats do not wait for it, unless the books here give cause to expect a refusal.
+   */
+  void beginEarlyIfSlow() {
+    Runnable review =
+        () -> {
+          if (reply.isOver()) {
+            return;
+          }
+          if (caller.ledger().hasLeader() && looksAcceptable()) {
+            reply.begin(this::begin);
+          } else {
+            beginEarlyIfSlow();
+          }
+        };
+    var _ = reply.loop().schedule(review, Wire.HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private boolean looksAcceptable() {
+    return caller.mayFollow(client, caller.replica().inspect())
+        && readOn(1) instanceof Answer.Ok<Events>(Events events)
+        && last <= events.last()
+        && !events.expired();
+  }
+
+  private void begin() {
+    caller.ledger().requireRoomForStream(caller);
+    reply.stream(this);
   }
 
   /** Whether this client is the one that listens. */
@@ -62,10 +107,10 @@ final class EventStream implements Flow {
       open.close();
       return;
     }
-    if (!open.channel().isWritable()) {
+    if (!confirmed || !open.channel().isWritable()) {
       return;
     }
-    Answer<Events> answer = readOn();
+    Answer<Events> answer = readOn(EVENTS_PER_WRITE);
     if (!(answer instanceof Answer.Ok<Events>(Events events)) || events.expired()) {
       open.close(); // The client is told why when it resumes.
     } else if (!events.outcomes().isEmpty()) {
@@ -78,11 +123,9 @@ final class EventStream implements Flow {
   }
 
   /** A damaged page ends this stream alone, and its client resumes at another replica. */
-  private Answer<Events> readOn() {
+  private Answer<Events> readOn(int limit) {
     try {
-      return caller
-          .replica()
-          .readAsItStands(ledger -> ledger.events(client, last, EVENTS_PER_WRITE));
+      return caller.replica().readAsItStands(ledger -> ledger.events(client, last, limit));
     } catch (PageLostException e) {
       return new Answer.Failed<>(Failure.UNAVAILABLE);
     }

@@ -101,16 +101,9 @@ final class Reads {
         resumed == null
             ? request.number(field, 0, Long.MAX_VALUE, 0)
             : Fields.required(field, resumed, text -> Request.parseNumber(text, 0, Long.MAX_VALUE));
-    readEvents(
-        request,
-        field,
-        after,
-        1,
-        reply,
-        _ -> {
-          caller.ledger().requireRoomForStream(caller);
-          reply.stream(new EventStream(caller, request.client(), after));
-        });
+    EventStream stream = new EventStream(caller, request.client(), after, reply);
+    readEvents(request, field, after, 1, reply, _ -> stream.confirm());
+    stream.beginEarlyIfSlow();
   }
 
   static void balances(Request request, Reply reply) {
@@ -175,7 +168,7 @@ final class Reads {
     fresh(
         caller,
         ledger ->
-            caller.subtree().covers(ledger.credentials().subtreeOf(client))
+            caller.mayFollow(client, ledger)
                 ? Optional.of(ledger.events(client, after, limit))
                 : Optional.<Events>empty(),
         reply,

@@ -125,7 +125,12 @@ final class Reply {
     bytes(status, HttpHeaderValues.APPLICATION_JSON, Json.MAPPER.writeValueAsBytes(document));
   }
 
+  /** Once the head of a flow has gone, only hanging up can tell the client. */
   void fail(ApiError error) {
+    if (stream != null) {
+      hangUp();
+      return;
+    }
     if (error.retry()) {
       headers.setInt(HttpHeaderNames.RETRY_AFTER, Wire.RETRY_AFTER_SECONDS);
     } else if (error.code() == ErrorCode.UNAUTHENTICATED) {
