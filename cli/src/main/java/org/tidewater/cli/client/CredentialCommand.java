@@ -6,12 +6,14 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.disk.Sync;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.CredentialRole;
@@ -94,40 +96,71 @@ public final class CredentialCommand {
       // Another command could otherwise replace or delete the token that this one issues.
       try (var _ =
           FolderLock.take(requireNonNull(target.getParent()), target.getFileName().toString())) {
-        return issue(client);
-      }
-    }
-
-    /** The token is saved first, so that no credential can exist whose token was lost. */
-    private boolean issue(LedgerClient client) throws IOException {
-      boolean again = Files.exists(file);
-      if (!again) {
-        ClientProfile own = readProfile();
-        new ClientProfile(own.ledger(), own.addresses(), own.caFile(), Tokens.draw()).write(file);
-      }
-      ClientProfile profile = ClientProfile.read(file);
-      if (!profile.ledger().equals(client.ledger())) {
-        throw misuse(file + " is a profile for another ledger");
-      }
-      try {
-        IssuedCredential issued =
-            client.credentials().issue(name, owner, role, account, profile.token()).join();
+        IssuedCredential issued = Files.exists(file) ? confirm(client) : issueAfresh(client);
         print(issued, table(List.of(issued)));
         if (issued.revokedAt() != null) {
           note("It has been revoked. Issue another, with a new name and file.");
         }
         return issued.revokedAt() == null;
+      }
+    }
+
+    /**
+     * The token is saved first, so that no credential can exist whose token was lost. The file gets
+     * its name last, so a profile that is there has been issued.
+     */
+    private IssuedCredential issueAfresh(LedgerClient client) throws IOException {
+      Path pending = file.toAbsolutePath().resolveSibling(file.getFileName() + ".pending");
+      boolean again = Files.exists(pending);
+      if (!again) {
+        ClientProfile own = readProfile();
+        new ClientProfile(own.ledger(), own.addresses(), own.caFile(), Tokens.draw())
+            .write(pending);
+      }
+      try {
+        IssuedCredential issued = send(client, pending);
+        Files.move(pending, file, StandardCopyOption.ATOMIC_MOVE);
+        Sync.one(requireNonNull(pending.getParent()));
+        return issued;
       } catch (CompletionException e) {
         ApiError error = ApiException.errorOf(e);
         if (!again && error != null && error.code() != ErrorCode.UNKNOWN_OUTCOME) {
-          Files.delete(file);
-        }
-        if (again && error != null && "token_sha256".equals(error.field())) {
-          throw new IOException(
-              file + " already holds another credential's token; give --out a new file", e);
+          Files.delete(pending);
         }
         throw e;
       }
+    }
+
+    /**
+     * A ledger forgets a revoked token in the end, and to send it then would let a thief back in.
+     */
+    private IssuedCredential confirm(LedgerClient client) throws IOException {
+      if (client.credentials().list().join().credentials().stream()
+          .noneMatch(known -> known.name().equals(name))) {
+        throw holdsAnotherToken(file);
+      }
+      return send(client, file);
+    }
+
+    private IssuedCredential send(LedgerClient client, Path source) throws IOException {
+      ClientProfile profile = ClientProfile.read(source);
+      if (!profile.ledger().equals(client.ledger())) {
+        throw misuse(source + " is a profile for another ledger");
+      }
+      try {
+        return client.credentials().issue(name, owner, role, account, profile.token()).join();
+      } catch (CompletionException e) {
+        ApiError error = ApiException.errorOf(e);
+        if (error != null && "token_sha256".equals(error.field())) {
+          throw holdsAnotherToken(source);
+        }
+        throw e;
+      }
+    }
+
+    private static IOException holdsAnotherToken(Path source) {
+      return new IOException(
+          source + " already holds another credential's token; give --out a new file");
     }
   }
 

@@ -21,6 +21,7 @@ import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Receipt;
+import org.tidewater.api.text.Tokens;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.live.CommandRun;
 import org.tidewater.cli.manual.Overtaking;
@@ -152,6 +153,37 @@ class ClientCommandsTest {
     }
 
     assertThat(succeed("whoami --profile " + home.resolve("audit.json"))).startsWith("audit");
+  }
+
+  /** A ledger forgets a revoked token after a day, or when it is restored from before its issue. */
+  @Test
+  void anOldProfileDoesNotBringItsTokenBackToLife() throws IOException {
+    Path old = profileWithUnknownToken("old.json");
+
+    assertThat(fail("credential issue --ledger alder old --role trader --out " + old))
+        .contains("give --out a new file");
+    assertThat(fail("whoami --profile " + old)).contains("unauthenticated");
+  }
+
+  @Test
+  void anIssueThatWasCutShortIsFinishedWithItsOwnToken() throws IOException {
+    Path pending = profileWithUnknownToken("cut.json.pending");
+    String token = ClientProfile.read(pending).token();
+    Path profile = folder.resolve("cut.json");
+
+    succeed("credential issue --ledger alder cut --role reader --out " + profile);
+
+    assertThat(ClientProfile.read(profile).token()).isEqualTo(token);
+    assertThat(succeed("whoami --profile " + profile)).startsWith("cut");
+    assertThat(pending).doesNotExist();
+  }
+
+  private static Path profileWithUnknownToken(String name) throws IOException {
+    ClientProfile alder =
+        new NetworkFolder(folder.resolve("network")).readProfile(new LedgerName("alder"));
+    Path file = folder.resolve(name);
+    new ClientProfile("alder", alder.addresses(), alder.caFile(), Tokens.draw()).write(file);
+    return file;
   }
 
   @Test
