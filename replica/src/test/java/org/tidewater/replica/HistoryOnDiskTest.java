@@ -18,6 +18,7 @@ import org.tidewater.ledger.tape.PageLostException;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.store.DiskShelf;
+import org.tidewater.replica.wire.Frame;
 import org.tidewater.replica.wire.PeerMessage;
 
 /** Pages of history through crashes, copies, damage and retention. */
@@ -215,6 +216,38 @@ class HistoryOnDiskTest {
     leader.disk.named("postings-").forEach(leader.disk::delete);
     rig.drop = _ -> false;
     rig.group(Rig.CSD).forEach(Machine::start);
+    rig.assertAgreed(Rig.CSD);
+
+    assertThat(follower.notices).anyMatch(text -> text.contains("copying"));
+    assertThat(Orders.has(follower.replica().inspect(), "logged0")).isTrue();
+    assertThat(audit(follower).findings().failed()).isEmpty();
+  }
+
+  @Test
+  void soItIsWhenThePeerReturnsTermsLaterToACopyThatHasPassedItsLog() {
+    Machine absent = rig.followers(Rig.CSD).getLast();
+    absent.cutPower();
+    long committed = leader.status().appliedIndex();
+    rig.drop =
+        sent ->
+            sent.peerMessage() instanceof PeerMessage.Append append
+                && append.committed() > committed;
+    rig.submit(leader, issues("logged"));
+    rig.drop = sent -> sent.touches(follower);
+    for (int batch = 0; batch < 8; batch++) {
+      leader.replica().submit(List.of(issues("lone" + batch + "-")), _ -> {});
+      rig.run(50);
+    }
+    leader.cutPower();
+    leader.disk.named("postings-").forEach(leader.disk::delete);
+    // The others go on without the only entry from which the lost pages can be made.
+    rig.drop = sent -> sent.touches(follower) && !(sent.content() instanceof Frame.Hello);
+    leader.start();
+    absent.start();
+    rig.runUntil(() -> absent.status().isCaughtUp());
+    Orders.write(rig, absent, "later", 100);
+    rig.group(Rig.CSD).forEach(machine -> machine.restartWith(machine.disk));
+    rig.drop = _ -> false;
     rig.assertAgreed(Rig.CSD);
 
     assertThat(follower.notices).anyMatch(text -> text.contains("copying"));

@@ -23,6 +23,7 @@ import org.tidewater.replica.consensus.Seat;
 import org.tidewater.replica.log.Entry;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.Image;
+import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Replay;
 import org.tidewater.replica.log.Run;
@@ -113,7 +114,8 @@ class StoreTest {
     Run uncommitted = entries();
     try (Store store = open(disk, Rig.CSD, Rig.SELLER)) {
       ReplicaStore idle = store.of(Rig.SELLER);
-      idle.open(() -> new Image(new Ledger(Rig.ledger(Rig.SELLER)).snapshot(), uncommitted));
+      idle.open(() ->
+          new Image(new Ledger(Rig.ledger(Rig.SELLER)).snapshot(), Lineage.NONE, uncommitted));
       idle.save(new Vote(7, 2));
       idle.save(uncommitted, 0);
       for (int term = 0; term < 10_000; term++) {

@@ -9,6 +9,7 @@ import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.replica.log.Image;
+import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.Run;
 import org.tidewater.replica.port.Disk;
 import org.tidewater.replica.store.DiskShelf;
@@ -68,7 +69,9 @@ public final class BackupReader {
     Ledger ledger = Ledger.restore(config, state, shelf);
     ledger.recovery().markFromBackup();
     Store.seed(
-        disk, config.name(), new Image(ledger.snapshot(), Run.emptyAfter(heading.position())));
+        disk,
+        config.name(),
+        new Image(ledger.snapshot(), Lineage.NONE, Run.emptyAfter(heading.position())));
     return ledger;
   }
 

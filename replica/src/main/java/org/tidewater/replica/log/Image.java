@@ -7,8 +7,13 @@ import java.util.List;
  *
  * @param state the ledger's snapshot at {@code tail.previous()}
  */
-public record Image(List<byte[]> state, Run tail) {
+public record Image(List<byte[]> state, Lineage lineage, Run tail) {
   public Position position() {
     return tail.previous();
+  }
+
+  /** Whether the state is known to include the entry that some log has at this position. */
+  public boolean includes(Position entry) {
+    return lineage.includes(position(), entry);
   }
 }

@@ -19,10 +19,12 @@ public final class Replay {
   private final ArrayDeque<Entry> unapplied = new ArrayDeque<>();
   private Position beforeHistory;
   private Position applied;
+  private Lineage lineage;
   private boolean broken;
 
-  public Replay(Ledger ledger, Position applied) {
+  public Replay(Ledger ledger, Position applied, Lineage lineage) {
     this.ledger = ledger;
+    this.lineage = lineage;
     this.applied = applied;
     this.beforeHistory = applied;
   }
@@ -58,6 +60,7 @@ public final class Replay {
     while (!unapplied.isEmpty() && unapplied.getFirst().index() <= committed) {
       Entry entry = unapplied.removeFirst();
       EntryBody.apply(entry.body(), ledger, (_, _) -> {});
+      lineage = lineage.advance(applied, entry.position());
       applied = entry.position();
       history.add(entry);
       if (history.size() > HISTORY) {
@@ -76,6 +79,10 @@ public final class Replay {
 
   public Position applied() {
     return applied;
+  }
+
+  public Lineage lineage() {
+    return lineage;
   }
 
   /** The end of the log, from a little before {@link #applied}. */

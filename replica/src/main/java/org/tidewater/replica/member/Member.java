@@ -12,6 +12,7 @@ import org.tidewater.replica.consensus.Seat;
 import org.tidewater.replica.log.Entry;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.Image;
+import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Replay;
 import org.tidewater.replica.log.Run;
@@ -65,6 +66,7 @@ public final class Member {
   private RaftGroup raft;
   private Ledger ledger;
   private Position applied;
+  private Lineage lineage;
   private @Nullable CopyFetch fetch;
   private boolean caughtUp;
 
@@ -98,6 +100,7 @@ public final class Member {
   private void adopt(Replay replay) {
     ledger = replay.ledger();
     applied = replay.applied();
+    lineage = replay.lineage();
     raft = new RaftGroup(seat, replay.log(), applied.index());
   }
 
@@ -247,27 +250,29 @@ public final class Member {
 
   private void apply(Entry entry) {
     EntryBody.apply(entry.body(), ledger, listener);
+    lineage = lineage.advance(applied, entry.position());
     applied = entry.position();
   }
 
   /** A copy may lack pages of history, and the last way to make them may be from this log. */
-  private void applyIfLogged(Position committed) {
+  private void applyIncludedIn(Image image) {
     applyCommitted();
-    List<Entry> own = Objects.requireNonNull(raft.after(applied)).entries();
-    if (own.stream().map(Entry::position).anyMatch(committed::equals)) {
-      own.stream().filter(entry -> entry.index() <= committed.index()).forEach(this::apply);
-    }
+    Objects.requireNonNull(raft.after(applied)).entries().stream()
+        .takeWhile(entry -> image.includes(entry.position()))
+        .forEach(this::apply);
   }
 
   private Image freeze() {
-    return new Image(ledger.snapshot(), Objects.requireNonNull(raft.after(applied)));
+    return new Image(ledger.snapshot(), lineage, Objects.requireNonNull(raft.after(applied)));
   }
 
   private Copy copyAfter(Position itsApplied) {
     applyCommitted();
     Run rest = raft.after(itsApplied);
     return new Copy(
-        raft.term(), applied.index(), rest == null ? freeze() : new Image(List.of(), rest));
+        raft.term(),
+        applied.index(),
+        rest == null ? freeze() : new Image(List.of(), Lineage.NONE, rest));
   }
 
   private void startFetch(int peer) {
@@ -284,10 +289,10 @@ public final class Member {
     if (!image.tail().last().isAfter(raft.last())) {
       return;
     }
-    applyIfLogged(image.position());
+    applyIncludedIn(image);
     stage = Stage.INSTALLING;
     if (image.position().index() <= applied.index()) {
-      resume(new Replay(ledger, applied), copy);
+      resume(new Replay(ledger, applied, lineage), copy);
     } else {
       seat.store().install(image, replay -> resume(replay, copy));
     }

@@ -6,6 +6,7 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.replica.log.Entry;
 import org.tidewater.replica.log.Image;
+import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.Run;
 
 /**
@@ -19,12 +20,9 @@ public record Copy(int term, long committed, Image image) {
   /** A heading, then each chunk of state, then the entries in runs. */
   List<byte[]> toParts() {
     List<byte[]> parts = new ArrayList<>();
-    parts.add(
-        new ByteWriter()
-            .writeInt(term)
-            .writeLong(committed)
-            .writeInt(image.state().size())
-            .toArray());
+    ByteWriter heading = new ByteWriter().writeInt(term).writeLong(committed);
+    image.lineage().write(heading);
+    parts.add(heading.writeInt(image.state().size()).toArray());
     parts.addAll(image.state());
     for (Run run : image.tail().split(PART_BYTES)) {
       ByteWriter out = new ByteWriter();
@@ -38,11 +36,13 @@ public record Copy(int term, long committed, Image image) {
     ByteReader heading = new ByteReader(parts.getFirst());
     int term = heading.readInt();
     long committed = heading.readLong();
+    Lineage lineage = Lineage.read(heading);
     int firstRun = 1 + heading.readInt();
     List<Run> runs =
         parts.stream().skip(firstRun).map(part -> Run.read(new ByteReader(part))).toList();
     List<Entry> entries = runs.stream().flatMap(run -> run.entries().stream()).toList();
     Run tail = new Run(runs.getFirst().previous(), entries);
-    return new Copy(term, committed, new Image(List.copyOf(parts.subList(1, firstRun)), tail));
+    return new Copy(
+        term, committed, new Image(List.copyOf(parts.subList(1, firstRun)), lineage, tail));
   }
 }

@@ -10,6 +10,7 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.log.Image;
+import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Replay;
 import org.tidewater.replica.log.Run;
@@ -40,7 +41,7 @@ public final class ReplicaStore {
     this.wal = wal;
     this.snapshots = snapshots;
     this.shelf = new DiskShelf(disk, config);
-    replay = new Replay(new Ledger(config, shelf), Position.START);
+    replay = new Replay(new Ledger(config, shelf), Position.START, Lineage.NONE);
   }
 
   /**
@@ -51,8 +52,13 @@ public final class ReplicaStore {
   void startFrom(Image saved) {
     // A process that was killed while it mended a page leaves it readable, yet not durable.
     shelf.syncNow(Ledger.extents(saved.state()));
-    replay = new Replay(Ledger.restore(config, saved.state(), shelf), saved.position());
+    replay = thaw(saved);
     snapshotBytes = saved.state().stream().mapToLong(chunk -> chunk.length).sum();
+  }
+
+  private Replay thaw(Image image) {
+    Ledger ledger = Ledger.restore(config, image.state(), shelf);
+    return new Replay(ledger, image.position(), image.lineage());
   }
 
   public DiskHealth health() {
@@ -101,7 +107,7 @@ public final class ReplicaStore {
         config.name(),
         image,
         shelf,
-        () -> new Replay(Ledger.restore(config, image.state(), shelf), image.position()),
+        () -> thaw(image),
         (installed, bytes) -> {
           snapshotBytes = bytes;
           oldestNeeded = NO_SEGMENT;

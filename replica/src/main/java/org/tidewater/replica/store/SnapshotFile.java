@@ -11,6 +11,7 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.log.Image;
+import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Run;
 import org.tidewater.replica.port.Disk;
@@ -32,6 +33,7 @@ final class SnapshotFile {
     ByteWriter header = new ByteWriter().writeInt(MAGIC).writeByte(VERSION);
     ledger.write(header);
     image.position().write(header);
+    image.lineage().write(header);
     header.writeInt(image.state().size());
     CRC32C crc = new CRC32C();
     long size = 0;
@@ -75,7 +77,8 @@ final class SnapshotFile {
       throw new MalformedException(name(ledger) + " is another ledger's snapshot");
     }
     Position position = Position.read(header);
-    return header.readInt() == blocks.size() ? new Image(blocks, Run.emptyAfter(position)) : null;
+    Image image = new Image(blocks, Lineage.read(header), Run.emptyAfter(position));
+    return header.readInt() == blocks.size() ? image : null;
   }
 
   private static List<byte[]> readSoundBlocks(Disk.File file) throws IOException {
