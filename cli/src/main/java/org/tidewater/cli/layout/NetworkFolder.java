@@ -21,7 +21,7 @@ import org.tidewater.ledger.command.Rights;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.disk.PrivateFiles;
-import org.tidewater.server.http.Credential;
+import org.tidewater.server.http.caller.Credential;
 import org.tidewater.server.pki.Authority;
 import org.tidewater.server.pki.Identity;
 

@@ -19,7 +19,7 @@ import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.config.OperatorConfig;
 import org.tidewater.server.disk.PrivateFiles;
-import org.tidewater.server.http.Credential;
+import org.tidewater.server.http.caller.Credential;
 import org.tidewater.server.pki.Identity;
 import org.tidewater.server.trust.Cards;
 

@@ -14,7 +14,7 @@ import org.tidewater.harness.topology.Topology;
 import org.tidewater.harness.topology.TopologyFile;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.ConfigFiles;
-import org.tidewater.server.http.Credential;
+import org.tidewater.server.http.caller.Credential;
 import org.tidewater.server.pki.Authority;
 
 /** Writes a new network's folder: keys, a configuration for each process, and client profiles. */

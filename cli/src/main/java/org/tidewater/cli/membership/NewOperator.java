@@ -39,7 +39,7 @@ import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.LedgerEntry;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.config.OperatorConfig;
-import org.tidewater.server.http.Credential;
+import org.tidewater.server.http.caller.Credential;
 import org.tidewater.server.pki.Authority;
 import org.tidewater.server.trust.Cards;
 import org.tidewater.server.trust.Certificates;

@@ -17,6 +17,27 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
+import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.caller.Credential;
+import org.tidewater.server.http.connection.Body;
+import org.tidewater.server.http.connection.BoundedDecoder;
+import org.tidewater.server.http.connection.ConnectionRoom;
+import org.tidewater.server.http.connection.HttpConnection;
+import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.http.connection.ShortBody;
+import org.tidewater.server.http.control.CredentialEndpoints;
+import org.tidewater.server.http.control.DeskEndpoints;
+import org.tidewater.server.http.control.MembershipEndpoints;
+import org.tidewater.server.http.control.Neighbourhood;
+import org.tidewater.server.http.control.ProcedureEndpoints;
+import org.tidewater.server.http.read.HistoryEndpoints;
+import org.tidewater.server.http.read.IsoReads;
+import org.tidewater.server.http.read.Reads;
+import org.tidewater.server.http.route.Endpoint;
+import org.tidewater.server.http.route.Request;
+import org.tidewater.server.http.route.Router;
+import org.tidewater.server.http.upload.Upload;
+import org.tidewater.server.http.write.Writes;
 
 /** The API of one event loop's replicas. */
 public final class HttpApi {

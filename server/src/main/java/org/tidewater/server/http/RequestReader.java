@@ -15,6 +15,16 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Wire;
 import org.tidewater.server.console.ConsoleFile;
+import org.tidewater.server.http.caller.Quota;
+import org.tidewater.server.http.connection.Body;
+import org.tidewater.server.http.connection.HttpConnection;
+import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.http.connection.RequestOrder;
+import org.tidewater.server.http.route.HealthChecks;
+import org.tidewater.server.http.route.Request;
+import org.tidewater.server.http.route.Router;
+import org.tidewater.server.http.upload.Upload;
+import org.tidewater.server.http.upload.UploadRoom;
 
 /** Gathers each request. It keeps a body only for a known caller, and only up to the limit. */
 final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
@@ -90,7 +100,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         if (request == null) {
           return;
         }
-        connection.admit(reply, request);
+        connection.admit(reply, request.caller(), request.endpoint().isBulky());
         incoming =
             new Incoming(request.endpoint().kind(), reply, api.expect(request, reply), maxBytes);
         reply.inviteBody();

@@ -25,7 +25,7 @@ import org.tidewater.server.config.ConfigException;
 import org.tidewater.server.config.FixedSettings;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.disk.DataDirectory;
-import org.tidewater.server.http.Neighbourhood;
+import org.tidewater.server.http.control.Neighbourhood;
 import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.peer.PeerNetwork;
 import org.tidewater.server.tls.NodeTls;

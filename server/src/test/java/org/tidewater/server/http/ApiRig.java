@@ -45,6 +45,8 @@ import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.Address;
+import org.tidewater.server.http.caller.Credential;
+import org.tidewater.server.http.control.Neighbourhood;
 import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.loop.SystemClock;
 import org.tidewater.server.pki.Authority;

@@ -21,6 +21,7 @@ import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.PriorityChange;
 import org.tidewater.files.iso.Aliases;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.server.http.route.Endpoint;
 
 /** One desk does and asks the same while another is idle, and while it is busy. */
 @Timeout(120)

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.server.http.errand.Pieces;
 
 /** What Netty's decoder leaves to its user. */
 class HttpLimitsTest {

@@ -49,6 +49,8 @@ import org.tidewater.api.json.WhoAmI;
 import org.tidewater.api.operator.Card;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.server.http.route.Endpoint;
+import org.tidewater.server.http.route.Router;
 import tools.jackson.databind.JsonNode;
 
 /** Keeps the served OpenAPI document true. */

@@ -1,0 +1,97 @@
+package org.tidewater.server.http.caller;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.Json;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.Answer;
+
+/**
+ * Who sent a request, and to which ledger.
+ *
+ * @param issued the credential, unless it is from the server's own file
+ */
+public record Caller(
+    ServedLedger ledger, ClientId client, Rights rights, @Nullable Grant issued, Quota quota) {
+  public Replica replica() {
+    return ledger.replica();
+  }
+
+  public Subtree subtree() {
+    return issued == null ? Subtree.WHOLE : issued.subtree();
+  }
+
+  /**
+   * Every write goes this way, so that the ledger checks the credential at its place in the log.
+   */
+  public void submit(
+      List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done) {
+    replica().submit(signed(requests), done);
+  }
+
+  public List<? extends Command.Request> signed(List<? extends Command.Request> requests) {
+    return issued == null
+        ? requests
+        : requests.stream().map(request -> new Access.Signed(issued.name(), request)).toList();
+  }
+
+  /** The query against this credential's quota: empty if it has had its share of the loop. */
+  public <T> Function<Ledger, Optional<T>> metered(Function<Ledger, T> query) {
+    return books -> quota.spend(() -> query.apply(books));
+  }
+
+  /** As far as this replica's books know. */
+  public boolean isRevoked() {
+    return issued != null && !ledger.holdsValid(issued);
+  }
+
+  /**
+   * The account to read: the one asked for, or else the top of the caller's sub-tree. One outside
+   * is refused in the same words whether or not it exists.
+   */
+  public @Nullable AccountPath confine(String field, @Nullable AccountPath asked) {
+    if (asked != null && !subtree().covers(asked)) {
+      throw new ApiException(ErrorCode.FORBIDDEN, field, Refusal.OUTSIDE_SUBTREE.explanation());
+    }
+    return asked != null ? asked : subtree().top();
+  }
+
+  /** Whether it may read that client's events. */
+  public boolean mayFollow(ClientId other, Ledger books) {
+    return subtree().covers(books.credentials().subtreeOf(other));
+  }
+
+  public void require(Rights needed, @Nullable String field) {
+    if (!rights.include(needed)) {
+      String whose = needed == Rights.OPERATOR ? "an operator's" : "a " + Json.name(needed) + "'s";
+      throw new ApiException(ErrorCode.FORBIDDEN, field, "this needs " + whose + " credential");
+    }
+  }
+
+  public void requireOperator(@Nullable String field) {
+    require(Rights.OPERATOR, field);
+  }
+
+  /** For figures that count every desk's work. */
+  public void requireWholeLedger() {
+    if (!subtree().isWhole()) {
+      throw new ApiException(
+          ErrorCode.FORBIDDEN, null, "this needs a credential for the whole ledger");
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package org.tidewater.server.http.caller;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.Wire;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.answer.ReplicaStatus;
+import org.tidewater.server.translate.Refusals;
+
+/** One replica behind the API, with those who may call it and those who follow it. */
+public final class ServedLedger {
+
+  private final Replica replica;
+  private final Doorkeeper doorkeeper;
+  private final DownloadRoom downloads = new DownloadRoom();
+  private final ListingRoom listings = new ListingRoom();
+  private final StreamRoom streams = new StreamRoom();
+
+  public ServedLedger(Replica replica, List<Credential> credentials) {
+    this.replica = replica;
+    this.doorkeeper = new Doorkeeper(this, credentials);
+    replica.onEvents(streams::announceEvents);
+  }
+
+  Replica replica() {
+    return replica;
+  }
+
+  public DownloadRoom downloads() {
+    return downloads;
+  }
+
+  public ListingRoom listings() {
+    return listings;
+  }
+
+  public StreamRoom streams() {
+    return streams;
+  }
+
+  public Doorkeeper doorkeeper() {
+    return doorkeeper;
+  }
+
+  boolean holdsValid(Grant grant) {
+    return grant.equals(doorkeeper.validGrant(grant.tokenSha256()));
+  }
+
+  /** The clients of the server's own credentials, each of which has the whole ledger. */
+  public List<ClientId> fileClients() {
+    return doorkeeper.fileClients();
+  }
+
+  /** Whether a client does well to wait here. */
+  public boolean hasLeader() {
+    ReplicaStatus status = replica.status();
+    return status.isCaughtUp() && status.leader().isPresent();
+  }
+
+  /** Null if it has caught up, knows a leader and is not frozen. */
+  public @Nullable ApiError whyNotReady() {
+    if (!hasLeader()) {
+      return Refusals.of(Failure.UNAVAILABLE);
+    }
+    Ledger books = replica.inspect();
+    if (!books.isFrozen()) {
+      return null;
+    }
+    if (books.recovery().isServing() && books.recovery().awaitsParent()) {
+      return Refusals.of(Failure.PARENT_UNHEARD);
+    }
+    return Refusals.of(
+        books.recovery().isServing() ? Refusal.FROZEN : Refusal.WITHHELD, Field.NONE);
+  }
+
+  public void addLeaderHint(HttpHeaders headers) {
+    ReplicaStatus status = replica.status();
+    if (!status.isLeader() && status.leader().isPresent()) {
+      headers
+          .addInt(Wire.REPLICA_HEADER, status.replica())
+          .addInt(Wire.LEADER_HEADER, status.leader().getAsInt());
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package org.tidewater.server.http.control;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.CredentialRequest;
+import org.tidewater.api.json.IssuedCredential;
+import org.tidewater.api.json.WhoAmI;
+import org.tidewater.api.text.Tokens;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.CredentialName;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.http.read.Reads;
+import org.tidewater.server.translate.Documents;
+import org.tidewater.server.translate.Grants;
+import org.tidewater.server.translate.Refusals;
+
+/** Issues, revokes and lists credentials, and tells a caller what its own allows. */
+public final class CredentialEndpoints {
+
+  private CredentialEndpoints() {}
+
+  public static void issue(Caller caller, ByteBuf body, Reply reply) {
+    CredentialRequest request = Documents.read(CredentialRequest.class, body);
+    String token = request.tokenSha256() == null ? Tokens.draw() : null;
+    Grant grant =
+        Grants.grant(
+            request, token != null ? Tokens.sha256(token) : requireNonNull(request.tokenSha256()));
+    if (!grant.subtree().isWhole() && caller.ledger().fileClients().contains(grant.client())) {
+      throw new ApiException(Refusals.of(Refusal.CLIENT_CONFLICT, Field.CLIENT));
+    }
+    if (caller.ledger().doorkeeper().isInFile(grant.tokenSha256())) {
+      throw new ApiException(Refusals.of(Refusal.CREDENTIAL_CONFLICT, Field.TOKEN_SHA256));
+    }
+    change(caller, new Access.Issue(grant), grant.name(), token, reply);
+  }
+
+  public static void revoke(Caller caller, ByteBuf body, Reply reply) {
+    CredentialName name =
+        Grants.name(Documents.read(CredentialRequest.Revocation.class, body).name());
+    change(caller, new Access.Revoke(name), name, null, reply);
+  }
+
+  private static void change(
+      Caller caller, Access command, CredentialName name, @Nullable String token, Reply reply) {
+    caller.submit(
+        List.of(command),
+        reply.onAnswer(results -> {
+          if (results.getFirst() instanceof Result.Refused refused) {
+            throw new ApiException(Refusals.of(refused));
+          }
+          // A replica answers a write only once it has applied it.
+          reply.ok(
+              Grants.view(
+                  requireNonNull(caller.replica().inspect().credentials().find(name)), token));
+        }));
+  }
+
+  public static void list(Caller caller, Reply reply) {
+    Reads.fresh(
+        caller,
+        ledger -> ledger.credentials().all(),
+        reply,
+        all ->
+            reply.ok(
+                new IssuedCredential.Listing(
+                    all.stream().map(issued -> Grants.view(issued, null)).toList())));
+  }
+
+  public static void whoAmI(Caller caller, Reply reply) {
+    Reads.fresh(caller, ledger -> describe(caller, ledger), reply, reply::ok);
+  }
+
+  private static WhoAmI describe(Caller caller, Ledger ledger) {
+    SortedSet<ClientId> clients =
+        new TreeSet<>(ledger.credentials().clientsWithin(caller.subtree()));
+    if (caller.subtree().isWhole()) {
+      clients.addAll(caller.ledger().fileClients());
+    }
+    Map<String, Long> lastEvents = new TreeMap<>();
+    clients.forEach(client -> lastEvents.put(client.value(), ledger.events(client, 0, 1).last()));
+    return new WhoAmI(
+        ledger.config().name().value(),
+        caller.client().value(),
+        caller.issued() == null ? null : caller.issued().name().value(),
+        Grants.role(caller.rights()),
+        Grants.account(caller.subtree()),
+        ledger.events(caller.client(), 0, 1).last(),
+        List.copyOf(lastEvents.keySet()),
+        lastEvents);
+  }
+}

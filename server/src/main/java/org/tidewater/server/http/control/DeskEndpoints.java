@@ -1,0 +1,104 @@
+package org.tidewater.server.http.control;
+
+import io.netty.buffer.ByteBuf;
+import org.tidewater.api.json.PriorityChange;
+import org.tidewater.api.text.AssetCodes;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.view.Locks;
+import org.tidewater.ledger.view.OpenInstructions;
+import org.tidewater.ledger.view.OpenInstructions.Stage;
+import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.http.read.BookRead;
+import org.tidewater.server.http.read.Lister;
+import org.tidewater.server.http.read.Reads;
+import org.tidewater.server.http.route.Request;
+import org.tidewater.server.http.write.Write;
+import org.tidewater.server.translate.Documents;
+import org.tidewater.server.translate.Fields;
+import org.tidewater.server.translate.Listings;
+
+/** Controls and lists open instructions, and shows the locks that they hold. */
+public final class DeskEndpoints {
+
+  private DeskEndpoints() {}
+
+  public static void cancel(Request request, Reply reply) {
+    Write.submit(
+        request.caller(), new Command.Cancel(request.client(), request.reference()), reply);
+  }
+
+  public static void hold(Request request, boolean held, Reply reply) {
+    Revision revision = request.revision(Field.HOLD_REVISION);
+    Write.submit(
+        request.caller(),
+        new Control.Hold(request.client(), request.reference(), held, revision),
+        reply);
+  }
+
+  public static void prioritise(Request request, ByteBuf body, Reply reply) {
+    PriorityChange change = Documents.read(PriorityChange.class, body);
+    Revision revision = request.revision(Field.PRIORITY_REVISION);
+    Control command =
+        Fields.required(
+            "priority",
+            change.priority(),
+            priority ->
+                new Control.Prioritise(request.client(), request.reference(), priority, revision));
+    Write.submit(request.caller(), command, reply);
+  }
+
+  public static void list(Request request, Reply reply) {
+    Caller caller = request.caller();
+    AccountPath account = request.parameter("account", AccountPath::new);
+    OpenInstructions.Query query =
+        new OpenInstructions.Query(
+            caller.subtree(),
+            request.choices("status", Stage.values()),
+            account == null ? null : caller.confine("account", account),
+            request.parameter("asset", AssetCodes::parse),
+            request.choice("side", Side.values()),
+            request.parameter("client", ClientId::new),
+            request.parameter("cursor", Listings::instructionCursor),
+            request.pageSize());
+    Lister lister = new Lister(caller);
+    Reads.fresh(
+        caller,
+        ledger -> {
+          long nowMillis = System.currentTimeMillis();
+          return lister.begin(() ->
+              ledger
+                  .openInstructions(query, nowMillis)
+                  .map(page -> Listings.instructions(page, nowMillis)));
+        },
+        reply,
+        scan -> lister.finish(scan, reply));
+  }
+
+  public static void locks(Request request, Reply reply) {
+    BookRead read = new BookRead(request);
+    Locks.Query query =
+        new Locks.Query(
+            request.caller().subtree(),
+            new Subtree(read.account()),
+            read.asset(),
+            request.parameter("cursor", Listings::lockCursor),
+            request.pageSize());
+    Lister lister = new Lister(read.caller());
+    read.run(
+        ledger ->
+            lister.begin(() ->
+                ledger
+                    .locks(query, read.trees())
+                    .map(page -> Listings.locks(page, read.consistency()))),
+        reply,
+        scan -> lister.finish(scan, reply));
+  }
+}

@@ -1,0 +1,106 @@
+package org.tidewater.server.http.control;
+
+import io.netty.buffer.ByteBuf;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Optional;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.operator.Card;
+import org.tidewater.api.operator.Introduction;
+import org.tidewater.api.operator.JoinRequest;
+import org.tidewater.api.operator.PublicFiles;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Newcomer;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.http.write.Write;
+import org.tidewater.server.translate.Documents;
+import org.tidewater.server.translate.Fields;
+
+/** Joining, and the operator's card. Only admitting a child needs a leader. */
+public final class MembershipEndpoints {
+  private final Neighbourhood neighbourhood;
+
+  public MembershipEndpoints(Neighbourhood neighbourhood) {
+    this.neighbourhood = neighbourhood;
+  }
+
+  public void introduce(Caller caller, Reply reply) {
+    LedgerConfig config = caller.replica().inspect().config();
+    Map<Tree, Integer> depths = new EnumMap<>(Tree.class);
+    for (Tree tree : Tree.values()) {
+      Branch branch = config.branch(tree);
+      if (branch != null) {
+        depths.put(tree, branch.depth());
+      }
+    }
+    reply.ok(
+        new Introduction(
+            PublicFiles.VERSION,
+            config.name().value(),
+            Json.name(config.role()),
+            depths,
+            config.ladder(),
+            neighbourhood.contact(config.name()),
+            neighbourhood.card()));
+  }
+
+  public void admit(Caller caller, ByteBuf body, Reply reply) {
+    JoinRequest request = read(JoinRequest.class, body);
+    if (!request.parent().equals(caller.replica().name().value())) {
+      throw new ApiException(
+          ErrorCode.WRONG_PARENT, "parent", "this request was made out to another ledger");
+    }
+    LedgerName name = Fields.required("ledger", request.ledger(), LedgerName::new);
+    Role role = Fields.required("role", request.role(), Role::parse);
+    Optional<String> clash = Fields.required("contact", request.contact(), neighbourhood::clash);
+    if (clash.isPresent()) {
+      throw new ApiException(
+          ErrorCode.NAME_TAKEN,
+          "contact",
+          "there is already " + clash.get() + " here; the newcomer needs another name");
+    }
+    Newcomer child =
+        Fields.required(
+            "contact",
+            request.contact(),
+            contact ->
+                new Newcomer(
+                    name,
+                    role,
+                    request.depths(),
+                    request.ladder(),
+                    contact.hostNames(),
+                    Json.MAPPER.writeValueAsString(contact)));
+    Write.submit(caller, new Command.Admit(child), reply);
+  }
+
+  /** Replies with the card as it now stands here, which may be newer than the one that was sent. */
+  public void publish(ByteBuf body, Reply reply) {
+    Card card = read(Card.class, body);
+    if (!card.operator().equals(neighbourhood.card().operator())) {
+      throw Fields.invalid("operator", "an operator publishes only its own card");
+    }
+    try {
+      neighbourhood.publish(card);
+    } catch (IllegalArgumentException e) {
+      throw Fields.invalid("editions", String.valueOf(e.getMessage()));
+    }
+    reply.ok(neighbourhood.card());
+  }
+
+  public void peers(Caller caller, Reply reply) {
+    reply.ok(neighbourhood.peers(caller.replica().name()));
+  }
+
+  private static <T> T read(Class<T> type, ByteBuf body) {
+    return type.cast(Documents.read(PublicFiles.readerFor(type), body));
+  }
+}

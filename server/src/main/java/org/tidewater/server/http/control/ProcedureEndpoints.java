@@ -1,0 +1,91 @@
+package org.tidewater.server.http.control;
+
+import io.netty.buffer.ByteBuf;
+import java.time.Instant;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.Done;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Procedure;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.http.errand.Download;
+import org.tidewater.server.http.read.Reads;
+import org.tidewater.server.http.route.Request;
+import org.tidewater.server.http.write.Write;
+import org.tidewater.server.translate.Conditions;
+import org.tidewater.server.translate.Documents;
+import org.tidewater.server.translate.Fields;
+
+/** An operator's procedures on a whole ledger. */
+public final class ProcedureEndpoints {
+
+  private final Instant startedAt = Instant.now();
+
+  /** Unless it is to be fresh, it is answered even while the ledger serves nothing else. */
+  public void condition(Request request, Reply reply) {
+    if (request.choice("consistency", Consistency.values()) == Consistency.FRESH) {
+      Reads.fresh(request.caller(), ledger -> Conditions.of(ledger, startedAt), reply, reply::ok);
+    } else {
+      reply.ok(Conditions.of(request.caller().replica().inspect(), startedAt));
+    }
+  }
+
+  public static void handOver(Caller caller, ByteBuf body, Reply reply) {
+    Integer to = Documents.read(Procedure.HandOver.class, body).to();
+    if (!caller.replica().handOver(Fields.required("to", to, Function.identity()))) {
+      throw Fields.invalid("to", "the ledger has no such replica; they are counted from 0");
+    }
+    reply.ok(new Done(true));
+  }
+
+  public static void vouch(Caller caller, Reply reply) {
+    caller.replica().vouchForDisk();
+    reply.ok(new Done(true));
+  }
+
+  public static void backUp(Caller caller, Reply reply) {
+    String fileName = caller.replica().name() + ".twb";
+    caller
+        .replica()
+        .backUp(
+            reply.onAnswer(backup ->
+                new Download(caller, reply, Download.BINARY, fileName).send(backup::writeTo)));
+  }
+
+  public static void suspend(Request request, ByteBuf body, Reply reply) {
+    restrict(request, Fields.required("child", child(body), LedgerName::new), true, reply);
+  }
+
+  public static void drain(Request request, Reply reply) {
+    restrict(request, null, true, reply);
+  }
+
+  public static void resume(Request request, ByteBuf body, Reply reply) {
+    restrict(request, Fields.optional("child", child(body), LedgerName::new), false, reply);
+  }
+
+  public static void clearAlarms(Request request, Reply reply) {
+    Write.submit(
+        request.caller(), new Command.ClearAlarms(request.revision(Field.ALARM_REVISION)), reply);
+  }
+
+  private static void restrict(
+      Request request, @Nullable LedgerName child, boolean closed, Reply reply) {
+    Field own = child == null ? Field.DRAIN_REVISION : Field.SUSPENSION_REVISION;
+    Field other = child == null ? Field.SUSPENSION_REVISION : Field.DRAIN_REVISION;
+    if (request.query().containsKey(Json.name(other))) {
+      throw Fields.invalid(Json.name(other), "this request takes " + Json.name(own) + " instead");
+    }
+    Write.submit(
+        request.caller(), new Command.Restrict(child, closed, request.revision(own)), reply);
+  }
+
+  private static @Nullable String child(ByteBuf body) {
+    return Documents.read(Procedure.Child.class, body).child();
+  }
+}

@@ -1,0 +1,101 @@
+package org.tidewater.server.http.errand;
+
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.caller.Doorkeeper;
+import org.tidewater.server.http.caller.Quota;
+import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.translate.Refusals;
+
+/** Work towards one reply that is too long for the loop. It has a thread, and visits the loop. */
+public final class Errand {
+  /** A halted replica never answers. */
+  private static final long VISIT_MILLIS = 3 * Replica.TIMEOUT_MILLIS;
+
+  private static final long QUOTA_PAUSE_MILLIS = 50;
+  private static final long QUOTA_PAUSES = 100;
+
+  private final Caller caller;
+  private final Reply reply;
+
+  public Errand(Caller caller, Reply reply) {
+    this.caller = caller;
+    this.reply = reply;
+  }
+
+  /**
+   * The work gives the step that finishes the reply, which runs on the loop. The future completes
+   * there just after, whether or not the work failed.
+   */
+  public CompletableFuture<Void> start(Supplier<Runnable> work) {
+    CompletableFuture<Runnable> finish =
+        CompletableFuture.supplyAsync(work, task -> Thread.ofVirtual().name("errand").start(task));
+    return finish.handleAsync(
+        (_, _) -> {
+          reply.guard(() -> finish.join().run());
+          return null;
+        },
+        reply.loop());
+  }
+
+  /** Makes a call on the loop, unless the client has gone. The future has the replica's answer. */
+  public <T> CompletableFuture<Answer<T>> visit(Consumer<Consumer<Answer<T>>> call) {
+    CompletableFuture<Answer<T>> answer = new CompletableFuture<>();
+    reply
+        .loop()
+        .execute(() -> {
+          try {
+            if (reply.isReleased()) {
+              throw new ApiException(Refusals.of(Failure.UNAVAILABLE));
+            }
+
+            call.accept(answer::complete);
+          } catch (RuntimeException e) {
+            answer.completeExceptionally(e);
+          }
+        });
+    return answer.completeOnTimeout(
+        new Answer.Failed<>(Failure.UNKNOWN_OUTCOME), VISIT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** A short read of fresh books, which waits for the credential's share of the loop. */
+  public <T> T read(Function<Ledger, T> query) {
+    for (int pauses = 0; pauses < QUOTA_PAUSES; pauses++) {
+      Answer<Optional<T>> answer = this.<Optional<T>>visit(done -> readFresh(query, done)).join();
+      switch (answer) {
+        case Answer.Failed<Optional<T>>(Failure failure) ->
+            throw new ApiException(Refusals.of(failure));
+        case Answer.Ok<Optional<T>>(Optional<T> value) -> {
+          if (value.isPresent()) {
+            return value.get();
+          }
+        }
+      }
+      pause(QUOTA_PAUSE_MILLIS);
+    }
+    throw Quota.exceeded();
+  }
+
+  /** Only a read is stopped here. The log judges a write, and its answer says what was done. */
+  private <T> void readFresh(Function<Ledger, T> query, Consumer<Answer<Optional<T>>> done) {
+    if (caller.isRevoked()) {
+      throw new ApiException(Doorkeeper.invalidToken());
+    }
+    caller.replica().readFresh(Set.of(), caller.metered(query), done);
+  }
+
+  public static void pause(long millis) {
+    new CompletableFuture<Boolean>().completeOnTimeout(true, millis, TimeUnit.MILLISECONDS).join();
+  }
+}

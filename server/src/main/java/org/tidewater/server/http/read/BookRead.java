@@ -1,0 +1,65 @@
+package org.tidewater.server.http.read;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.Consistency;
+import org.tidewater.api.text.AssetCodes;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.caller.Quota;
+import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.http.route.Request;
+import org.tidewater.server.translate.Fields;
+
+/**
+ * What reads of balances and of locks have in common: which holdings, and how fresh.
+ *
+ * @param account inside the caller's sub-tree, and null only for the whole ledger
+ */
+public record BookRead(
+    Caller caller,
+    @Nullable AccountPath account,
+    @Nullable Tree tree,
+    @Nullable Asset asset,
+    Consistency consistency) {
+  public BookRead {
+    if (tree != null && asset != null && asset.tree() != tree) {
+      throw Fields.invalid("tree", "the asset is in the other tree");
+    }
+  }
+
+  public BookRead(Request request) {
+    this(
+        request.caller(),
+        request.caller().confine("account", request.parameter("account", AccountPath::new)),
+        request.choice("tree", Tree.values()),
+        request.parameter("asset", AssetCodes::parse),
+        requireNonNullElse(request.choice("consistency", Consistency.values()), Consistency.FRESH));
+  }
+
+  /** The trees on whose settlements a fresh answer depends. */
+  public Set<Tree> trees() {
+    Tree only = asset != null ? asset.tree() : tree;
+    return only == null ? EnumSet.allOf(Tree.class) : EnumSet.of(only);
+  }
+
+  public <T> void run(Function<Ledger, T> query, Reply reply, Consumer<T> next) {
+    Function<Ledger, Optional<T>> read = caller.metered(query);
+    Consumer<Answer<Optional<T>>> done =
+        reply.onAnswer(result -> next.accept(result.orElseThrow(Quota::exceeded)));
+    switch (consistency) {
+      case FRESH -> caller.replica().readFresh(trees(), read, done);
+      case AS_IT_STANDS -> done.accept(caller.replica().readAsItStands(read));
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package org.tidewater.server.http.read;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.Statement;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.posting.Postings;
+import org.tidewater.ledger.posting.StatementQuery;
+import org.tidewater.ledger.posting.StatementReader;
+import org.tidewater.ledger.view.BalanceQuery;
+import org.tidewater.ledger.view.Balances;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.http.errand.Download;
+import org.tidewater.server.http.route.Request;
+import org.tidewater.server.statement.Period;
+import org.tidewater.server.statement.StatementCsv;
+import org.tidewater.server.statement.StatementJson;
+import org.tidewater.server.statement.StatementViews;
+import org.tidewater.server.translate.Refusals;
+
+/**
+ * Statements and audit exports. The loop only notes where the journal ends, and a thread reads it.
+ */
+public final class HistoryEndpoints {
+  private static final String CSV = "text/csv; charset=utf-8";
+  private static final String JSON = "application/json";
+
+  /** One look at the books: the account, and the journal up to that moment. */
+  private record Look(
+      Balances account, Postings postings, long logMillis, @Nullable Long linkPosition) {}
+
+  private HistoryEndpoints() {}
+
+  public static void statement(Request request, Reply reply) {
+    Caller caller = request.caller();
+    BookRead read = new BookRead(request);
+    Period period =
+        new Period(request.parameter("from", Period::start), request.parameter("to", Period::end));
+    boolean asCsv = request.choice("format", Statement.Format.values()) == Statement.Format.CSV;
+    BalanceQuery account = new BalanceQuery(read.account(), null, read.asset(), 0, null, 1);
+    read.run(
+        ledger ->
+            new Look(
+                ledger.balances(account),
+                ledger.postings(),
+                ledger.nowMillis(),
+                linkPosition(ledger, read.account())),
+        reply,
+        look -> {
+          requireReadable(look.account(), read);
+          long nowMillis = Math.max(System.currentTimeMillis(), look.logMillis() + 1);
+          StatementQuery query =
+              period.within(
+                  look.postings().keptFromMillis(), nowMillis, read.account(), read.asset());
+          LedgerName ledger = caller.replica().name();
+          StatementViews views = new StatementViews(caller.subtree());
+          Statement.Heading heading =
+              StatementViews.heading(
+                  ledger, query, nowMillis, read.consistency(), look.linkPosition());
+          new Download(
+                  caller,
+                  reply,
+                  asCsv ? CSV : JSON,
+                  "statement-" + ledger + (asCsv ? ".csv" : ".json"))
+              .send(out ->
+                  views.write(
+                      heading,
+                      new StatementReader(look.postings(), query),
+                      asCsv ? new StatementCsv(out) : new StatementJson(out)));
+        });
+  }
+
+  private static @Nullable Long linkPosition(Ledger ledger, @Nullable AccountPath account) {
+    Link link =
+        account != null && account.isOmnibus() ? ledger.links().find(account.child()) : null;
+    return link == null ? null : link.sent();
+  }
+
+  /** A desk that has opened no account yet has an empty statement. */
+  private static void requireReadable(Balances account, BookRead read) {
+    if (account instanceof Balances.Refused(Refusal reason)) {
+      if (reason != Refusal.UNKNOWN_ACCOUNT) {
+        throw new ApiException(Refusals.of(reason, Field.NONE));
+      }
+      if (!Objects.equals(read.account(), read.caller().subtree().top())) {
+        throw new ApiException(Refusals.of(reason, Field.ACCOUNT));
+      }
+    }
+  }
+
+  /** A frozen ledger answers too, since it needs an audit most. */
+  public static void auditExport(Request request, Reply reply) {
+    Caller caller = request.caller();
+    String fileName = "audit-" + caller.replica().name() + ".twa";
+    new BookRead(request)
+        .run(
+            Ledger::export,
+            reply,
+            export -> new Download(caller, reply, Download.BINARY, fileName).send(export::writeTo));
+  }
+}

@@ -1,0 +1,204 @@
+package org.tidewater.server.http.read;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.BalancePage;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.InstructionState;
+import org.tidewater.api.json.Outcome;
+import org.tidewater.api.json.Wire;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.view.BalanceQuery;
+import org.tidewater.ledger.view.Balances;
+import org.tidewater.ledger.view.Events;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.Replica;
+import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.caller.Quota;
+import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.http.route.HealthChecks;
+import org.tidewater.server.http.route.Request;
+import org.tidewater.server.translate.Fields;
+import org.tidewater.server.translate.InstructionViews;
+import org.tidewater.server.translate.LedgerViews;
+import org.tidewater.server.translate.Refusals;
+
+/** The endpoints that change nothing. */
+public final class Reads {
+
+  /** Instructions and events are this ledger's alone, so a fresh read of them asks no other. */
+  private static final Set<Tree> NO_TREES = Set.of();
+
+  private static final Balances.Page NOTHING =
+      new Balances.Page(List.of(), List.of(), Map.of(), null);
+
+  private Reads() {}
+
+  /** Runs a query on fresh books of this ledger alone, against the caller's quota. */
+  public static <T> void fresh(
+      Caller caller, Function<Ledger, T> query, Reply reply, Consumer<T> next) {
+    caller
+        .replica()
+        .readFresh(
+            NO_TREES,
+            caller.metered(query),
+            reply.onAnswer(read -> next.accept(read.orElseThrow(Quota::exceeded))));
+  }
+
+  public static void lookUp(Request request, Reply reply) {
+    readInstruction(request, reply, reply::ok);
+  }
+
+  /** An instruction that the caller may not see is refused just as one that is not there. */
+  static void readInstruction(Request request, Reply reply, Consumer<InstructionState> next) {
+    Caller caller = request.caller();
+    ClientId client = request.client();
+    Reference reference = request.reference();
+    fresh(
+        caller,
+        ledger ->
+            Optional.ofNullable(ledger.lookUp(client, reference))
+                .filter(found -> caller.subtree().covers(found.order())),
+        reply,
+        found -> {
+          if (found.isPresent()) {
+            next.accept(InstructionViews.state(client, found.get(), System.currentTimeMillis()));
+          } else {
+            reply.fail(Refusals.of(Refusal.UNKNOWN_REFERENCE, Field.REFERENCE));
+          }
+        });
+  }
+
+  public static void events(Request request, Reply reply) {
+    long after = request.number("after", 0, Long.MAX_VALUE, 0);
+    readEvents(
+        request,
+        "after",
+        after,
+        request.pageSize(),
+        reply,
+        events ->
+            reply.ok(
+                new Outcome.Page(
+                    events.outcomes().stream().map(InstructionViews::outcome).toList(),
+                    events.last())));
+  }
+
+  /**
+   * Starts from fresh books, so a cursor from a replica that was further ahead is never refused.
+   */
+  public static void eventStream(Request request, Reply reply) {
+    Caller caller = request.caller();
+    String resumed = request.headers().get(Wire.LAST_EVENT_HEADER);
+    String field = resumed == null ? "after" : "Last-Event-ID";
+    long after =
+        resumed == null
+            ? request.number(field, 0, Long.MAX_VALUE, 0)
+            : Fields.required(field, resumed, text -> Request.parseNumber(text, 0, Long.MAX_VALUE));
+    EventStream stream = new EventStream(caller, request.client(), after, reply);
+    readEvents(request, field, after, 1, reply, _ -> stream.confirm());
+    stream.beginEarlyIfSlow();
+  }
+
+  public static void balances(Request request, Reply reply) {
+    BookRead read = new BookRead(request);
+    BalanceQuery query =
+        new BalanceQuery(
+            read.account(),
+            read.tree(),
+            read.asset(),
+            (int) request.number("levels", 0, AccountPath.MAX_SEGMENTS, 1),
+            request.parameter("cursor", AccountPath::new),
+            request.pageSize());
+    readBalances(read, query, reply, reply::ok);
+  }
+
+  static void readBalances(
+      BookRead read, BalanceQuery query, Reply reply, Consumer<BalancePage> next) {
+    Subtree viewer = read.caller().subtree();
+    read.run(
+        ledger -> ledger.balances(query),
+        reply,
+        balances -> {
+          switch (balances) {
+            case Balances.Page page ->
+                next.accept(LedgerViews.balances(page, read.consistency(), viewer));
+            case Balances.Refused(Refusal reason) when reason == Refusal.FROZEN ->
+                reply.fail(Refusals.of(reason, Field.NONE));
+            // A desk that has opened no account yet holds nothing, as a new ledger does.
+            case Balances.Refused _ when Objects.equals(read.account(), viewer.top()) ->
+                next.accept(LedgerViews.balances(NOTHING, read.consistency(), viewer));
+            case Balances.Refused(Refusal reason) -> reply.fail(Refusals.of(reason, Field.ACCOUNT));
+          }
+        });
+  }
+
+  /** Answered even while rejoining, which is when an operator needs it most. */
+  public static void status(Request request, Reply reply) {
+    Caller caller = request.caller();
+    caller.requireWholeLedger();
+    boolean withHash = request.flag("hash");
+    if (withHash) {
+      caller.requireOperator("hash");
+    }
+    Replica replica = caller.replica();
+    Ledger ledger = replica.inspect();
+    reply.ok(
+        LedgerViews.status(
+            replica.status(),
+            ledger.health(System.currentTimeMillis()),
+            ledger.events(caller.client(), 0, 1).last(),
+            withHash ? replica.stateHash() : null));
+  }
+
+  public static void health(Request request, Reply reply) {
+    HealthChecks.answer(request.caller().ledger().whyNotReady(), reply);
+  }
+
+  static void readEvents(
+      Request request, String field, long after, int limit, Reply reply, Consumer<Events> next) {
+    Caller caller = request.caller();
+    ClientId client = request.client();
+    fresh(
+        caller,
+        ledger ->
+            caller.mayFollow(client, ledger)
+                ? Optional.of(ledger.events(client, after, limit))
+                : Optional.<Events>empty(),
+        reply,
+        read -> {
+          Events events =
+              read.orElseThrow(() ->
+                  new ApiException(
+                      ErrorCode.FORBIDDEN,
+                      "client",
+                      "no client of that name lies within this credential's sub-tree"));
+          if (after > events.last()) {
+            throw new ApiException(
+                ErrorCode.CURSOR_AHEAD, field, "this client's newest event is " + events.last());
+          }
+          if (events.expired()) {
+            throw new ApiException(
+                ErrorCode.CURSOR_EXPIRED,
+                field,
+                "some events after "
+                    + after
+                    + " are no longer kept; the newest is "
+                    + events.last());
+          }
+          next.accept(events);
+        });
+  }
+}

@@ -1,0 +1,176 @@
+package org.tidewater.server.http.route;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.server.http.connection.RequestOrder;
+
+/** What can be asked of a ledger, under {@code /v1/ledgers/{ledger}/}. */
+public enum Endpoint {
+  OPEN("POST", "accounts"),
+  OPEN_BATCH("POST", "accounts/batch"),
+  INSTRUCT("POST", "instructions"),
+  INSTRUCT_BATCH("POST", "instructions/batch"),
+  LOOK_UP("GET", "instructions/{reference}"),
+  CANCEL("POST", "instructions/{reference}/cancel"),
+  HOLD("POST", "instructions/{reference}/hold"),
+  RELEASE("POST", "instructions/{reference}/release"),
+  PRIORITISE("POST", "instructions/{reference}/priority"),
+  OPEN_INSTRUCTIONS("GET", "instructions"),
+  LOCKS("GET", "locks"),
+  WHO_AM_I("GET", "whoami"),
+  CREDENTIALS("GET", "credentials"),
+  ISSUE_CREDENTIAL("POST", "credentials"),
+  REVOKE_CREDENTIAL("POST", "credentials/revoke"),
+  UPLOAD("POST", "files"),
+  ADVICE("GET", "instructions/{reference}/advice"),
+  CONFIRMATION("GET", "instructions/{reference}/confirmation"),
+  ADVICES("GET", "advices"),
+  HOLDINGS("GET", "holdings"),
+  ALIAS("GET", "alias"),
+  MOVE("POST", "moves"),
+  MOVE_BATCH("POST", "moves/batch"),
+  ISSUE("POST", "issues"),
+  ISSUE_BATCH("POST", "issues/batch"),
+  REDEEM("POST", "redemptions"),
+  REDEEM_BATCH("POST", "redemptions/batch"),
+  EVENTS("GET", "events"),
+  EVENT_STREAM("GET", "events/stream"),
+  BALANCES("GET", "balances"),
+  STATEMENT("GET", "statement"),
+  AUDIT("GET", "audit"),
+  STATUS("GET", "status"),
+  HEALTH("GET", "health"),
+  METRICS("GET", "metrics"),
+  CONDITION("GET", "condition"),
+  BACKUP("GET", "backup"),
+  HAND_OVER("POST", "hand-over"),
+  SUSPEND("POST", "suspend"),
+  DRAIN("POST", "drain"),
+  RESUME("POST", "resume"),
+  INTRODUCTION("GET", "introduction"),
+  ADMIT("POST", "children"),
+  PUBLISH_CARD("POST", "card"),
+  PEERS("GET", "peers"),
+  CLEAR_ALARMS("POST", "alarms/clear"),
+  VOUCH("POST", "vouch");
+
+  private static final Endpoint[] ALL = values();
+  private static final String BY_REFERENCE = "instructions/";
+
+  private final String method;
+  private final String path;
+
+  Endpoint(String method, String path) {
+    this.method = method;
+    this.path = path;
+  }
+
+  /** Every endpoint at a path. There can be two, because "batch" is also a fair reference. */
+  static List<Endpoint> at(String path) {
+    String reference = referenceIn(path);
+    String template =
+        reference.isEmpty()
+            ? path
+            : BY_REFERENCE
+                + "{reference}"
+                + path.substring(BY_REFERENCE.length() + reference.length());
+    List<Endpoint> found = new ArrayList<>(2);
+    for (Endpoint endpoint : ALL) {
+      if (endpoint.path.equals(path) || endpoint.path.equals(template)) {
+        found.add(endpoint);
+      }
+    }
+    return found;
+  }
+
+  /** Still percent-encoded; empty if the path has none. */
+  static String referenceIn(String path) {
+    if (!path.startsWith(BY_REFERENCE)) {
+      return "";
+    }
+    int end = path.indexOf('/', BY_REFERENCE.length());
+    return path.substring(BY_REFERENCE.length(), end < 0 ? path.length() : end);
+  }
+
+  public String method() {
+    return method;
+  }
+
+  public String path() {
+    return path;
+  }
+
+  /** The least that a caller needs. */
+  Rights rights() {
+    if (isForOperators()) {
+      return Rights.OPERATOR;
+    }
+    return method.equals("GET") ? Rights.READER : Rights.TRADER;
+  }
+
+  /** Whether a monitor may call it too: it shows no account and changes nothing. */
+  boolean isForMonitors() {
+    return this == METRICS || this == STATUS || this == HEALTH;
+  }
+
+  public boolean isForOperators() {
+    return switch (this) {
+      case INTRODUCTION, ADMIT, PUBLISH_CARD, PEERS -> true;
+      case AUDIT -> true;
+      case CREDENTIALS, ISSUE_CREDENTIAL, REVOKE_CREDENTIAL -> true;
+      case CONDITION, BACKUP, HAND_OVER, SUSPEND, DRAIN, RESUME -> true;
+      case ISSUE, ISSUE_BATCH, REDEEM, REDEEM_BATCH, METRICS, CLEAR_ALARMS, VOUCH -> true;
+      default -> false;
+    };
+  }
+
+  /** A file takes many entries of the log, and the procedures named here take none. */
+  public RequestOrder.Kind kind() {
+    return switch (this) {
+      case UPLOAD, HAND_OVER, VOUCH, PUBLISH_CARD -> RequestOrder.Kind.ALONE;
+      default -> method.equals("GET") ? RequestOrder.Kind.READ : RequestOrder.Kind.WRITE;
+    };
+  }
+
+  /** Whether a short request can bring a long reply. */
+  public boolean isBulky() {
+    return this == OPEN_INSTRUCTIONS
+        || this == LOCKS
+        || this == CREDENTIALS
+        || this == CONDITION
+        || this == ADVICES
+        || this == HOLDINGS
+        || this == BALANCES
+        || this == EVENTS
+        || this == METRICS;
+  }
+
+  public List<String> parameters() {
+    return switch (this) {
+      case LOOK_UP, CANCEL -> List.of("client");
+      case PRIORITISE -> List.of("client", "priority_revision");
+      case SUSPEND -> List.of("suspension_revision");
+      case DRAIN -> List.of("drain_revision");
+      case RESUME -> List.of("suspension_revision", "drain_revision");
+      case CLEAR_ALARMS -> List.of("alarm_revision");
+      case HOLD, RELEASE -> List.of("client", "hold_revision");
+      case OPEN_INSTRUCTIONS ->
+          List.of("status", "account", "asset", "side", "client", "cursor", "limit");
+      case LOCKS -> List.of("account", "asset", "tree", "cursor", "limit", "consistency");
+      case EVENTS -> List.of("after", "limit", "client");
+      case EVENT_STREAM -> List.of("after", "client");
+      case BALANCES ->
+          List.of("account", "asset", "tree", "levels", "cursor", "limit", "consistency");
+      case UPLOAD -> List.of("dry_run", "format", "decimal_mark", "date_order", "zone");
+      case ADVICE, CONFIRMATION -> List.of("client");
+      case ADVICES -> List.of("after", "limit", "client");
+      case HOLDINGS -> List.of("account", "cursor", "limit");
+      case ALIAS -> List.of("account");
+      case STATEMENT -> List.of("account", "asset", "from", "to", "format", "consistency");
+      case AUDIT, CONDITION -> List.of("consistency");
+      case STATUS -> List.of("hash");
+      default -> List.of();
+    };
+  }
+}

@@ -1,0 +1,55 @@
+package org.tidewater.server.http.upload;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.files.instruct.Accounts;
+import org.tidewater.files.instruct.Row;
+import org.tidewater.files.iso.Aliases;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.server.http.errand.Errand;
+
+/**
+ * Finds the accounts that a file's aliases stand for. It looks only where the caller may, so
+ * another desk's alias is as unknown as one that was made up.
+ */
+final class AliasSearch {
+  private static final int PATHS_AT_A_TIME = 20_000;
+
+  private AliasSearch() {}
+
+  /** An alias that fits no account stays, for the ledger to refuse. */
+  static List<Row> resolve(List<Row> rows, @Nullable AccountPath top, Errand errand) {
+    Set<String> wanted =
+        rows.stream()
+            .flatMap(row -> Accounts.of(row.instruction()))
+            .filter(Aliases::isAlias)
+            .collect(toSet());
+    Map<String, String> paths = new HashMap<>();
+    AccountPath last = null;
+    while (paths.size() < wanted.size()) {
+      AccountPath after = last;
+      List<AccountPath> page = errand.read(ledger -> ledger.accounts(top, after, PATHS_AT_A_TIME));
+      if (page.isEmpty()) {
+        break;
+      }
+      for (AccountPath path : page) {
+        String alias = Aliases.of(path.value());
+        if (wanted.contains(alias)) {
+          paths.put(alias, path.value());
+        }
+      }
+      last = page.getLast();
+    }
+    return paths.isEmpty() ? rows : rows.stream().map(row -> renamed(row, paths)).toList();
+  }
+
+  private static Row renamed(Row row, Map<String, String> paths) {
+    return new Row(
+        row.number(), Accounts.renamed(row.instruction(), id -> paths.getOrDefault(id, id)));
+  }
+}

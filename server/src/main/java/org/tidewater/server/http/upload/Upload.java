@@ -1,0 +1,187 @@
+package org.tidewater.server.http.upload;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.FileReport.Format;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.Wire;
+import org.tidewater.files.FileException;
+import org.tidewater.files.Problem;
+import org.tidewater.files.answer.Answers;
+import org.tidewater.files.instruct.Conventions;
+import org.tidewater.files.instruct.DateOrder;
+import org.tidewater.files.instruct.DecimalMark;
+import org.tidewater.files.instruct.InstructionFile;
+import org.tidewater.files.instruct.Row;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.connection.Body;
+import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.http.errand.Errand;
+import org.tidewater.server.http.errand.Pieces;
+import org.tidewater.server.http.route.Endpoint;
+import org.tidewater.server.http.route.Request;
+import org.tidewater.server.translate.FileRules;
+
+/** One instruction file: gathered on the loop, then read, carried out and answered off it. */
+public final class Upload implements Body {
+  /** A file holds room that others may want, so neither it nor its answer may dawdle. */
+  private static final long TRAVEL_SECONDS = 120;
+
+  /** The reply to a file that is not well formed. */
+  record Malformed(ApiError error, List<Problem> problems) {}
+
+  private final Caller caller;
+  private final Reply reply;
+  private final Function<InstructionRequest, Command.Request> commands;
+  private final boolean dryRun;
+  private final Format format;
+  private final Conventions conventions;
+  private final UploadRoom room = UploadRoom.SHARED;
+  private final long roomTaken;
+  private final ScheduledFuture<?> timer;
+  private final Pieces file = new Pieces();
+  private boolean started;
+
+  /** {@code commands} is called off the loop. */
+  public Upload(
+      Request request, Reply reply, Function<InstructionRequest, Command.Request> commands) {
+    this.caller = request.caller();
+    this.reply = reply;
+    this.commands = commands;
+    dryRun = request.flag("dry_run");
+    format = Objects.requireNonNullElse(request.choice("format", Format.values()), Format.JSON);
+    conventions =
+        new Conventions(
+            request.choice("decimal_mark", DecimalMark.values()),
+            request.choice("date_order", DateOrder.values()),
+            Objects.requireNonNullElse(request.parameter("zone", Upload::zone), ZoneOffset.UTC));
+    roomTaken =
+        room.take(request.headers().getInt(HttpHeaderNames.CONTENT_LENGTH, room.maxBytes()));
+    timer = hangUpLater();
+  }
+
+  /** Whether a request that is not yet authenticated asks for an upload. */
+  public static boolean isAskedBy(HttpRequest head) {
+    return head.method().equals(HttpMethod.POST)
+        && new QueryStringDecoder(head.uri()).rawPath().endsWith("/" + Endpoint.UPLOAD.path());
+  }
+
+  @Override
+  public int size() {
+    return file.size();
+  }
+
+  @Override
+  public boolean add(ByteBuf piece) {
+    file.write(ByteBufUtil.getBytes(piece), 0, piece.readableBytes());
+    return true;
+  }
+
+  @Override
+  public CompletableFuture<Runnable> read() {
+    return CompletableFuture.completedFuture(this::start);
+  }
+
+  private void start() {
+    started = true;
+    Errand errand = new Errand(caller, reply);
+    var _ = errand.start(() -> answerOrRefuse(errand)).thenRunAsync(this::leave, reply.loop());
+  }
+
+  @Override
+  public void close() {
+    timer.cancel(false);
+    if (!started) {
+      room.giveBack(roomTaken);
+    }
+  }
+
+  /** The answer needs the room until the client has taken it. */
+  private void leave() {
+    ScheduledFuture<?> taking = hangUpLater();
+    reply.whenReleased(() -> {
+      taking.cancel(false);
+      room.giveBack(roomTaken);
+    });
+  }
+
+  private ScheduledFuture<?> hangUpLater() {
+    return reply.loop().schedule(reply::hangUp, TRAVEL_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private Runnable answerOrRefuse(Errand errand) {
+    Pieces answer = new Pieces();
+    HttpHeaders counts;
+    try {
+      counts = answer(errand, answer);
+    } catch (FileException e) {
+      return () -> reply.json(HttpResponseStatus.BAD_REQUEST, malformed(e.problems()));
+    }
+    // Joined only now that the rows are garbage.
+    byte[] body = answer.take();
+    return () -> {
+      reply.headers().add(counts);
+      reply.bytes(HttpResponseStatus.OK, contentType(), body);
+    };
+  }
+
+  private HttpHeaders answer(Errand errand, Pieces out) {
+    List<Row> rows =
+        AliasSearch.resolve(
+            InstructionFile.read("file", file.take(), conventions, new FileRules(), room.maxRows()),
+            caller.confine("account", null),
+            errand);
+    Filing filing = new Filing(caller, errand, rows, commands);
+    Answers answers = new Answers(dryRun, dryRun ? filing.rehearse() : filing.carryOut());
+    answers.write(format, out);
+    return new DefaultHttpHeaders()
+        .setInt(Wire.ACCEPTED_HEADER, answers.accepted())
+        .setInt(Wire.REFUSED_HEADER, answers.refused());
+  }
+
+  private CharSequence contentType() {
+    return switch (format) {
+      case JSON -> HttpHeaderValues.APPLICATION_JSON;
+      case CSV -> "text/csv; charset=utf-8";
+      case SESE024 -> HttpHeaderValues.APPLICATION_XML;
+    };
+  }
+
+  private static Malformed malformed(List<Problem> problems) {
+    String more = problems.size() == 1 ? "" : " (and " + (problems.size() - 1) + " more)";
+    return new Malformed(
+        ApiError.of(
+            ErrorCode.MALFORMED_REQUEST,
+            null,
+            "nothing in the file was carried out: " + problems.getFirst() + more),
+        problems);
+  }
+
+  private static ZoneId zone(String name) {
+    try {
+      return ZoneId.of(name);
+    } catch (DateTimeException e) {
+      throw new IllegalArgumentException("must be a zone such as Europe/London", e);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package org.tidewater.server.http.upload;
+
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.files.instruct.InstructionFile;
+
+/** The part of a heap that files may take, so that no number of them can exhaust it. */
+public final class UploadRoom {
+  /** One for the process, as its loops share a heap. */
+  public static final UploadRoom SHARED = new UploadRoom(Runtime.getRuntime().maxMemory() / 2);
+
+  /** A row, its verdict, and the longest form of its answer. */
+  private static final long ROW_COST = 2_560;
+
+  private static final int SHORTEST_ROW_BYTES = 40;
+  private static final int MAX_FILES = 32;
+
+  private final long capacity;
+  private long taken;
+
+  UploadRoom(long capacity) {
+    this.capacity = capacity;
+  }
+
+  /** A body is held twice while its pieces are joined, and is gone before the answer is made. */
+  public int maxBytes() {
+    return (int) Math.min(InstructionFile.MAX_BYTES, capacity / 3);
+  }
+
+  int maxRows() {
+    return (int) Math.min(InstructionFile.MAX_ROWS, capacity / ROW_COST);
+  }
+
+  /** Makes room for the worst that a file of this size could need. Returns what to give back. */
+  synchronized long take(long bytes) {
+    long rows = Math.min(maxRows(), bytes / SHORTEST_ROW_BYTES);
+    long cost = Math.clamp(2 * bytes + rows * ROW_COST, capacity / MAX_FILES, capacity);
+    if (taken + cost > capacity) {
+      throw new ApiException(
+          ErrorCode.OVERLOADED, null, "this replica is busy with other files; try again shortly");
+    }
+    taken += cost;
+    return cost;
+  }
+
+  synchronized void giveBack(long cost) {
+    taken -= cost;
+  }
+}

@@ -1,0 +1,165 @@
+package org.tidewater.server.http.write;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.Batch;
+import org.tidewater.api.json.Done;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.ItemResult;
+import org.tidewater.api.json.OpenAccount;
+import org.tidewater.api.json.Receipt;
+import org.tidewater.api.json.Wire;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.caller.Quota;
+import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.translate.Documents;
+import org.tidewater.server.translate.Fields;
+import org.tidewater.server.translate.InstructionViews;
+import org.tidewater.server.translate.Refusals;
+import tools.jackson.databind.ObjectReader;
+
+/**
+ * One kind of write, sent alone or in a batch.
+ *
+ * @param <T> the request's document
+ */
+public final class Write<T> {
+  /** Not a 429, which would say that nothing has changed. */
+  private static final ApiError NO_ROOM_TO_ANSWER =
+      ApiError.of(
+          ErrorCode.UNKNOWN_OUTCOME,
+          null,
+          "this credential has too much in progress here to be sent the answer; send it again");
+
+  /** About 70 instructions. Fewer are read sooner than they could be handed over. */
+  private static final int LONG_BATCH_BYTES = 16 << 10;
+
+  private final Class<T> type;
+  private final BiFunction<ClientId, T, Command.Request> toCommand;
+  private final ObjectReader reader;
+  private final ObjectReader batchReader;
+  private final Executor longBatches;
+
+  Write(Class<T> type, Executor longBatches, BiFunction<ClientId, T, Command.Request> toCommand) {
+    this.longBatches = longBatches;
+    this.type = type;
+    this.toCommand = toCommand;
+    this.reader = Documents.readerFor(type);
+    this.batchReader = Documents.batchReaderFor(type);
+  }
+
+  public static void submit(Caller caller, Command.Request command, Reply reply) {
+    caller.submit(
+        List.of(command),
+        reply.onAnswer(results -> {
+          Result result = results.getFirst();
+          if (!isCostly(command, result, caller.quota())) {
+            answer(command, result, reply);
+          } else if (!caller.quota().allow(() -> answer(command, result, reply))) {
+            reply.fail(NO_ROOM_TO_ANSWER);
+          }
+        }));
+  }
+
+  /** A control is answered with the whole instruction, which for a block can be megabytes. */
+  private static boolean isCostly(Command.Request command, Result result, Quota quota) {
+    return command instanceof Control
+        && result instanceof Result.Accepted accepted
+        && (accepted.instruction().order().weight() > 1 || quota.isFull());
+  }
+
+  private static void answer(Command.Request command, Result result, Reply reply) {
+    Object document = describe(command, result).orThrow();
+    boolean created = document instanceof Receipt receipt && receipt.created();
+    reply.json(created ? HttpResponseStatus.CREATED : HttpResponseStatus.OK, document);
+  }
+
+  /** Any thread may call it. */
+  public Command.Request command(Caller caller, T document) {
+    return toCommand.apply(caller.client(), document);
+  }
+
+  public void one(Caller caller, ByteBuf body, Reply reply) {
+    submit(
+        caller, toCommand.apply(caller.client(), type.cast(Documents.read(reader, body))), reply);
+  }
+
+  /**
+   * A long batch is read beside the loop. Under overload most of what arrives is refused, and
+   * reading it would take the time of the busiest loop, on which every trade waits.
+   */
+  public CompletableFuture<Runnable> batch(Caller caller, ByteBuf body, Reply reply) {
+    return CompletableFuture.supplyAsync(
+        () -> prepare(caller, body, reply),
+        body.readableBytes() < LONG_BATCH_BYTES ? Runnable::run : longBatches);
+  }
+
+  /** Reads a batch on any thread, and gives the step that submits it on the loop. */
+  private Runnable prepare(Caller caller, ByteBuf body, Reply reply) {
+    List<?> items =
+        Fields.required(
+            "items", ((Batch<?>) Documents.read(batchReader, body)).items(), Function.identity());
+    if (items.size() > Wire.MAX_BATCH_ITEMS) {
+      throw new ApiException(
+          ErrorCode.REQUEST_TOO_LARGE,
+          "items",
+          "a batch has at most " + Wire.MAX_BATCH_ITEMS + " items");
+    }
+    List<Command.Request> commands = new ArrayList<>(items.size());
+    Map<Integer, ApiError> invalid = new TreeMap<>();
+    for (int i = 0; i < items.size(); i++) {
+      try {
+        commands.add(
+            toCommand.apply(caller.client(), Fields.required("items", items.get(i), type::cast)));
+      } catch (ApiException e) {
+        invalid.put(i, e.error());
+      }
+    }
+    Consumer<List<Result>> answer = results -> reply.ok(merge(commands, results, invalid));
+    return commands.isEmpty()
+        ? () -> answer.accept(List.of())
+        : () -> caller.submit(commands, reply.onAnswer(answer));
+  }
+
+  private static Batch.Reply<Object> merge(
+      List<Command.Request> commands, List<Result> results, Map<Integer, ApiError> invalid) {
+    List<ItemResult<Object>> merged = new ArrayList<>(commands.size() + invalid.size());
+    for (int i = 0; i < commands.size(); i++) {
+      merged.add(describe(commands.get(i), results.get(i)));
+    }
+    invalid.forEach((place, error) -> merged.add(place, ItemResult.failed(error)));
+    return new Batch.Reply<>(merged);
+  }
+
+  private static ItemResult<Object> describe(Command.Request command, Result result) {
+    long nowMillis = System.currentTimeMillis();
+    return switch (result) {
+      case Result.Refused refused -> ItemResult.failed(Refusals.of(refused));
+      case Result.Accepted accepted ->
+          ItemResult.of(
+              command instanceof Control control
+                  ? InstructionViews.state(control.client(), accepted.instruction(), nowMillis)
+                  : InstructionViews.receipt(accepted, nowMillis));
+      case Result.Done _ ->
+          ItemResult.of(
+              command instanceof Command.Open(var account)
+                  ? new OpenAccount(account.value())
+                  : new Done(true));
+    };
+  }
+}

@@ -1,0 +1,68 @@
+package org.tidewater.server.http.write;
+
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.MoveRequest;
+import org.tidewater.api.json.OpenAccount;
+import org.tidewater.api.json.SupplyRequest;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.server.translate.Orders;
+
+/** The writes that may come in a batch, and the secrets that they need. */
+public final class Writes {
+  private final SecureRandom random = newGenerator();
+
+  /** One at a time, which bounds what they take of the heap. */
+  private final Executor longBatches =
+      Executors.newSingleThreadExecutor(Thread.ofVirtual().name("batches").factory());
+
+  public final Write<OpenAccount> opens =
+      new Write<>(
+          OpenAccount.class,
+          longBatches,
+          (_, open) -> new Command.Open(Orders.account("account", open.account())));
+  public final Write<InstructionRequest> instructions =
+      instructing(InstructionRequest.class, InstructionRequest::reference, Orders::settle);
+  public final Write<MoveRequest> moves =
+      instructing(MoveRequest.class, MoveRequest::reference, Orders::move);
+  public final Write<SupplyRequest> issues =
+      instructing(SupplyRequest.class, SupplyRequest::reference, Orders::issue);
+  public final Write<SupplyRequest> redemptions =
+      instructing(SupplyRequest.class, SupplyRequest::reference, Orders::redeem);
+
+  private <T> Write<T> instructing(
+      Class<T> type, Function<T, String> references, Function<T, Order> orders) {
+    return new Write<>(
+        type,
+        longBatches,
+        (client, document) -> {
+          Reference reference = Orders.reference(references.apply(document));
+          Order order = orders.apply(document);
+          boolean needsSecret = order instanceof Order.Settle settle && settle.holdsSecret();
+          return new Command.Instruct(client, reference, order, needsSecret ? drawSecret() : null);
+        });
+  }
+
+  private Secret drawSecret() {
+    byte[] bytes = new byte[4 * Long.BYTES];
+    random.nextBytes(bytes);
+    return Secret.read(new ByteReader(bytes));
+  }
+
+  /** The default generator has one lock for the whole process, which every loop would wait on. */
+  private static SecureRandom newGenerator() {
+    try {
+      return SecureRandom.getInstance("DRBG");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has DRBG", e);
+    }
+  }
+}
