@@ -16,7 +16,7 @@ def audits_verify(evidence: Evidence) -> Cases:
 
 
 def commands_succeed(evidence: Evidence) -> Cases:
-    """Hand-overs, restarts, replacements, new certificates and backups succeed under load"""
+    """Hand-overs, restarts, replacements, new certificates and backups succeed, and a replaced machine stays out"""
     for step in evidence.steps:
         if step.result and step.what not in _AUDITS:
             yield None if step.result == "ok" else str(step)

@@ -13,7 +13,7 @@ async def late_control(market: Market) -> None:
     seller, draw = Deal(market).first, market.random
     if not (await seller.instruct("absent")).ok:
         return
-    holds: list[tuple[str, Json]] = [("hold", {}), ("release", {}), ("hold", {})][: draw.randint(2, 3)]
+    holds = [("hold", {}), ("release", {}), ("hold", {})][: draw.randint(2, 3)]
     priorities = [("priority", {"priority": priority}) for priority in draw.sample(range(10), 2)]
     revision, controls = draw.choice([("hold_revision", holds), ("priority_revision", priorities)])
     sent, state = [], await seller.look_up()

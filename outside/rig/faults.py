@@ -13,7 +13,7 @@ from pathlib import Path
 from .. import timeline
 from ..launcher import Launcher
 from ..record import now
-from .processes import HOSTS, Process, free_ports
+from .processes import HOSTS, Process, free_ports, start_node
 from .relays import Relays
 
 Group = list[Process]
@@ -121,9 +121,26 @@ class Striker:
         self._launcher.perform("hand-over", ledger, ["hand-over", *self._launcher.profile(ledger)])
 
     def _replace(self, victim: Process) -> None:
+        old = victim.folder, victim.address
         with self._down("replaced", [victim]):
             place = ["--replica", str(victim.replica), "--host", f"{HOSTS[victim.replica]}:{free_ports(2)}"]
             self._launcher.perform("replace", victim.ledger, ["replace", *place, *self._operator(victim.ledger)])
+        self._bring_back(victim, *old)
+
+    def _bring_back(self, successor: Process, folder: Path, address: str) -> None:
+        """The replaced machine starts beside its successor, with its disk and key, and must never serve."""
+        start, roles = now(), list[str]()
+        returned = start_node(self._launcher, folder)
+        try:
+            while len(roles) < 25 and now() < start + 60:
+                time.sleep(0.2)
+                if role := successor.role(address):
+                    roles.append(role)
+        finally:
+            returned.kill()
+            returned.wait()
+        result = "ok" if set(roles) == {"probing"} else f"it was {sorted(set(roles))}"
+        timeline.append(self._launcher.out, timeline.Step(start, now(), "returned", successor.ledger, [], result))
 
     def _renew(self, group: Group) -> None:
         self._rotate("renew", group, ["renew"], ["revoke", "--superseded"])

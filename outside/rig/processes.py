@@ -14,6 +14,7 @@ from pathlib import Path
 
 from ..launcher import Launcher
 from ..network import Network
+from ..record import Json
 
 HOSTS = tuple(f"127.0.0.{number}" for number in range(1, 6))
 
@@ -30,13 +31,12 @@ class Process:
         folders = (self._launcher.network_folder / "nodes").glob(f"{self.name}*")
         return max(folders, key=lambda folder: int(folder.suffix[1:] or 0))
 
+    @property
+    def address(self) -> str:
+        return str(self._profile()["addresses"][self.replica])
+
     def start(self) -> None:
-        options = " ".join((self.folder / "jvm.options").read_text().split())
-        with (self.folder / "node.log").open("a") as log:
-            command: list[str | Path] = [self._launcher.program, "node", "--config", self.folder / "node.json"]
-            self.running = subprocess.Popen(
-                command, stdout=log, stderr=log, env=os.environ | {"TIDEWATER_JAVA_OPTS": options}
-            )
+        self.running = start_node(self._launcher, self.folder)
         (self._launcher.network_folder / f"{self.name}.pid").write_text(str(self.running.pid))
 
     def kill(self) -> None:
@@ -56,10 +56,9 @@ class Process:
     def wipe(self) -> None:
         shutil.rmtree(self.folder / "data")
 
-    def role(self) -> str | None:
-        clients = self._launcher.network_folder / "clients"
-        profile = json.loads((clients / f"{self.ledger}.json").read_text())
-        url = f"https://{profile['addresses'][self.replica]}/v1/ledgers/{self.ledger}/status"
+    def role(self, address: str | None = None) -> str | None:
+        clients, profile = self._launcher.network_folder / "clients", self._profile()
+        url = f"https://{address or self.address}/v1/ledgers/{self.ledger}/status"
         direct = urllib.request.ProxyHandler({})
         tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=clients / profile["ca_file"]))
         request = urllib.request.Request(url, headers={"Authorization": f"Bearer {profile['token']}"})
@@ -68,6 +67,16 @@ class Process:
                 return str(json.load(reply)["role"])
         except OSError:
             return None
+
+    def _profile(self) -> Json:
+        return dict(json.loads((self._launcher.network_folder / "clients" / f"{self.ledger}.json").read_text()))
+
+
+def start_node(launcher: Launcher, folder: Path) -> subprocess.Popen[bytes]:
+    options = " ".join((folder / "jvm.options").read_text().split())
+    with (folder / "node.log").open("a") as log:
+        command: list[str | Path] = [launcher.program, "node", "--config", folder / "node.json"]
+        return subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | {"TIDEWATER_JAVA_OPTS": options})
 
 
 def provision(launcher: Launcher, ledgers: Path, replicas: int) -> None:
