@@ -3,7 +3,7 @@
 import math
 import re
 
-from ..record import Json, from_rfc3339
+from ..record import Call, Json, from_rfc3339
 from .evidence import Cases, Evidence
 
 _SKEW = 1.0
@@ -12,6 +12,7 @@ _DUE_REFUSALS = {
     "conflict": "reference_conflict",
     "mismatch": "ticket_mismatch",
     "no-revision": "missing_field",
+    "future-period": "invalid_value",
     "overdrawn": "insufficient_balance",
     "forbidden": "forbidden",
     "hidden": "unknown_reference",
@@ -50,8 +51,8 @@ def dates_hold(evidence: Evidence) -> Cases:
 
 
 def mistakes_are_refused(evidence: Evidence) -> Cases:
-    """Changed terms, overdrafts and controls with no revision are refused by name"""
-    return _refused(evidence, {"conflict", "mismatch", "no-revision", "overdrawn"})
+    """Changed terms, overdrafts, future periods and controls with no revision are refused by name"""
+    return _refused(evidence, {"conflict", "mismatch", "no-revision", "future-period", "overdrawn"})
 
 
 def malformed_files_are_refused(evidence: Evidence) -> Cases:
@@ -112,7 +113,24 @@ def sound_requests_are_served(evidence: Evidence) -> Cases:
             errors -= {_LOST_RACES.get(call.purpose)}
             if errors == {"deadline_too_near"} and _may_be_late(evidence, call.ledger, call.body, call.done):
                 errors.clear()
+            if errors == {"invalid_value"} and _may_not_have_begun(evidence, call):
+                errors.clear()
             yield f"{call.purpose} {call}: {call.reply}" if errors else None
+
+
+def _may_not_have_begun(evidence: Evidence, call: Call) -> bool:
+    """A ledger's time never goes back, but it stands still while most of its replicas' clocks are set back."""
+    if call.purpose != "statement" or call.reply["error"]["field"] != "from":
+        return False
+    begins = from_rfc3339(call.query["from"])
+    wrong = {
+        replica
+        for step in evidence.steps
+        if step.what.startswith("clock") and step.ledger == call.ledger
+        if step.start - _SKEW < begins and step.start < call.done and call.sent < step.end + _SKEW
+        for replica in step.replicas
+    }
+    return len(wrong) > len(evidence.replicas) / 2
 
 
 def _may_be_late(evidence: Evidence, ledger: str, body: object, time: float) -> bool:

@@ -36,6 +36,10 @@ async def no_revision(market: Market) -> None:
         await deal.answer("funded", sale.reply["ticket"])
 
 
+async def future_period(market: Market) -> None:
+    await market.any_desk().client.insist("future-period", "statement", query={"from": to_rfc3339(now() + 86_400)})
+
+
 async def overdrawn(market: Market) -> None:
     desk = market.any_desk()
     await desk.client.insist("overdrawn", "moves", _move(market, desk.client, desk) | {"from": desk.empty})

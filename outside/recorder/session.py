@@ -36,6 +36,7 @@ _WEIGHTS: dict[Story, float] = {
     mistakes.changed_terms: 1,
     mistakes.too_near: 0.5,
     mistakes.no_revision: 0.5,
+    mistakes.future_period: 0.5,
     mistakes.overdrawn: 0.5,
     mistakes.outside_desk: 0.5,
     mistakes.wrong_ledger: 0.5,

@@ -8,11 +8,12 @@ import unittest
 from dataclasses import replace
 from pathlib import Path
 
+from ..checker.desk import sound_requests_are_served
 from ..checker.evidence import Evidence
 from ..checker.outages import Outages
 from ..checker.report import CHECKS, verdict
 from ..network import marker
-from ..record import Call
+from ..record import Call, to_rfc3339
 from ..scan import Scan, scan
 from ..timeline import Step
 from .doctoring import DOCTORS
@@ -75,6 +76,25 @@ class OutageTest(unittest.TestCase):
         outages = Outages([Step(start, start + 2, "kill", "a", [0, 1]) for start in (18, 28, 88)], serving, range(3))
         self.assertEqual(35 + 5, outages.calm_for({"a"}, 15, 5))
         self.assertEqual(15 + 5, outages.calm_for({"b"}, 15, 5))
+
+
+class PeriodTest(unittest.TestCase):
+    def test_only_a_majority_of_wrong_clocks_excuses_a_refusal(self) -> None:
+        self.assertEqual("pass", self._verdict(Step(100, 115, "clock", "a", [0, 1])))
+        for step in (
+            Step(100, 115, "clock", "a", [0]),
+            Step(100, 115, "clock", "b", [0, 1, 2]),
+            Step(100, 115, "pause", "a", [0, 1, 2]),
+            Step(100, 108, "clock", "a", [0, 1, 2]),
+            Step(107, 115, "clock", "a", [0, 1, 2]),
+        ):
+            with self.subTest(step):
+                self.assertEqual("FAIL", self._verdict(step))
+
+    def _verdict(self, step: Step) -> str:
+        refusal = {"error": {"code": "invalid_value", "field": "from"}}
+        call = Call("statement", "a", 2, "", "statement", {"from": to_rfc3339(105)}, None, 110, 110, 400, refusal)
+        return verdict(list(sound_requests_are_served(Evidence(SAMPLE.network, [call], [], [step], []))))
 
 
 class ScanTest(unittest.TestCase):
