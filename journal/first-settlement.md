@@ -1,6 +1,6 @@
 # First settlement
 
-The tag `first-settlement` is commit `a9e14cc2a0774b26f6f91a3d3225441d4f8daabe`. Later work is measured against it.
+`first-settlement` is commit `a9e14cc2a0774b26f6f91a3d3225441d4f8daabe`. Later work is measured against it.
 
 The bar was two runs with every check passing: about 15 ledgers with each replica in its own process, at 500 trades a second for a minute, with
 six-deep routes and leaders killed; and the full network started, funded and settling on one machine.

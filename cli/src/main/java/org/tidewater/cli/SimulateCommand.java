@@ -48,6 +48,11 @@ final class SimulateCommand extends Subcommand implements Campaign.Progress {
       description = "Prints every fault, message, log line and answer of one seed.")
   boolean trace;
 
+  @Option(
+      names = "--relapses",
+      description = "Crashes every ledger's replicas as they recover from damage, not just a few.")
+  boolean relapses;
+
   private long seedCount;
   private long lastProgressNanos = System.nanoTime();
 
@@ -88,11 +93,15 @@ final class SimulateCommand extends Subcommand implements Campaign.Progress {
     if (trace) {
       cause.printStackTrace(out());
     } else {
-      out().println("  replay: ./tidewater simulate --seeds " + failure.seed() + " --trace");
+      String options = failure.seed() + (relapses ? " --relapses" : "") + " --trace";
+      out().println("  replay: ./tidewater simulate --seeds " + options);
     }
   }
 
   private void prepare(SeedRun run) {
+    if (relapses) {
+      run.relapseEverywhere();
+    }
     if (trace) {
       run.simulation().world().trace().tell(out()::println);
     }

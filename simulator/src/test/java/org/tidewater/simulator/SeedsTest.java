@@ -34,6 +34,16 @@ class SeedsTest {
     assertThat(tally.faults()).containsOnlyKeys(FaultKind.values());
   }
 
+  @Test
+  void everyPromiseHoldsWhileEveryLedgerRelapses() throws InterruptedException {
+    Campaign campaign =
+        new Campaign(1, 10, 1, SeedRun::relapseEverywhere, new Campaign.Progress() {});
+    campaign.run(2);
+
+    assertThat(campaign.failures()).isEmpty();
+    assertThat(campaign.tally().faults().get(FaultKind.CORRUPT_DISK)).isGreaterThan(200);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void aSeedReplaysExactlyWhetherOrNotItIsTraced(long seed) {

@@ -28,19 +28,36 @@ final class Relapses {
   /** Starts a round every second or so, the last of them within this time. */
   void strikeFor(int millis) {
     for (int at = dice.nextInt(1_000); at < millis; at += dice.between(500, 2_000)) {
-      simulation.after(at, this::round);
+      simulation.after(at, dice.percent(70) ? this::spoilOne : this::fallWhileBehind);
     }
   }
 
-  private void round() {
+  private void spoilOne() {
     Machine machine = dice.pick(group);
-    Fault loss = dice.percent(70) ? strikes.corruptDisk(machine) : strikes.loseDisk(machine);
-    simulation.after(dice.anyScale(1, 300), loss::heal);
+    healSoon(dice.percent(70) ? strikes.corruptDisk(machine) : strikes.loseDisk(machine));
     int at = 0;
     for (int left = dice.between(1, 4); left > 0; left--) {
       at += (int) dice.anyScale(20, 500);
       simulation.after(at, () -> relapse(machine));
     }
+  }
+
+  /** The group loses power while some have logged what they have not applied. Then a disk fails. */
+  private void fallWhileBehind() {
+    long lagMillis = dice.anyScale(20, 900);
+    for (int left = dice.between(1, 2); left > 0; left--) {
+      simulation.after(lagMillis, faults.cutOneWay(group, List.of(dice.pick(group)))::heal);
+    }
+    simulation.after(
+        lagMillis,
+        () -> {
+          group.forEach(machine -> healSoon(faults.cutPower(machine)));
+          healSoon(strikes.corruptDisk(dice.pick(group)));
+        });
+  }
+
+  private void healSoon(Fault fault) {
+    simulation.after(dice.anyScale(1, 300), fault::heal);
   }
 
   private void relapse(Machine machine) {

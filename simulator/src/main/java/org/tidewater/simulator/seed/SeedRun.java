@@ -27,6 +27,7 @@ public final class SeedRun {
   private final boolean minorityOnly;
   private final Simulation simulation;
   private final List<Swindle> swindles;
+  private int relapsePercent = 4;
 
   public SeedRun(long seed) {
     dice = new Dice(seed).fork("plan");
@@ -57,6 +58,11 @@ public final class SeedRun {
   /** Whether every ledger keeps a working majority throughout. */
   public boolean isMinorityOnly() {
     return minorityOnly;
+  }
+
+  /** Where anything may fail, strikes every ledger's recoveries, and not just a few. */
+  public void relapseEverywhere() {
+    relapsePercent = 100;
   }
 
   /** Throws a {@link Violation} if a promise is broken. */
@@ -125,7 +131,7 @@ public final class SeedRun {
     besieged.ifPresent(traffic::keepBusy);
     Dice lots = dice.fork("relapses");
     for (LedgerName ledger : simulation.cluster().topology().names()) {
-      if (lots.percent(4)) {
+      if (lots.percent(relapsePercent)) {
         traffic.keepBusy(ledger);
         nemesis.causeRelapses(ledger, Traffic.BUSY_MILLIS);
       }

@@ -47,7 +47,7 @@ public final class Drive {
     newNames.clear();
   }
 
-  /** Damages or removes one file, if there is any. */
+  /** Damages or removes one file, if there is any, or removes all of its kind. */
   public void corrupt() {
     List<String> names = files.keySet().stream().filter(name -> open(name).size() > 0).toList();
     if (names.isEmpty()) {
@@ -57,6 +57,9 @@ public final class Drive {
     String victim = dice.pick(names);
     if (dice.percent(15)) {
       delete(victim);
+    } else if (dice.percent(25)) {
+      String kind = victim.substring(0, victim.indexOf('-') + 1);
+      names.stream().filter(name -> name.startsWith(kind)).forEach(this::delete);
     } else {
       open(victim).corrupt(dice);
     }
