@@ -151,27 +151,6 @@ class RejoinTest {
   }
 
   @Test
-  void aGroupOfFiveDoesNotTakeALeadersClosedConnectionsForItsSilence() {
-    Rig five = Rig.alone(5);
-    Machine leading = five.leader(Rig.CSD);
-    List<Machine> followers = five.followers(Rig.CSD);
-    Machine emptied = followers.getFirst();
-    five.drop =
-        sent ->
-            (sent.from().equals(leading) && sent.to().equals(emptied))
-                || sent.is(PeerMessage.VoteRequest.class);
-    emptied.restartWith(new MemoryDisk());
-    for (int millis = 0; millis < 3_000; millis++) {
-      followers.forEach(follower -> follower.lost(leading));
-      five.run(1);
-    }
-
-    // That leader may still count what the lost disk acknowledged.
-    assertThat(leading.status().isLeader()).isTrue();
-    assertThat(emptied.status().phase()).isEqualTo(ReplicaStatus.Phase.PROBING);
-  }
-
-  @Test
   void aGroupOfFiveTakesBackOneReplicaWhileAnotherIsDownButNotTwo() {
     Rig five = Rig.alone(5);
     Orders.write(five, five.leader(Rig.CSD), "kept", 3);

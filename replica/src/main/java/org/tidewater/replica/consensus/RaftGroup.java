@@ -59,8 +59,6 @@ public final class RaftGroup {
   private final LibraryMachine machine;
 
   private long leaderCommitted;
-  private int givenUp = Vote.NOBODY;
-  private long givenUpMillis;
 
   /** Holds a log whose entries up to {@code applied} are applied. It is idle until started. */
   public RaftGroup(Seat seat, Run entries, long applied) {
@@ -198,6 +196,24 @@ public final class RaftGroup {
     }
   }
 
+  /** Drops the votes and acknowledgements that it holds, because any of them may have been lost. */
+  public void recount() {
+    if (isLeader()) {
+      state.leaderState().getFollowerStates().values().forEach(follower -> follower.matchIndex(0));
+    } else if (state.candidateState() != null) {
+      node.toFollower(state.term());
+    }
+  }
+
+  /** Asks at once where a follower's log ends, if that is not known. */
+  public void locate(int peer) {
+    FollowerState follower = follower(peer);
+    if (follower != null && follower.matchIndex() == 0) {
+      follower.resetRequestBackoff();
+      node.sendAppendEntriesRequest(models.endpoint(peer));
+    }
+  }
+
   private RaftLog log() {
     return log;
   }
@@ -289,8 +305,6 @@ public final class RaftGroup {
    */
   public void giveUpOnLeader() {
     int rank = Math.floorMod(seat.self() - leader() - 1, seat.size());
-    givenUp = leader();
-    givenUpMillis = seat.clock().monotonicMillis();
     time.skip(LEADER_TIMEOUT_MILLIS);
     node.leader(null);
     time.schedule(
@@ -329,12 +343,6 @@ public final class RaftGroup {
   /** The leader's number, or {@link Vote#NOBODY}. */
   public int leader() {
     return Models.number(state.leader());
-  }
-
-  /** The same, but a leader that was given up on counts until it would have timed out. */
-  public int recentLeader() {
-    boolean recent = seat.clock().monotonicMillis() - givenUpMillis < LEADER_TIMEOUT_MILLIS;
-    return leader() == Vote.NOBODY && recent ? givenUp : leader();
   }
 
   public int size() {

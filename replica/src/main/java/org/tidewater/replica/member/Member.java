@@ -90,8 +90,8 @@ public final class Member {
     int retained = host.tuning().retainedEntries();
     boolean shared = host.replicas().size() > 1;
     seat = new Seat(config.name(), self, size, retained, shared, clock, random, store, this::send);
-    sessions = new Sessions(route, clock, random, new Greetings());
-    rejoin = new Rejoin(self, size, clock.monotonicMillis());
+    sessions = new Sessions(self, route, clock, random, new Greetings());
+    rejoin = new Rejoin(size);
     copySource = new CopySource(sessions, random, this::copyAfter);
     pages = new PageExchange(sessions, seat, this::ledger, observer);
     adopt(store.open(this::freeze));
@@ -203,20 +203,12 @@ public final class Member {
     if (!rejoin.isVoting()) {
       if (nowMillis >= nextProbeMillis) {
         nextProbeMillis = nowMillis + PROBE_MILLIS;
-        greetPeers();
+        sessions.greetAll();
       }
       due = Math.min(due, nextProbeMillis);
     }
     due = Math.min(due, Math.max(nowMillis + 1, pages.nextRepairMillis()));
     return fetch == null ? due : Math.min(due, fetch.step(nowMillis));
-  }
-
-  private void greetPeers() {
-    for (int peer = 0; peer < seat.size(); peer++) {
-      if (peer != seat.self()) {
-        sessions.greet(peer);
-      }
-    }
   }
 
   private void reviewRejoin() {
@@ -307,7 +299,7 @@ public final class Member {
     stage = Stage.RUNNING;
     sessions.renew();
     raft.start(Math.max(copy.term(), rejoin.highestTerm()));
-    greetPeers();
+    sessions.greetAll();
   }
 
   public void replaced(int peer) {
@@ -375,7 +367,7 @@ public final class Member {
     @Override
     public Standing standing() {
       return new Standing(
-          raft.term(), raft.last(), raft.recentLeader(), rejoin.isVoting(), continuity.isAssured());
+          raft.term(), raft.last(), raft.leader(), rejoin.isVoting(), continuity.isAssured());
     }
 
     @Override
@@ -384,8 +376,14 @@ public final class Member {
     }
 
     @Override
-    public void answered(int peer, Standing standing) {
-      rejoin.report(peer, standing, now());
+    public void recount() {
+      raft.recount();
+    }
+
+    @Override
+    public void answered(int peer, int round, Standing standing) {
+      rejoin.report(peer, round, standing, now());
+      raft.locate(peer);
       if (standing.assured()) {
         continuity.assure();
       }

@@ -2,6 +2,8 @@ package org.tidewater.replica.rejoin;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.wire.Standing;
@@ -12,99 +14,67 @@ import org.tidewater.replica.wire.Standing;
  * log position that covers everything that it may have acknowledged.
  */
 public final class Rejoin {
-  /** How long a group of five waits for a silent peer, whose candidacy or lead lapses meanwhile. */
-  private static final int GRACE_MILLIS = 1_500;
-
   /** A standing older than this does not show that a peer is there to copy from. */
   private static final int FRESH_MILLIS = 1_000;
 
-  /**
-   * @param lowest the least that it has reported, for it may itself come back with a shorter log
-   * @param sinceMillis when it was first heard to be voting, or not voting, as it is now
-   */
-  private record Report(Standing latest, Position lowest, long sinceMillis, long heardMillis) {}
+  private record Report(Standing standing, long heardMillis) {}
 
-  private final int self;
   private final int size;
-  private final long graceEndsMillis;
   private final Map<Integer, Report> reports = new TreeMap<>();
+  private int round;
+  private @Nullable Position goal;
   private int highestTerm;
   private boolean voting;
 
-  public Rejoin(int self, int size, long nowMillis) {
-    this.self = self;
+  public Rejoin(int size) {
     this.size = size;
-    this.graceEndsMillis = nowMillis + GRACE_MILLIS;
-  }
-
-  public void report(int peer, Standing standing, long nowMillis) {
-    Report earlier = reports.get(peer);
-    Position last = standing.last();
-    // A peer that has recovered may hold an entry that it lacked, and that others then lose.
-    if (earlier == null
-        || (toleratesOtherLosses() && earlier.latest().voting() != standing.voting())) {
-      earlier = new Report(standing, last, nowMillis, nowMillis);
-    }
-    Position lowest = last.isAfter(earlier.lowest()) ? earlier.lowest() : last;
-    reports.put(peer, new Report(standing, lowest, earlier.sinceMillis(), nowMillis));
-    highestTerm = Math.max(highestTerm, standing.term());
   }
 
   /**
-   * Whether every majority that this replica was ever in has an intact member among the reports.
+   * Only answers of one {@linkplain Sessions round} count together, because those that are
+   * rejoining were then all doing so when it began. Otherwise an entry could pass from one peer to
+   * another between their answers, and be in neither.
    */
-  public boolean heardEnough() {
-    if (voting || reports.size() == size - 1) {
-      return true;
+  public void report(int peer, int answeredRound, Standing standing, long nowMillis) {
+    if (answeredRound != round) {
+      round = answeredRound;
+      reports.clear();
     }
-    // With one of four peers silent, one more lost disk could hide a write.
-    return reports.size() > size / 2 && reports.values().stream().allMatch(this::isSound);
+    reports.put(peer, new Report(standing, nowMillis));
+    highestTerm = Math.max(highestTerm, standing.term());
+    if (reportsSuffice()) {
+      // Any sufficient set is safe, and nobody may still hold the end of an earlier set's log.
+      Position best = standings().map(Standing::last).max(Position::compareTo).orElseThrow();
+      goal = goal == null || goal.isAfter(best) ? best : goal;
+    }
   }
 
-  private boolean isSound(Report report) {
-    int leader = report.latest().leader();
-    return report.latest().voting()
-        && report.heardMillis() >= graceEndsMillis
-        && (leader == Vote.NOBODY || leader == self || reports.containsKey(leader));
+  /** Whether every majority that this replica was ever in has an intact member among them. */
+  private boolean reportsSuffice() {
+    return reports.size() == size - 1 || standings().filter(Standing::voting).count() > size / 2;
+  }
+
+  private Stream<Standing> standings() {
+    return reports.values().stream().map(Report::standing);
+  }
+
+  public boolean heardEnough() {
+    return voting || goal != null;
   }
 
   public int highestTerm() {
     return highestTerm;
   }
 
-  /** Grants the right to vote, for good, once the log has reached every position reported. */
+  /** Grants the right to vote, for good, once the log is as far on as the peers' were. */
   public void review(Position last) {
-    voting =
-        voting
-            || (heardEnough()
-                && (!toleratesOtherLosses() || rejoinersOverlap())
-                && reports.values().stream().noneMatch(report -> report.lowest().isAfter(last)));
-  }
-
-  /** Whether peers may lose disks while this replica rejoins, with no write lost. */
-  private boolean toleratesOtherLosses() {
-    return size > 3;
-  }
-
-  /**
-   * Whether the peers that are rejoining too were all doing so at one time. Otherwise an entry may
-   * have passed from one to another between their reports, and be in neither.
-   */
-  private boolean rejoinersOverlap() {
-    long latestStartMillis = Long.MIN_VALUE;
-    long earliestHeardMillis = Long.MAX_VALUE;
-    for (Report report : reports.values()) {
-      if (!report.latest().voting()) {
-        latestStartMillis = Math.max(latestStartMillis, report.sinceMillis());
-        earliestHeardMillis = Math.min(earliestHeardMillis, report.heardMillis());
-      }
-    }
-    return latestStartMillis <= earliestHeardMillis;
+    voting |= goal != null && !goal.isAfter(last);
   }
 
   /** A machine that has been replaced knows nothing of what its successor has acknowledged. */
   public void discard(int peer) {
     reports.remove(peer);
+    goal = null;
   }
 
   public void vouch() {
@@ -120,7 +90,7 @@ public final class Rejoin {
     int best = Vote.NOBODY;
     Position bestLast = last;
     for (var entry : reports.entrySet()) {
-      Standing standing = entry.getValue().latest();
+      Standing standing = entry.getValue().standing();
       if (nowMillis - entry.getValue().heardMillis() > FRESH_MILLIS) {
         continue;
       }

@@ -1,9 +1,13 @@
 package org.tidewater.replica.rejoin;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tidewater.replica.port.Clock;
+import org.tidewater.replica.wire.Epoch;
 import org.tidewater.replica.wire.Frame;
 import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.Peers;
@@ -13,11 +17,18 @@ import org.tidewater.replica.wire.Standing;
 /**
  * Keeps out messages from a peer's earlier life, which may acknowledge entries that its disk has
  * since lost. Each incarnation of a peer is given a fresh token, and only the newest token is
- * heard. A late {@link Frame.Hello} from a dead incarnation costs one more exchange and nothing
+ * heard. A late {@link Frame.Hello} from a dead incarnation costs a few more greetings and nothing
  * else.
+ *
+ * <p>In a group of five a replica can rejoin without a leader or a candidate hearing of it, so the
+ * others pass the news on. Whoever hears of a restart begins a new <em>round</em>, and says nothing
+ * more to a peer until that peer has answered it. Whoever hears of a new round changes every token
+ * and drops the votes and acknowledgements that it holds. So nothing that a lost disk said is
+ * counted together with what a peer said after answering its successor.
  */
 public final class Sessions implements Peers {
   private static final int GREETING_GAP_MILLIS = 100;
+  private static final int REMEMBERED_INCARNATIONS = 256;
 
   public interface Listener {
     Standing standing();
@@ -25,16 +36,35 @@ public final class Sessions implements Peers {
     /** This peer may have lost entries since it was last heard. */
     void restarted(int peer, Standing standing);
 
-    /** The peer's standing at some moment after it heard of this incarnation. */
-    void answered(int peer, Standing standing);
+    /** Any peer may have lost what it voted for or acknowledged so far. */
+    void recount();
+
+    /** The peer's standing at some moment after it heard of this incarnation and round. */
+    void answered(int peer, int round, Standing standing);
   }
 
   private static final class Session {
-    long incarnation;
+    Epoch epoch = Epoch.UNKNOWN;
     int tokenGiven;
     int tokenHeld;
     boolean answered;
     long nextGreetingMillis;
+
+    /** The latest round heard of, for each recent incarnation. */
+    final SequencedMap<Long, Integer> rounds = new LinkedHashMap<>();
+
+    /** Whether this is news. If late greetings were, each would breed more of them. */
+    boolean hear(Epoch heard) {
+      epoch = heard;
+      if (heard.round() <= rounds.getOrDefault(heard.incarnation(), -1)) {
+        return false;
+      }
+      rounds.putLast(heard.incarnation(), heard.round());
+      if (rounds.size() > REMEMBERED_INCARNATIONS) {
+        rounds.pollFirstEntry();
+      }
+      return true;
+    }
   }
 
   private final Route route;
@@ -42,9 +72,11 @@ public final class Sessions implements Peers {
   private final RandomGenerator random;
   private final Listener listener;
   private final List<Session> sessions;
-  private long incarnation;
+  private final int self;
+  private Epoch epoch = Epoch.UNKNOWN;
 
-  public Sessions(Route route, Clock clock, RandomGenerator random, Listener listener) {
+  public Sessions(int self, Route route, Clock clock, RandomGenerator random, Listener listener) {
+    this.self = self;
     this.route = route;
     this.clock = clock;
     this.random = random;
@@ -56,7 +88,11 @@ public final class Sessions implements Peers {
 
   /** Becomes a new incarnation, so that a leader forgets what it knew of this replica's log. */
   public void renew() {
-    incarnation = random.nextLong();
+    begin(new Epoch(random.nextLong(), epoch.round()));
+  }
+
+  private void begin(Epoch next) {
+    epoch = next;
     for (Session session : sessions) {
       session.answered = false;
       session.nextGreetingMillis = 0;
@@ -73,8 +109,16 @@ public final class Sessions implements Peers {
     }
   }
 
-  /** Asks a peer for its standing, unless it was asked a moment ago. */
-  public void greet(int peer) {
+  /** Asks each peer for its standing, unless it was asked a moment ago. */
+  public void greetAll() {
+    peers().forEach(this::greet);
+  }
+
+  private IntStream peers() {
+    return IntStream.range(0, sessions.size()).filter(peer -> peer != self);
+  }
+
+  private void greet(int peer) {
     Session session = sessions.get(peer);
     long now = clock.monotonicMillis();
     if (now >= session.nextGreetingMillis) {
@@ -94,27 +138,40 @@ public final class Sessions implements Peers {
 
   public void receive(int peer, Frame.Hello hello) {
     Session session = sessions.get(peer);
-    boolean restarted = hello.incarnation() != session.incarnation;
+    boolean restarted = !session.rounds.containsKey(hello.epoch().incarnation());
+    boolean recount = session.hear(hello.epoch()) && mayRejoinUnheard();
     if (restarted) {
-      session.incarnation = hello.incarnation();
       session.tokenGiven = random.nextInt();
       listener.restarted(peer, hello.standing());
+      if (mayRejoinUnheard()) {
+        begin(new Epoch(epoch.incarnation(), epoch.round() + 1));
+      }
     }
-    session.answered = hello.answering() == incarnation;
+    if (recount) {
+      sessions.forEach(any -> any.tokenGiven = random.nextInt());
+      listener.recount();
+    }
+    session.answered = hello.answering().equals(epoch);
     if (session.answered) {
       session.tokenHeld = hello.token();
-      listener.answered(peer, hello.standing());
+      listener.answered(peer, epoch.round(), hello.standing());
     }
-    if (restarted || hello.wantsReply() || !session.answered) {
+    if (recount) {
+      peers().forEach(any -> sendHello(any, true));
+    } else if (restarted || hello.wantsReply() || !session.answered) {
       sendHello(peer, !session.answered);
     }
+  }
+
+  /** One of three must hear from both its peers, so it has one round and needs no recount. */
+  private boolean mayRejoinUnheard() {
+    return sessions.size() > 3;
   }
 
   private void sendHello(int peer, boolean wantsReply) {
     Session session = sessions.get(peer);
     route.send(
         peer,
-        new Frame.Hello(
-            incarnation, session.incarnation, session.tokenGiven, wantsReply, listener.standing()));
+        new Frame.Hello(epoch, session.epoch, session.tokenGiven, wantsReply, listener.standing()));
   }
 }

@@ -5,11 +5,10 @@ public sealed interface Frame permits Frame.Hello, Frame.Peer, Frame.Detoured, L
   /**
    * Opens or renews a session between two replicas of one ledger.
    *
-   * @param incarnation drawn anew whenever the sender's log may have been replaced
-   * @param answering the receiver's incarnation, as far as the sender knows
-   * @param token what that incarnation must put in its {@link Peer} frames
+   * @param answering the receiver's epoch, as far as the sender knows
+   * @param token what the receiver must put in its {@link Peer} frames
    */
-  record Hello(long incarnation, long answering, int token, boolean wantsReply, Standing standing)
+  record Hello(Epoch epoch, Epoch answering, int token, boolean wantsReply, Standing standing)
       implements Frame {}
 
   /** A message within a session. */

@@ -58,7 +58,8 @@ public final class PacketCodec {
   static void write(Frame frame, ByteWriter out) {
     switch (frame) {
       case Frame.Hello hello -> {
-        out.writeByte(1).writeLong(hello.incarnation()).writeLong(hello.answering());
+        hello.epoch().write(out.writeByte(1));
+        hello.answering().write(out);
         out.writeInt(hello.token()).writeBoolean(hello.wantsReply());
         Standing standing = hello.standing();
         standing.last().write(out.writeInt(standing.term()));
@@ -78,8 +79,8 @@ public final class PacketCodec {
     return switch (tag) {
       case 1 ->
           new Frame.Hello(
-              in.readLong(),
-              in.readLong(),
+              Epoch.read(in),
+              Epoch.read(in),
               in.readInt(),
               in.readBoolean(),
               new Standing(

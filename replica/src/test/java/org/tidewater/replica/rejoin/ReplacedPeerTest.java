@@ -14,18 +14,29 @@ class ReplacedPeerTest {
   /** Only the successor and this replica's lost disk held the longer log. */
   @Test
   void aRejoiningReplicaWaitsForTheSuccessorAndNotForWhatItReplaced() {
-    Rejoin rejoin = new Rejoin(0, 3, 0);
-    rejoin.report(2, new Standing(1, SHORT, Vote.NOBODY, true, false), 10);
+    Rejoin rejoin = new Rejoin(3);
+    rejoin.report(2, 0, new Standing(1, SHORT, Vote.NOBODY, true, false), 10);
 
     rejoin.discard(2);
-    rejoin.report(1, new Standing(2, SHORT, Vote.NOBODY, true, false), 20);
+    rejoin.report(1, 0, new Standing(2, SHORT, Vote.NOBODY, true, false), 20);
     rejoin.review(SHORT);
     assertThat(rejoin.isVoting()).isFalse();
 
-    rejoin.report(2, new Standing(2, LONG, Vote.NOBODY, true, false), 30);
+    rejoin.report(2, 0, new Standing(2, LONG, Vote.NOBODY, true, false), 30);
     rejoin.review(SHORT);
     assertThat(rejoin.isVoting()).isFalse();
     rejoin.review(LONG);
     assertThat(rejoin.isVoting()).isTrue();
+  }
+
+  @Test
+  void aWholeSetOfAnswersIsVoidIfOneCameFromTheReplacedMachine() {
+    Rejoin rejoin = new Rejoin(3);
+    rejoin.report(1, 0, new Standing(1, SHORT, Vote.NOBODY, true, false), 10);
+    rejoin.report(2, 0, new Standing(1, SHORT, Vote.NOBODY, true, false), 10);
+
+    rejoin.discard(2);
+    rejoin.review(SHORT);
+    assertThat(rejoin.isVoting()).isFalse();
   }
 }

@@ -13,20 +13,22 @@ class SuccessiveLossesTest {
   private static final Position SHORT = new Position(1, 27);
   private static final Position WHOLE = new Position(1, 28);
 
-  private final Rejoin rejoin = new Rejoin(0, 5, 0);
+  private final Rejoin rejoin = new Rejoin(5);
+  private int round;
 
   @BeforeEach
   void twoNeverHadItAndOneIsRejoining() {
-    report(3, SHORT, true, 10);
-    report(4, SHORT, true, 10);
-    report(2, SHORT, false, 10);
+    report(3, SHORT, true);
+    report(4, SHORT, true);
+    report(2, SHORT, false);
   }
 
   @Test
   void whatAPeerHasRecoveredCounts() {
-    report(1, WHOLE, true, 10);
-    report(2, WHOLE, true, 200);
-    report(1, SHORT, false, 400);
+    report(1, WHOLE, true);
+    report(2, WHOLE, true);
+    replicaOneRestartsEmpty();
+    report(2, WHOLE, true);
 
     assertThat(votesWith(SHORT)).isFalse();
     assertThat(votesWith(WHOLE)).isTrue();
@@ -34,24 +36,41 @@ class SuccessiveLossesTest {
 
   @Test
   void aPeerThatMayHaveRecoveredUnseenIsHeardAgain() {
-    report(1, SHORT, false, 400);
+    replicaOneRestartsEmpty();
     assertThat(votesWith(SHORT)).isFalse();
 
-    report(2, WHOLE, true, 600);
+    report(2, WHOLE, true);
     assertThat(votesWith(SHORT)).isFalse();
     assertThat(votesWith(WHOLE)).isTrue();
   }
 
   @Test
   void peersThatRestartedTogetherDoNotWaitForEachOther() {
-    report(1, SHORT, false, 400);
-    report(2, SHORT, false, 600);
+    replicaOneRestartsEmpty();
+    report(2, SHORT, false);
 
     assertThat(votesWith(SHORT)).isTrue();
   }
 
-  private void report(int peer, Position last, boolean voting, long atMillis) {
-    rejoin.report(peer, new Standing(1, last, Vote.NOBODY, voting, true), atMillis);
+  @Test
+  void nobodyWaitsForAnEntryThatNoPeerHoldsAnyMore() {
+    report(1, WHOLE, true);
+    assertThat(votesWith(SHORT)).isFalse();
+
+    replicaOneRestartsEmpty();
+    report(2, SHORT, true);
+    assertThat(votesWith(SHORT)).isTrue();
+  }
+
+  private void replicaOneRestartsEmpty() {
+    round++;
+    report(1, SHORT, false);
+    report(3, SHORT, true);
+    report(4, SHORT, true);
+  }
+
+  private void report(int peer, Position last, boolean voting) {
+    rejoin.report(peer, round, new Standing(1, last, Vote.NOBODY, voting, true), 0);
   }
 
   private boolean votesWith(Position last) {

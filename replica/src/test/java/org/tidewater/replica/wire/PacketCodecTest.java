@@ -55,7 +55,12 @@ class PacketCodecTest {
             .map(message -> new Frame.Peer(9, message));
     Stream<Frame> others =
         Stream.of(
-            new Frame.Hello(1, 2, 3, true, new Standing(4, position, Vote.NOBODY, false, true)),
+            new Frame.Hello(
+                new Epoch(1, 5),
+                new Epoch(2, 6),
+                3,
+                true,
+                new Standing(4, position, Vote.NOBODY, false, true)),
             new LinkFrame.Messages(
                 1, 2, List.of(new Message.Wanted(new Secret(1, 2, 3, 4).hash()))),
             new Frame.Detoured(2, LinkFrame.Probe.CALL),
