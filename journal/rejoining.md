@@ -23,7 +23,7 @@ taking any more up-to-date log is safe, because it holds every committed entry o
 
 **Five replicas need more than three answers.** The trial's rule was a majority of the others. But if a write is on A, B and
 C, and A and B lose their disks while C is slow, A hears from B, D and E and learns nothing of it. So a silent peer is
-excused only when none of those that answered is itself rejoining. A gap that depends on timing remains, and the manual states it.
+excused only when none of those that answered is itself rejoining. That left a gap that depended on timing, which [rounds](#no-assumption-about-time) later closed.
 
 **Damage is an old disk.** Each log record names the position before it, and recovery takes an entry only if it continues the
 log. Whatever is missing, the result is a log that some leader once had, so damage needs a warning and no repair protocol.
@@ -41,6 +41,34 @@ Seed 44033029, one in 100,000, lost a committed entry in a group of five. Its th
 recovered before the third was struck. The second was still rejoining. It kept the least position that each peer had reported, which for the first was from
 before its recovery, and for the third from after its loss. So it voted without the entry. The ledger's parent held a message from that entry, and the ledger froze, as it should.
 
-The least position is there so that a replica never waits for an entry that nobody has any more. It now starts afresh whenever a peer begins or ceases to vote. That alone would
-miss a recovery that goes unseen between two reports, so rejoining peers must also have been heard at overlapping times. Those are times of arrival, which leaves a
-[limit](../docs/replication.md#rejoining); numbering the questions would close it. A group of three tolerates only the rejoiner's own loss, and is unchanged.
+The least position is there so that a replica never waits for an entry that nobody has any more. The first fix started it afresh whenever a peer begins or ceases to vote. That alone would
+miss a recovery that goes unseen between two reports, so rejoining peers also had to be heard at overlapping times. Those were times of arrival, so a late answer
+could still hide an entry. A group of three tolerates only the rejoiner's own loss, and was not affected.
+
+## No assumption about time
+
+A group of five used to wait 1.5 s for a silent peer's candidacy or lead to lapse. `GroupOfFiveTest` showed what that allowed. A paused candidate kept a lost vote, and one term had
+two leaders. A paused leader kept a lost acknowledgement, and told a client that a write on two disks was saved. A late answer let three replicas without a saved write elect a leader.
+
+| Option | Verdict |
+|---|---|
+| Crash vectors: every vote and acknowledgement carries the sender's knowledge of each replica's incarnation | The idea that was kept. But vectors merge by order, so incarnations must be numbered, and a replica with no disk needs another quorum to learn its number. |
+| Vectors of random incarnations, compared for equality | Two replicas that last heard different lives of a dead peer never agree. A late greeting can also put one's knowledge back. |
+| One shared counter, raised at each restart | Unsafe: a peer that is behind raises it to a value that the lost disk had already used. |
+| Raise the term whenever a peer is silent | Deposes a silent leader, but nobody knows which term a silent candidate has reached. It also costs an election. |
+| Stamp only votes and acknowledgements | Drops fewer frames. But a dead replica's late request for a vote must be kept out too, or its successor inherits a vote that was won with a longer log. |
+| Rounds and recounts | Chosen. The news is only "somebody has restarted", so it needs no order and no disk, and it travels in the greeting that sessions already had. |
+
+Rounds also numbered the questions, which closed the gap of the late answer. The wait, the rule about whom the answering peers follow, the memory of a leader that was given up on,
+the least position of each peer and the overlap of arrival times were all removed. In the test rig, a replica that restarts beside a dead peer now serves within 100 ms, where it took 2,032.
+A test that demanded the wait went with it; the paused leader's test checks the harm itself.
+
+The price is that a recount drops frames in flight. A leader therefore asks a follower again as soon as their session is back, or its writes would wait for a heartbeat. Groups of three do not recount,
+because both peers must answer. A replaced machine may still be running, unlike a dead incarnation. It gets no fresh token, because a peer's card arrives before that peer's new round.
+
+**Late greetings bred.** At first any greeting whose incarnation or round differed from the last one was news. Under reordering each late one caused a recount and eight more greetings,
+which came late in their turn, and simulator seed 61011379 never ended. The tests, the model and the first 11,000 seeds had all passed. A replica now remembers the latest round of each incarnation that it has heard of,
+and only what it has never heard is news. Forgetting an incarnation costs one more round and no safety.
+
+The first model let all five replicas act, and passed 17 million states with two restarts before it ran out of memory. The two outside the counted majority can do no worse than always
+to answer that they lack the fact, and without them the search needs no limit on restarts.

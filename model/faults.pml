@@ -1,7 +1,7 @@
 /* What a search can find. Spin quotes the assertion that failed, so each fault is a variable. */
 
 hidden byte half_done, paid_twice, moved_after_expiry, stale_read, record_left, stalled,
-            overdrawn, unknown_record, link_full;
+            overdrawn, unknown_record, link_full, forgotten;
 
 #define require(condition, fault) fault = !(condition); assert(!fault)
 
