@@ -5,15 +5,7 @@ checks, are in `planted/`. "Reading" means that no run had failed; a test named 
 
 ## Still open
 
-**One known bug breaks promise 3.** In simulator seed 46022951, at `0e5ff55`, a ledger of three replicas loses committed entries and freezes for good. Replicas 0 and 1
-commit them at 19.2 s, with replica 2 down. All three lose power, and replica 0 its disk. Replica 1 loses power twice more, and at 20.26 s finds page 7 of its outcomes damaged, so it
-drops its snapshot and its log. No disk fault had struck it since it last caught up.
-
-A trace of its page writes shows the likely cause. At 17.98 s it refused its snapshot for a damaged page, but left the file. A copy wrote all the pages again, and the process was killed
-before they were synced. At the next start the old snapshot looked sound, from the cache, so its pages were never synced again. The remedy to try is to sync a snapshot's pages
-at a start, as is done for the log.
-
-These faults are known too, and not mended:
+These faults are known, and not mended. None loses data or gives a wrong answer.
 
 | Fault | More |
 |---|---|
@@ -68,7 +60,10 @@ These faults are known too, and not mended:
 | A ledger whose clients' batches queued before its log refused nothing, so sellers were answered after their deadlines. | `scenario squeeze` on 16 cores; `WriteTest` | `d969e16` |
 | That fix's threshold was a quarter of the backlog's limit, so under a low limit a dozen waiting requests refused sound sales. | The simulator, on five seeds in 100,000, such as 43060880; `WriteTest` | `1b54971` |
 | In a group of five, [three successive disk losses](rejoining.md#three-disks-two-at-a-time), never more than two at once, could lose a committed entry. | The simulator, on seed 44033029, the only failure in 100,000; `SuccessiveLossesTest` | `8261345` |
-| One bad disk could lose a page of postings everywhere. After a restart, both its peers took its copy of the ledger, which lacked the page, in place of their own unapplied entries, which would have made it. Balances were not affected. | The simulator, on seed 45047718, the only failure in 51,000; `SeedsTest` | `0e5ff55` |
+| One bad disk could lose a page of postings everywhere. After a restart, both its peers took its copy of the ledger, which lacked the page, in place of their own unapplied entries, which would have made it. Balances were not affected. | The simulator, on seed 45047718, the only failure in 51,000; `HistoryOnDiskTest` | `0e5ff55` |
+| That fix helped only a log that reached the copy's position. A copy that had gone further still replaced the last entries that could make a lost page. | The simulator with [relapses](simulator.md#one-bug-in-100000-seeds) at every ledger, on 2 seeds in 1,200; `HistoryOnDiskTest` | `92d2205` |
+| A killed process left pages mended only in the cache, and the next start took them for durable. A power cut then cost that replica its snapshot and its log. With one other disk lost, the ledger lost committed entries and froze. | The simulator, on seed 46022951, the only failure in 100,000; `HistoryOnDiskTest` | `ca4faf2` |
+| A follower's forwarded batch that was lost and sent again was committed after later ones, so a cancel or a hold could miss the instruction before it. | Reading | `dbace09` |
 
 ## What we assumed of other software
 
@@ -112,3 +107,10 @@ These were found by reading our code against [its sources](../docs/assumptions.m
 | A command whose output could not be written, as for a statement on a full disk, exited 0. | Reading; `ReleaseIT` | `ad84d5e` |
 | The console's Next did nothing after Show was pressed twice. | Reading; `ConsoleTest` | `67d48f9` |
 | Two `replace` commands at once in one folder both succeeded, but one's change to the plan was lost, so later certificates went to a retired machine. | The outside check; `ReplaceCommandTest` | `cbc6b4e` |
+| Other commands raced in one folder too. A failed `credential issue --out` deleted the token that another had just issued, and a second `up` advised deleting a network that was being funded. | Looking for that kind; `ClientCommandsTest`, `UpAndDownTest`, `FolderLockTest` | `bba053e` |
+| A raw HTTP control that named no revision was unguarded, so its late copy could undo a later control. | Reading the manual's caveats; `LateCopyTest` | `02eabb3` |
+| A short pipelined request overtook a long batch that was sent before it. | Reading | `7f4fa81` |
+| A column called `On Hold` or `Settle Date` was skipped as the user's own, so its rows went ahead unheld or early. | Varying the files; `CsvTableTest` | `077ff59` |
+| In a comma-separated file, `1.000` shares for `2.500` were read as one share for 2.50, though nothing showed the decimal mark. | The same; `NumberSpellingTest` | `d714cf4` |
+| `North` and `north` were two sites, so a majority of replicas could be put in one place. | The same; `MachinesTest` | `c8e95ee` |
+| `credential issue --out`, with an old file, brought a revoked token back to life once the ledger had forgotten it. | Reading the manual's caveats; `ClientCommandsTest` | `0450475` |

@@ -65,6 +65,18 @@ that checks one against the other would then check nothing.
 - **Decoding a page to confirm a hit looked cheap.** A move is looked up as soon as it is added, and one ledger took 7,200 moves a second. With the
   references compared before anything else is decoded, and the newest outcome at hand, it took 37,000.
 
+## Entries that only a log can turn into pages
+
+A leader applies first. For a moment its page of postings is the only one, and the other copy of that history is an entry in a follower's log that the follower does not
+know to be committed. If the leader loses the page and the follower then takes its copy of the ledger, both are gone.
+
+| Option | Result |
+|---|---|
+| Apply the follower's log if it holds the copy's own position (`0e5ff55`) | Missed every copy that had gone further. Found on 2 seeds in 1,200 |
+| Also apply entries of the copy's term | Not built. In both seeds the copy was three or four terms ahead |
+| Refuse a snapshot whose postings are missing | Not built: postings lost everywhere would cost the books |
+| Keep where each earlier term ended, in snapshots and copies (`92d2205`) | **Chosen.** An entry was committed if its term ended at or after it. It costs 12 bytes a term, for the last 1,024 |
+
 ## Does the simulator notice?
 
 Its seeds use pages of 256 to 1,024 bytes and often a keeping time of seconds, and end by auditing every replica against its parents. With the sync of

@@ -53,6 +53,25 @@ For ten seconds after a READY marked crowded, a seller's ledger refused urgent s
 with all its sales ended and the network idle. The closing trade failed on 3 seeds in 6,000. At first it
 was made to wait, which hid the fault. Now a ledger with no sale open takes an urgent one, and the wait is gone.
 
+## One bug in 100,000 seeds
+
+Three long runs in a row each failed on one seed, and each time in recovery. More seeds would only have found the next one as slowly. The last, seed 46022951,
+needed four things: a damaged page, a kill while it was mended, a power cut, and then a second replica's disk. Without the fourth, peers mended the loss and no judge saw it.
+So we tried to make that bug common, on the code that still had it.
+
+| Search | Found it |
+|---|---|
+| The usual seeds | Once in 100,000 |
+| `RecoveryJudge`, which objects when any one replica forgets, with every ledger under random faults or skirmishes | Not in 600 |
+| That judge, with `Relapses` at every ledger: damage, and then crashes while it is mended | In 11 of the first 68 |
+| That judge, with `Relapses` at one ledger in 25, as seeds now are | At seed 185 |
+
+We had guessed that denser random faults would do. Those 600 seeds had some 10,000 corrupted disks, but a replica that is struck all the time seldom gets far enough to mend one.
+That is our reading, and was not measured. On the mended code, 5,838 such seeds found nothing, without the new judge.
+
+Relapses then found a new bug, on 2 seeds in 1,200, once they also cut a lagging group's power and removed all of a replica's postings. It was
+[the rest of one](history-on-disk.md#entries-that-only-a-log-can-turn-into-pages) that we had thought fixed. Both faults are now in the seeds, and `--relapses` is that denser search.
+
 ## Wrong guesses in the oracle
 
 Each of these failed seeds on correct behaviour, and was replaced by an exact check.
