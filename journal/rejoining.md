@@ -72,3 +72,14 @@ and only what it has never heard is news. Forgetting an incarnation costs one mo
 
 The first model let all five replicas act, and passed 17 million states with two restarts before it ran out of memory. The two outside the counted majority can do no worse than always
 to answer that they lack the fact, and without them the search needs no limit on restarts.
+
+The code of `1af77bd`, just before its last rebase, passed these simulator seeds:
+
+| Seeds | Shape |
+|---|---|
+| 61,300,001 to 61,310,000 | As shipped |
+| 61,200,001 to 61,203,000 | Changed so that every group has five replicas |
+| 61,100,001 to 61,103,000 | Every group has five, and every ledger is besieged at once |
+
+Seven parts of the change were removed in turn, and the module's tests caught six. The miss was that a replaced machine's answer voids a whole set, which now has a test.
+The change was meant to shrink the code, and added 55 lines.
