@@ -63,6 +63,7 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 | One bad disk could lose a page of postings everywhere. After a restart, both its peers took its copy of the ledger, which lacked the page, in place of their own unapplied entries, which would have made it. Balances were not affected. | The simulator, on seed 45047718, the only failure in 51,000; `HistoryOnDiskTest` | `0e5ff55` |
 | That fix helped only a log that reached the copy's position. A copy that had gone further still replaced the last entries that could make a lost page. | The simulator with [relapses](simulator.md#one-bug-in-100000-seeds) at every ledger, on 2 seeds in 1,200; `HistoryOnDiskTest` | `92d2205` |
 | A killed process left pages mended only in the cache, and the next start took them for durable. A power cut then cost that replica its snapshot and its log. With one other disk lost, the ledger lost committed entries and froze. | The simulator, on seed 46022951, the only failure in 100,000; `HistoryOnDiskTest` | `ca4faf2` |
+| In a group of five, a paused candidate or leader counted what a lost disk had said, so a term had two leaders, or a write on two disks was acknowledged. A late answer let three replicas without a saved write elect a leader. | Reading the manual's caveats; `GroupOfFiveTest` | `1af77bd` |
 | A follower's forwarded batch that was lost and sent again was committed after later ones, so a cancel or a hold could miss the instruction before it. | Reading | `dbace09` |
 
 ## What we assumed of other software

@@ -72,6 +72,9 @@ That is our reading, and was not measured. On the mended code, 5,838 such seeds 
 Relapses then found a new bug, on 2 seeds in 1,200, once they also cut a lagging group's power and removed all of a replica's postings. It was
 [the rest of one](history-on-disk.md#entries-that-only-a-log-can-turn-into-pages) that we had thought fixed. Both faults are now in the seeds, and `--relapses` is that denser search.
 
+Two more early warnings found nothing in 800 dense seeds each, and were not kept. One forbade any report of damage where no disk was corrupted. The other forbade a majority of
+caught-up replicas that lack a committed entry; with an old bug of groups of five put back, it stayed silent while a halt caught that bug.
+
 ## Wrong guesses in the oracle
 
 Each of these failed seeds on correct behaviour, and was replaced by an exact check.
