@@ -19,6 +19,10 @@ power loss is only a kill, and partitions are left out.
 | One machine, 180 s | `1b54971` | 15,491 | Passed. No two replacements overlapped |
 | Separate machines, 793 s | `1b54971` | 68,022 | Passed |
 | One machine, 180 s | `0e5ff55` | 15,832 | Passed, with two replacements at once |
+| Separate machines, 850 s | `02eabb3` | 72,946 | **Two statements were refused.** The check was wrong |
+| One machine, groups of five, 180 s | `02eabb3` | 15,360 | Passed |
+| One machine, 180 s | `02eabb3` | 15,445 | Passed |
+| One machine, groups of five, 180 s | `92ac1a1` | 15,410 | Passed |
 
 ### A slow leader
 
@@ -35,6 +39,16 @@ The rig replaced replicas of two ledgers 0.8 s apart, from one folder. Both comm
 `certificate renew` then put its new key in the retired replica's folder and gave the successor none, and `retire-authority` rightly refused. Two such commands
 on the network of `up` showed it again at the first try. Since `cbc6b4e`, `replace` locks the folder, and three such pairs lost nothing.
 
+### A period that had not begun
+
+With all three of a custodian's clocks set back 15 s, it twice refused a statement from a few seconds before: "the period has not begun". The check held
+every sound request to succeed or be told to try again. But a ledger's time is its log's, which stands still until a majority of clocks pass it again, so by
+that time the refusal was true. Eleven statements from replicas whose clock alone was behind, by 20 to 600 s, were all served.
+
+We changed the check and not the product. Excusing the refusal in any outage would have been shorter, and would have hidden a replica that goes by its own stale log.
+So it is allowed only while a majority of that ledger's clocks are struck, for a period that begins after they were. The recorder now also asks for tomorrow's
+statement, which must be refused. The same record then passed.
+
 ## Making the check sharper
 
 | It could not see | Because | Now |
@@ -44,6 +58,8 @@ on the network of `up` showed it again at the first try. Since `cbc6b4e`, `repla
 | One wrong clock moving the log's | Only its side effects were judged | Each outcome's date must lie between its request and its telling. The planted bug showed in 1,065 of 11,055 |
 | An outcome that stays late after an outage | The outage excused it for good | It is due one descent after the outage |
 | A late control undoing a later one | The recorder took care never to send one | It sends them on purpose |
+| Rejoining while a peer is silent or rejoining | Groups of three wait for both peers | `--replicas 5` strikes two replicas of a group at once |
+| A replaced machine that serves again | It stayed dead | It is started again with its disk and key, and must stay `probing` |
 
 Ending TLS in the relays would show every byte of every message, where memory shows only recent ones. We did not build it, since the relays would have to follow
 each change of certificate, and separate machines have no relays.
