@@ -104,8 +104,8 @@ class BalanceSheetTest {
     IntStream.range(0, 100)
         .forEach(i -> net.apply("alpha", new Command.Open(new AccountPath("fund/" + i))));
     for (AccountPath level : Arrays.asList(null, new AccountPath("fund"), TestNetwork.MAIN)) {
-      assertThat(net.holding("alpha", level, EURO).expected().units()).isEqualTo(70);
-      assertThat(net.holding("alpha", level, TestNetwork.SHARE).promised().units()).isEqualTo(10);
+      assertThat(net.holding("alpha", level, EURO).expected()).isEqualTo(70);
+      assertThat(net.holding("alpha", level, TestNetwork.SHARE).promised()).isEqualTo(10);
     }
     net.restoreTwin("alpha");
 
@@ -114,20 +114,20 @@ class BalanceSheetTest {
 
     assertThat(net.holding("alpha", new AccountPath("fund"), EURO))
         .isEqualTo(new Balances.Holding(EURO, new Amount(70), Amount.ZERO, 0));
-    assertThat(net.holding("alpha", null, TestNetwork.SHARE).promised()).isEqualTo(Amount.ZERO);
+    assertThat(net.holding("alpha", null, TestNetwork.SHARE).promised()).isZero();
     net.assertAtRest();
   }
 
   @Test
-  void anExpectedSumPast63BitsIsShownAsTheLargestAmount() {
+  void anExpectedSumPast63BitsIsExact() {
     TestNetwork net = TestNetwork.standard();
     net.expect("alpha", EURO, Long.MAX_VALUE - 1);
     TestNetwork.Handle second = net.expect("alpha", EURO, Long.MAX_VALUE);
-    assertThat(net.holding("alpha", null, EURO).expected().units()).isEqualTo(Long.MAX_VALUE);
+    assertThat(net.holding("alpha", null, EURO).expected()).isEqualTo("18446744073709551613");
 
     second.cancel();
 
-    assertThat(net.holding("alpha", null, EURO).expected().units()).isEqualTo(Long.MAX_VALUE - 1);
+    assertThat(net.holding("alpha", null, EURO).expected()).isEqualTo(Long.MAX_VALUE - 1);
   }
 
   @Test

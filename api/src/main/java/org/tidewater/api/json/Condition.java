@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What an operator needs to know of a whole ledger, as one replica has applied it. It is given even
- * while the ledger serves nothing else.
+ * while the ledger serves nothing else. Only a fresh one has revisions.
  *
  * @param startedAt when this replica's process began to serve
  * @param booksAt the time of the last entry that the books reflect
@@ -22,9 +22,9 @@ public record Condition(
     Instant booksAt,
     Stage stage,
     boolean draining,
-    long drainRevision,
+    @Nullable Long drainRevision,
     Map<String, Long> alarms,
-    long alarmRevision,
+    @Nullable Long alarmRevision,
     int openInstructions,
     int openRecords,
     List<LinkCondition> links) {

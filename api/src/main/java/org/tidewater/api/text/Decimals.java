@@ -1,6 +1,7 @@
 package org.tidewater.api.text;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 
@@ -12,6 +13,11 @@ public final class Decimals {
 
   public static String format(Asset asset, long units) {
     return BigDecimal.valueOf(units, AssetCodes.scale(asset)).toPlainString();
+  }
+
+  /** For a sum that can pass 63 bits. */
+  public static String format(Asset asset, BigInteger units) {
+    return new BigDecimal(units, AssetCodes.scale(asset)).toPlainString();
   }
 
   /** Reads plain digits with an optional point. Zeros past the scale change nothing, and pass. */

@@ -1,7 +1,7 @@
 package org.tidewater.ledger.book;
 
+import java.math.BigInteger;
 import org.tidewater.ledger.view.Balances;
-import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Direction;
 
 /**
@@ -47,9 +47,7 @@ final class Due {
         settled.since());
   }
 
-  /** The largest amount stands for anything larger. */
-  private static Amount sum(long high, long low) {
-    boolean fits = high + (low >>> Integer.SIZE) <= Integer.MAX_VALUE;
-    return new Amount(fits ? (high << Integer.SIZE) + low : Long.MAX_VALUE);
+  private static BigInteger sum(long high, long low) {
+    return BigInteger.valueOf(high).shiftLeft(Integer.SIZE).add(BigInteger.valueOf(low));
   }
 }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.view;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -39,16 +40,21 @@ public sealed interface Balances {
    * One asset's figures.
    *
    * @param balance settled, including what is locked
-   * @param expected what open instructions are still to receive
-   * @param promised what they are still to pay, locked or not
+   * @param expected what open instructions are still to receive, in units. It can pass 63 bits.
+   * @param promised what they are still to pay, locked or not, likewise
    * @param since in a child's omnibus, the link position of the last SETTLED that changed it; else
    *     0
    */
   record Holding(
-      Asset asset, Amount balance, Amount locked, Amount expected, Amount promised, long since) {
+      Asset asset,
+      Amount balance,
+      Amount locked,
+      BigInteger expected,
+      BigInteger promised,
+      long since) {
     /** With no open instruction. */
     public Holding(Asset asset, Amount balance, Amount locked, long since) {
-      this(asset, balance, locked, Amount.ZERO, Amount.ZERO, since);
+      this(asset, balance, locked, BigInteger.ZERO, BigInteger.ZERO, since);
     }
   }
 }

@@ -38,6 +38,7 @@ import org.tidewater.server.http.route.Request;
 import org.tidewater.server.http.route.Router;
 import org.tidewater.server.http.upload.Upload;
 import org.tidewater.server.http.write.Writes;
+import org.tidewater.server.translate.Documents;
 
 /** The API of one event loop's replicas. */
 public final class HttpApi {
@@ -117,6 +118,9 @@ public final class HttpApi {
   /** The body is lent for this call only. */
   private void serve(Request request, ByteBuf body, Reply reply) {
     Caller caller = request.caller();
+    if (request.endpoint().takesNoFields()) {
+      Documents.requireNoFields(body);
+    }
     switch (request.endpoint()) {
       case OPEN -> writes.opens.one(caller, body, reply);
       case INSTRUCT -> writes.instructions.one(caller, body, reply);

@@ -3,6 +3,7 @@ package org.tidewater.server.translate;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Condition;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.link.Link;
@@ -14,7 +15,12 @@ import org.tidewater.protocol.value.LedgerName;
 public final class Conditions {
   private Conditions() {}
 
-  public static Condition of(Ledger ledger, Instant startedAt) {
+  /**
+   * Only fresh books show revisions. A control that named a stale one could succeed without raising
+   * it, and leave a late copy of its opposite free to land.
+   */
+  public static Condition of(Ledger ledger, Instant startedAt, Consistency consistency) {
+    boolean fresh = consistency == Consistency.FRESH;
     Health health = ledger.health(ledger.nowMillis());
     return new Condition(
         ledger.config().name().value(),
@@ -29,15 +35,15 @@ public final class Conditions {
           case BEHIND -> Condition.Stage.BEHIND;
         },
         ledger.closures().isDraining(),
-        ledger.closures().of(null).revision().number(),
+        fresh ? ledger.closures().of(null).revision().number() : null,
         LedgerViews.alarms(health),
-        ledger.alarmRevision().number(),
+        fresh ? ledger.alarmRevision().number() : null,
         health.openInstructions(),
         health.expects() + health.locks(),
-        ledger.links().all().stream().map(link -> link(ledger, link)).toList());
+        ledger.links().all().stream().map(link -> link(ledger, link, fresh)).toList());
   }
 
-  private static Condition.LinkCondition link(Ledger ledger, Link link) {
+  private static Condition.LinkCondition link(Ledger ledger, Link link, boolean fresh) {
     LedgerName neighbour = link.neighbour();
     boolean child = !ledger.config().trusts(neighbour);
 
@@ -47,7 +53,7 @@ public final class Conditions {
         link.acknowledged(),
         link.received(),
         child ? ledger.closures().isSuspended(neighbour) : null,
-        child ? ledger.closures().of(neighbour).revision().number() : null,
+        child && fresh ? ledger.closures().of(neighbour).revision().number() : null,
         child ? ledger.recordsOf(neighbour) : null,
         gap(ledger.recovery(), neighbour));
   }

@@ -23,6 +23,8 @@ import tools.jackson.databind.exc.ValueInstantiationException;
 public final class Documents {
   private static final int MAX_FIELD_LENGTH = 100;
 
+  private record NoFields() {}
+
   private Documents() {}
 
   public static ObjectReader readerFor(Class<?> type) {
@@ -38,14 +40,17 @@ public final class Documents {
     return type.cast(read(readerFor(type), body));
   }
 
-  public static Object read(ObjectReader reader, ByteBuf body) {
-    return read(reader, ByteBufUtil.getBytes(body));
+  /** A field that was passed over, such as a child to drain, would have the wrong thing done. */
+  public static void requireNoFields(ByteBuf body) {
+    if (body.isReadable()) {
+      var _ = read(NoFields.class, body);
+    }
   }
 
-  public static Object read(ObjectReader reader, byte[] body) {
+  public static Object read(ObjectReader reader, ByteBuf body) {
     Object document;
     try {
-      document = reader.readValue(body);
+      document = reader.readValue(ByteBufUtil.getBytes(body));
     } catch (JacksonException e) {
       throw new ApiException(explain(e));
     }
@@ -63,6 +68,9 @@ public final class Documents {
   private static ApiError explain(JacksonException problem) {
     String field = field(problem);
     return switch (problem) {
+      case UnrecognizedPropertyException unknown
+          when unknown.getReferringClass() == NoFields.class ->
+          ApiError.of(ErrorCode.UNKNOWN_FIELD, field, "this request takes no fields in its body");
       case UnrecognizedPropertyException unknown ->
           ApiError.of(
               ErrorCode.UNKNOWN_FIELD,

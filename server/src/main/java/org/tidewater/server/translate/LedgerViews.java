@@ -99,8 +99,8 @@ public final class LedgerViews {
         Decimals.format(asset, balance),
         Decimals.format(asset, locked),
         Decimals.format(asset, balance - locked),
-        Decimals.format(asset, holding.expected().units()),
-        Decimals.format(asset, holding.promised().units()),
+        Decimals.format(asset, holding.expected()),
+        Decimals.format(asset, holding.promised()),
         holding.since() == 0 ? null : holding.since());
   }
 }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -120,7 +121,9 @@ class DeskIsolationTest {
               "release?hold_revision=1&",
               "priority?priority_revision=0&",
               "cancel?")) {
-        view.add("instructions/" + reference + "/" + action + "client=apac", new PriorityChange(1));
+        view.add(
+            "instructions/" + reference + "/" + action + "client=apac",
+            action.startsWith("priority") ? new PriorityChange(1) : Map.of());
       }
     }
     view.add(

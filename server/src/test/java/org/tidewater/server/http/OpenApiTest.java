@@ -192,6 +192,7 @@ class OpenApiTest {
     call(Endpoint.BALANCES, "balances?levels=5&limit=1&consistency=as_it_stands", null);
     call(Endpoint.DRAIN, "drain?drain_revision=0", null);
     call(Endpoint.CONDITION, "condition", null);
+    call(Endpoint.CONDITION, "condition?consistency=fresh", null);
     call(Endpoint.RESUME, "resume?drain_revision=1", new Procedure.Child(null));
     call(Endpoint.HAND_OVER, "hand-over", new Procedure.HandOver(0));
     call(Endpoint.STATUS, "status?hash=true", null);

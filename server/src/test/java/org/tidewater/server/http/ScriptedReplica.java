@@ -54,6 +54,9 @@ final class ScriptedReplica implements Replica {
   /** While true, a read of the books as they stand meets a damaged page. */
   volatile boolean damaged;
 
+  /** While true, it carries writes out and gives no results, which is a bug to the server. */
+  volatile boolean losingResults;
+
   volatile int leader;
 
   private final Ledger ledger;
@@ -104,7 +107,7 @@ final class ScriptedReplica implements Replica {
           while (!afterNextWrite.isEmpty()) {
             missed.add(afterNextWrite.remove());
           }
-          done.accept(answer);
+          done.accept(losingResults ? new Answer.Ok<>(List.of()) : answer);
         });
   }
 

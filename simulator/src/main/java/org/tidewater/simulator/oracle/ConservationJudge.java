@@ -4,13 +4,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.harness.topology.Topology;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.view.Balances;
-import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
@@ -77,7 +76,7 @@ final class ConservationJudge implements History.Listener {
 
   private void checkOmnibus(
       Reading reading, LedgerName child, Tree tree, long position, List<Balances.Holding> shown) {
-    Map<Asset, Long> found = sums(shown.stream(), Balances.Holding::balance);
+    Map<Asset, Long> found = sums(shown.stream(), holding -> holding.balance().units());
     found.keySet().removeIf(asset -> asset.tree() != tree);
     Map<Asset, Long> expected = new TreeMap<>();
     for (Asset asset : omnibuses.assets()) {
@@ -103,13 +102,13 @@ final class ConservationJudge implements History.Listener {
             .filter(row -> Objects.equals(row.account().parent(), group))
             .flatMap(row -> row.holdings().stream())
             .toList();
-    List<Function<Balances.Holding, Amount>> figures =
+    List<ToLongFunction<Balances.Holding>> figures =
         List.of(
-            Balances.Holding::balance,
-            Balances.Holding::locked,
-            Balances.Holding::expected,
-            Balances.Holding::promised);
-    for (Function<Balances.Holding, Amount> figure : figures) {
+            holding -> holding.balance().units(),
+            holding -> holding.locked().units(),
+            holding -> holding.expected().longValueExact(),
+            holding -> holding.promised().longValueExact());
+    for (ToLongFunction<Balances.Holding> figure : figures) {
       if (!sums(shown.stream(), figure).equals(sums(parts.stream(), figure))) {
         throw Promise.CONSERVATION.broken(
             "%s gives %s as %s, but its parts are %s"
@@ -119,9 +118,9 @@ final class ConservationJudge implements History.Listener {
   }
 
   private static Map<Asset, Long> sums(
-      Stream<Balances.Holding> holdings, Function<Balances.Holding, Amount> figure) {
+      Stream<Balances.Holding> holdings, ToLongFunction<Balances.Holding> figure) {
     Map<Asset, Long> sums = new TreeMap<>();
-    holdings.forEach(h -> sums.merge(h.asset(), figure.apply(h).units(), Math::addExact));
+    holdings.forEach(h -> sums.merge(h.asset(), figure.applyAsLong(h), Math::addExact));
     sums.values().removeIf(sum -> sum == 0);
     return sums;
   }

@@ -85,7 +85,7 @@ public final class Reply {
     }
   }
 
-  private static ApiError errorOf(Throwable thrown) {
+  private ApiError errorOf(Throwable thrown) {
     if (thrown instanceof CompletionException && thrown.getCause() != null) {
       return errorOf(thrown.getCause());
     }
@@ -97,7 +97,11 @@ public final class Reply {
         "a request failed with {} at {}",
         thrown.getClass(),
         Arrays.toString(thrown.getStackTrace()));
-    return ApiError.of(ErrorCode.INTERNAL_ERROR, null, "the server failed, and its log says where");
+    // A write may have got as far as the log.
+    return ApiError.of(
+        method.equals(HttpMethod.POST) ? ErrorCode.UNKNOWN_OUTCOME : ErrorCode.INTERNAL_ERROR,
+        null,
+        "the server failed, and its log says where");
   }
 
   /** Runs the request's first step. Its credential may have been revoked since its head came. */

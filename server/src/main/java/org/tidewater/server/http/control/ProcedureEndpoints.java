@@ -29,9 +29,14 @@ public final class ProcedureEndpoints {
   /** Unless it is to be fresh, it is answered even while the ledger serves nothing else. */
   public void condition(Request request, Reply reply) {
     if (request.choice("consistency", Consistency.values()) == Consistency.FRESH) {
-      Reads.fresh(request.caller(), ledger -> Conditions.of(ledger, startedAt), reply, reply::ok);
+      Reads.fresh(
+          request.caller(),
+          ledger -> Conditions.of(ledger, startedAt, Consistency.FRESH),
+          reply,
+          reply::ok);
     } else {
-      reply.ok(Conditions.of(request.caller().replica().inspect(), startedAt));
+      reply.ok(
+          Conditions.of(request.caller().replica().inspect(), startedAt, Consistency.AS_IT_STANDS));
     }
   }
 

@@ -133,6 +133,14 @@ public enum Endpoint {
     };
   }
 
+  /** Whether it is a POST whose path and query say everything. */
+  public boolean takesNoFields() {
+    return switch (this) {
+      case CANCEL, HOLD, RELEASE, DRAIN, CLEAR_ALARMS, VOUCH -> true;
+      default -> false;
+    };
+  }
+
   /** Whether a short request can bring a long reply. */
   public boolean isBulky() {
     return this == OPEN_INSTRUCTIONS

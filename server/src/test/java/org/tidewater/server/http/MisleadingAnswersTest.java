@@ -1,0 +1,70 @@
+package org.tidewater.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.server.http.ApiRig.OPERATOR;
+
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.api.client.BalanceRequest;
+import org.tidewater.api.json.InstructionRequest;
+
+/** Cases in which a plausible answer would mislead the client. */
+class MisleadingAnswersTest extends WithClient {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "drain?drain_revision=0",
+        "alarms/clear?alarm_revision=0",
+        "vouch",
+        "instructions/in/cancel",
+        "instructions/in/hold?hold_revision=0",
+        "instructions/in/release?hold_revision=0"
+      })
+  void aBodyThatWouldBeIgnoredIsRefused(String path) throws Exception {
+    expect("in", 1);
+
+    assertThat(rig.send(OPERATOR, "POST", path, "{\"child\": \"child\"}").body())
+        .contains("unknown_field", "\"field\":\"child\"", "takes no fields");
+    assertThat(List.of("", "{}"))
+        .allSatisfy(
+            body -> assertThat(rig.send(OPERATOR, "POST", path, body).statusCode()).isEqualTo(200));
+  }
+
+  @Test
+  void onlyAFreshConditionShowsRevisions() throws Exception {
+    assertThat(rig.send(OPERATOR, "GET", "condition", "").body())
+        .contains("draining")
+        .doesNotContain("revision");
+    assertThat(rig.send(OPERATOR, "GET", "condition?consistency=fresh", "").body())
+        .contains("drain_revision", "alarm_revision", "suspension_revision");
+  }
+
+  @Test
+  void aSumPastSixtyThreeBitsIsExact() {
+    List.of("x", "y", "z").forEach(reference -> expect(reference, Long.MAX_VALUE));
+
+    assertThat(client.balances(BalanceRequest.TOTALS).join().totals().getFirst().expected())
+        .isEqualTo(BigInteger.valueOf(Long.MAX_VALUE).multiply(BigInteger.valueOf(3)).toString());
+  }
+
+  @Test
+  void aWriteWhoseAnswerCannotBeMadeIsNotCalledRefused() throws Exception {
+    rig.replicas.getFirst().losingResults = true;
+
+    assertThat(rig.send(OPERATOR, "POST", "accounts", "{\"account\": \"c\"}").body())
+        .contains("unknown_outcome");
+    assertThat(rig.send(OPERATOR, "GET", "balances?account=c", "").statusCode()).isEqualTo(200);
+  }
+
+  private void expect(String reference, long quantity) {
+    Instant deadline = Instant.now().plusSeconds(600);
+    client
+        .instruct(
+            InstructionRequest.receive(reference, deadline).leg(SHARES, quantity, "a").build())
+        .join();
+  }
+}
