@@ -64,13 +64,15 @@ So we tried to make that bug common, on the code that still had it.
 | The usual seeds | Once in 100,000 |
 | `RecoveryJudge`, which objects when any one replica forgets, with every ledger under random faults or skirmishes | Not in 600 |
 | That judge, with `Relapses` at every ledger: damage, and then crashes while it is mended | In 11 of the first 68 |
-| That judge, with `Relapses` at one ledger in 25, as seeds now are | At seed 185 |
+| That judge, with `Relapses` at one ledger in 25, as seeds now are | At seed 185 of `df24d34`, and at 467 after later changes |
 
 We had guessed that denser random faults would do. Those 600 seeds had some 10,000 corrupted disks, but a replica that is struck all the time seldom gets far enough to mend one.
 That is our reading, and was not measured. On the mended code, 5,838 such seeds found nothing, without the new judge.
 
 Relapses then found a new bug, on 2 seeds in 1,200, once they also cut a lagging group's power and removed all of a replica's postings. It was
 [the rest of one](history-on-disk.md#entries-that-only-a-log-can-turn-into-pages) that we had thought fixed. Both faults are now in the seeds, and `--relapses` is that denser search.
+
+The three seeds had been kept as tests. These new faults changed their course, so that one passed with its bug put back. Each bug is now a script instead.
 
 Two more early warnings found nothing in 800 dense seeds each, and were not kept. One forbade any report of damage where no disk was corrupted. The other forbade a majority of
 caught-up replicas that lack a committed entry; with an old bug of groups of five put back, it stayed silent while a halt caught that bug.

@@ -58,13 +58,6 @@ class SeedsTest {
     assertThat(story).anyMatch(line -> line.contains("FAULT"));
   }
 
-  /** Each once lost data. A change of timing may blunt them, but cannot make them wrong. */
-  @ParameterizedTest
-  @ValueSource(longs = {44_033_029, 45_047_718, 46_022_951})
-  void aSeedThatFoundABugKeepsEveryPromise(long seed) {
-    assertThat(new SeedRun(seed).run().settlements()).isPositive();
-  }
-
   @Test
   void aFailingSeedIsReportedAndStopsTheCampaign() throws InterruptedException {
     Consumer<SeedRun> sabotage =
