@@ -52,8 +52,15 @@ reply. Looking for the rest of the kind found that a file could be overtaken too
 | Read at once, submit in order; reads and writes wait for each other's answers | Built, as `RequestOrder`. The Java client keeps its reads on other connections |
 
 There was a second hole below HTTP. When a follower's batch was lost on its way to the leader, later ones committed and it followed 500 ms afterwards.
-Each batch now names the one before it. Keeping early batches at the leader would need its own bounds and expiry, so the leader ignores them
-and the sender repeats all from the lost one on. Repeating each on its own timer would never catch up, as every new batch would find the one before it missing.
+Each batch now names the one before it. Keeping early batches at the leader would need its own bounds and expiry, so the leader ignores them.
+
+The first version (`dbace09`) passed 1,500 seeds, and was wrong in three ways that only timing the waits showed:
+
+| Fault | Showed as | Now |
+|---|---|---|
+| The sender went back only on its 500 ms timer | With 1,000 batches a second and 1% lost, 7,682 of 10,000 timed out | The leader reports a gap at once. Reports carry a round, so one gap brings one repeat |
+| A batch too old for the leader never counted as seen | After a pause of 7 s, a follower's writes waited a median of 2,325 ms | It counts as seen, and is not taken |
+| The batch before was found by counting down through ids | 20,000 refusals behind one open batch took 1.9 s of the loop | Open calls are linked |
 
 ## A new stream under a slow leader
 

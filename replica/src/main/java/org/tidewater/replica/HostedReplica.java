@@ -145,6 +145,7 @@ final class HostedReplica implements Replica {
       case PeerMessage.CopyPart part -> member.receive(part);
       case PeerMessage.Pages pages -> member.receive(peer, pages);
       case PeerMessage.Overloaded refusal -> submissions.receive(refusal);
+      case PeerMessage.Gap gap -> submissions.receive(gap);
       case PeerMessage.Barrier barrier -> reads.receive(barrier);
       case PeerMessage.Outward outward ->
           uplink.withCourier(outward.neighbour(), courier -> courier.carryOut(peer, outward));

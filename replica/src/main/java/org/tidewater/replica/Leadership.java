@@ -98,8 +98,9 @@ final class Leadership {
 
   void receive(int peer, PeerMessage.Forward batch, long nowMillis) {
     raft.attend(peer);
-    if (!intake.offer(batch, member.appliedIndex(), nowMillis)) {
-      peers.send(peer, new PeerMessage.Overloaded(term, batch.id()));
+    PeerMessage objection = intake.offer(batch, member.appliedIndex(), nowMillis);
+    if (objection != null) {
+      peers.send(peer, objection);
     }
   }
 

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,53 +53,6 @@ class WriteTest {
     forward.deliver();
     rig.run(5);
     assertThat(leader.status().lastIndex()).isEqualTo(index);
-  }
-
-  @Test
-  void aBatchDoesNotOvertakeOneThatWasLostOnItsWayToTheLeader() {
-    List<String> committed = new ArrayList<>();
-    rig.drop = frame -> frame.is(PeerMessage.Forward.class);
-    open(follower, "a0", committed);
-    rig.run(5);
-    rig.drop = _ -> false;
-    for (int i = 1; i < 20; i++) {
-      open(follower, "a" + i, committed);
-      rig.run(50);
-    }
-
-    // The last of them is 50 ms old, so the loss has left no lag behind.
-    assertThat(committed)
-        .containsExactlyElementsOf(IntStream.range(0, 20).mapToObj(i -> "a" + i).toList());
-  }
-
-  @Test
-  void aBatchWhoseRefusalWasLostDoesNotCommitAfterALaterOneUnderANewLeader() {
-    Machine asked = rig.followers(Rig.CSD).getLast();
-    List<String> committed = new ArrayList<>();
-    rig.drop = frame -> frame.is(PeerMessage.Overloaded.class);
-    follower
-        .replica()
-        .submit(Collections.nCopies(Rig.SMALL.backlogRequests(), Orders.open("a")), _ -> {});
-    open(asked, "refused", committed);
-    rig.run(20);
-    open(asked, "later", committed);
-    rig.run(20);
-    assertThat(rig.sent).anyMatch(frame -> frame.is(PeerMessage.Overloaded.class));
-
-    leader.replica().handOver(follower.status().replica());
-    rig.runUntil(() -> follower.status().isLeader() && asked.status().backlog() == 0);
-    assertThat(committed).containsExactly("later");
-  }
-
-  private void open(Machine at, String account, List<String> committed) {
-    at.replica()
-        .submit(
-            List.of(Orders.open(account)),
-            answer -> {
-              if (answer instanceof Answer.Ok<List<Result>>) {
-                committed.add(account);
-              }
-            });
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.tidewater.replica.call;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.wire.PeerMessage;
@@ -14,6 +15,11 @@ public abstract class Call<T> {
   final Consumer<Answer<T>> done;
   int term = UNSENT;
   long sentMillis;
+
+  /** Its neighbours among the open calls. */
+  @Nullable Call<T> before;
+
+  @Nullable Call<T> next;
 
   protected Call(long id, long deadlineMillis, Consumer<Answer<T>> done) {
     this.id = id;
@@ -32,6 +38,11 @@ public abstract class Call<T> {
   /** The term of the leader that it was last sent to. */
   public final int term() {
     return term;
+  }
+
+  /** The id of the open call before this one, or its own if it is the oldest. */
+  protected final long idBefore() {
+    return before == null ? id : before.id;
   }
 
   /** What to send to the leader of a term, which is new to this call if it differs from its own. */

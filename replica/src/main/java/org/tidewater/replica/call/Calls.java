@@ -21,6 +21,7 @@ public final class Calls<T, C extends Call<T>> {
   private long nextId;
   private int reviewedTerm;
   private long nextReviewMillis;
+  private boolean repeatWanted;
 
   /** {@code firstId} is random, so that ids differ from other replicas' and from earlier lives'. */
   public Calls(long firstId) {
@@ -32,6 +33,10 @@ public final class Calls<T, C extends Call<T>> {
   }
 
   public void add(C call) {
+    if (!open.isEmpty()) {
+      call.before = open.lastEntry().getValue();
+      call.before.next = call;
+    }
     open.put(call.id, call);
     fresh.add(call);
   }
@@ -40,15 +45,9 @@ public final class Calls<T, C extends Call<T>> {
     return open.get(id);
   }
 
-  /** The id of the open call before this one, or its own if it is the oldest. */
-  public long idBefore(C call) {
-    long id = call.id;
-    if (id != oldest().id) {
-      do {
-        id--;
-      } while (!open.containsKey(id));
-    }
-    return id;
+  /** Has the next step send every open call again. */
+  public void repeatAll() {
+    repeatWanted = true;
   }
 
   public List<C> all() {
@@ -61,8 +60,20 @@ public final class Calls<T, C extends Call<T>> {
 
   public void finish(C call, Answer<T> answer) {
     open.remove(call.id);
+    unlink(call);
     call.release();
     call.done.accept(answer);
+  }
+
+  private void unlink(C call) {
+    if (call.before != null) {
+      call.before.next = call.next;
+    }
+    if (call.next != null) {
+      call.next.before = call.before;
+    }
+    call.before = null;
+    call.next = null;
   }
 
   /** Expires and sends what is due, and returns when more will be. */
@@ -78,12 +89,12 @@ public final class Calls<T, C extends Call<T>> {
       nextReviewMillis = nowMillis;
       return open.isEmpty() ? Long.MAX_VALUE : oldest().deadlineMillis;
     }
-    boolean review = term != reviewedTerm || nowMillis >= nextReviewMillis;
-    // All that follow a call go again with it, since a leader ignores a batch that comes too soon.
-    boolean due = false;
+    boolean repeat = repeatWanted;
+    repeatWanted = false;
+    boolean review = repeat || term != reviewedTerm || nowMillis >= nextReviewMillis;
     for (C call : review ? all() : fresh) {
-      due |= call.term != term || nowMillis - call.sentMillis >= RESEND_MILLIS;
-      if (due && open.containsKey(call.id)) {
+      if ((repeat || call.term != term || nowMillis - call.sentMillis >= RESEND_MILLIS)
+          && open.containsKey(call.id)) {
         PeerMessage message = call.message(term, member.appliedIndex());
         call.term = term;
         call.sentMillis = nowMillis;

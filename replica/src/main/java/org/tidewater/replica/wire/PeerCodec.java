@@ -23,11 +23,13 @@ final class PeerCodec {
       case PeerMessage.Forward m -> {
         out.writeByte(6)
             .writeInt(m.term())
+            .writeInt(m.round())
             .writeLong(m.id())
             .writeLong(m.after())
             .writeLong(m.since());
         m.requests().write(out);
       }
+      case PeerMessage.Gap m -> out.writeByte(21).writeInt(m.round());
       case PeerMessage.Overloaded m -> out.writeByte(7).writeInt(m.term()).writeLong(m.id());
       case PeerMessage.BarrierRequest m -> {
         out.writeByte(8).writeLong(m.id());
@@ -124,7 +126,12 @@ final class PeerCodec {
       case 5 -> new PeerMessage.VoteReply(in.readBoolean(), in.readInt(), in.readBoolean());
       case 6 ->
           new PeerMessage.Forward(
-              in.readInt(), in.readLong(), in.readLong(), in.readLong(), Requests.read(in));
+              in.readInt(),
+              in.readInt(),
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              Requests.read(in));
       case 7 -> new PeerMessage.Overloaded(in.readInt(), in.readLong());
       case 8 -> new PeerMessage.BarrierRequest(in.readLong(), readTrees(in));
       case 9 -> new PeerMessage.Barrier(in.readLong(), in.readLong());
@@ -138,6 +145,7 @@ final class PeerCodec {
       case 13 ->
           new PeerMessage.Inward(LedgerName.read(in), in.readByte(), LinkCodec.readDetoured(in));
       case 20 -> new PeerMessage.Invitation(in.readInt());
+      case 21 -> new PeerMessage.Gap(in.readInt());
       case 30 -> new PeerMessage.PageRequest(Extent.read(in));
       case 31 ->
           new PeerMessage.PageRun(

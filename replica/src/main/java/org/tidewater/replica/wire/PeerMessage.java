@@ -53,11 +53,15 @@ public sealed interface PeerMessage {
   /**
    * A client's batch, for the leader of exactly this term.
    *
+   * @param round how often the sender has been told of a {@link Gap}
    * @param after the sender's last batch before this that has no answer yet, or else {@code id}
    * @param since the sender's applied index when it first sent this to that leader
    */
-  record Forward(int term, long id, long after, long since, Requests requests)
+  record Forward(int term, int round, long id, long after, long since, Requests requests)
       implements PeerMessage {}
+
+  /** That leader ignored a batch of that round, because it has not seen the one before. */
+  record Gap(int round) implements PeerMessage {}
 
   /** That leader will never propose the batch. */
   record Overloaded(int term, long id) implements PeerMessage {}

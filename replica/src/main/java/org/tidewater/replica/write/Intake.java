@@ -3,6 +3,7 @@ package org.tidewater.replica.write;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.wire.PeerMessage;
 
@@ -29,19 +30,28 @@ public final class Intake {
     this.backlog = new Backlog(maxRequests);
   }
 
-  /** Returns false if the batch is refused, for good. A repeat is ignored. */
-  public boolean offer(PeerMessage.Forward batch, long appliedIndex, long nowMillis) {
-    if (batch.term() != term || batch.since() <= horizon || seen.containsKey(batch.id())) {
-      return true;
+  /** Gives the objection to send back, if there is one. A repeat is ignored. */
+  public @Nullable PeerMessage offer(PeerMessage.Forward batch, long appliedIndex, long nowMillis) {
+    if (batch.term() != term || seen.containsKey(batch.id())) {
+      return null;
     }
-    if (batch.after() != batch.id() && !seen.containsKey(batch.after())) {
-      return true; // The one before it was lost, and its sender will repeat both.
+    boolean tooOld = batch.since() <= horizon;
+    if (!tooOld && batch.after() != batch.id() && !seen.containsKey(batch.after())) {
+      return new PeerMessage.Gap(batch.round());
     }
     while (!seen.isEmpty() && isForgettable(seen.firstEntry().getValue(), nowMillis)) {
       horizon = seen.pollFirstEntry().getValue().appliedIndex();
     }
+    // Neither a batch that is too old nor any before it will be taken, so the next need not wait.
     seen.put(batch.id(), new Seen(appliedIndex, nowMillis));
-    return backlog.tryAdd(batch.requests()) && waiting.add(batch);
+    if (tooOld) {
+      return null;
+    }
+    if (!backlog.tryAdd(batch.requests())) {
+      return new PeerMessage.Overloaded(term, batch.id());
+    }
+    waiting.add(batch);
+    return null;
   }
 
   private boolean isForgettable(Seen oldest, long nowMillis) {

@@ -23,6 +23,7 @@ public final class Submissions implements Member.Listener {
 
   private final Calls<List<Result>, Submission> calls;
   private final Backlog backlog;
+  private int round;
 
   public Submissions(long firstId, int maxRequests) {
     this.calls = new Calls<>(firstId);
@@ -51,7 +52,8 @@ public final class Submissions implements Member.Listener {
     if (submission == null) {
       return;
     }
-    // An older one was refused unheard. It must not go to a new leader, and commit out of order.
+    // An older one was too old, or refused unheard. It must not go to a new leader, and commit out
+    // of order.
     while (calls.oldest().id() != id) {
       calls.finish(calls.oldest(), new Answer.Failed<>(Failure.UNKNOWN_OUTCOME));
     }
@@ -62,6 +64,14 @@ public final class Submissions implements Member.Listener {
     Submission submission = calls.find(refusal.id());
     if (submission != null && submission.term() == refusal.term()) {
       calls.finish(submission, new Answer.Failed<>(Failure.OVERLOADED));
+    }
+  }
+
+  /** Every batch behind a lost one brings such a report, and only the first is acted on. */
+  public void receive(PeerMessage.Gap gap) {
+    if (gap.round() == round) {
+      round++;
+      calls.repeatAll();
     }
   }
 
@@ -106,7 +116,7 @@ public final class Submissions implements Member.Listener {
       if (leaderTerm != term()) {
         since = appliedIndex;
       }
-      return new PeerMessage.Forward(leaderTerm, id(), calls.idBefore(this), since, requests);
+      return new PeerMessage.Forward(leaderTerm, round, id(), idBefore(), since, requests);
     }
 
     @Override
