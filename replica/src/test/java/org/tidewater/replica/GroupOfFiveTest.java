@@ -62,7 +62,8 @@ class GroupOfFiveTest {
   enum Acknowledgement {
     HELD,
     ON_ITS_WAY,
-    HELD_WHILE_THE_WITNESS_RESTARTS
+    HELD_WHILE_THE_WITNESS_RESTARTS,
+    HELD_WHILE_THE_WITNESS_RESTARTS_TO_A_LATE_GREETING
   }
 
   @ParameterizedTest
@@ -82,6 +83,15 @@ class GroupOfFiveTest {
     emptyAndAwaitVoting(emptied);
     if (lost == Acknowledgement.HELD_WHILE_THE_WITNESS_RESTARTS) {
       witness.restartWith(witness.disk);
+      rig.run(100);
+    } else if (lost == Acknowledgement.HELD_WHILE_THE_WITNESS_RESTARTS_TO_A_LATE_GREETING) {
+      Rig.Sent greeting =
+          latest(sent ->
+              sent.is(Frame.Hello.class)
+                  && sent.from().equals(leader)
+                  && sent.to().equals(witness));
+      witness.restartWith(witness.disk);
+      greeting.deliver();
       rig.run(100);
     }
 
