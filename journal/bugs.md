@@ -10,7 +10,7 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 | Fault | More |
 |---|---|
 | In one `scenario margins` run, packed processes lost all their leaders under overload. The cause was not found, though [elections that never ended](slow-disks.md#elections-never-ended) would explain it. | [Timeout squeeze](timeout-squeeze.md#margins) |
-| With 120 ms between a ledger's own replicas, one failover in ten took over 1.6 s, and the worst of 40 took 6.7 s, in a simulated group at `2b5ad01`. The ladder allows 1.5 s. Split votes are the likely cause, since followers stand only 30 ms apart. | [Replication](../docs/replication.md) |
+| With 120 ms between a ledger's own replicas, about one simulated failover in ten outlasts the ladder's 1.5 s. Split votes are the likely cause, since followers stand only 30 ms apart. | [Replication](../docs/replication.md#entries-and-time) |
 | `thin-market` falls under 99% of the ideal count on about one seed in thirty. So does the ideal settler, if instructions reach it up to 100 ms late. | [Liquidity lockup](liquidity-lockup.md#the-thin-market) |
 | A busy ledger reads 35,000 to 50,000 instructions a second from one connection. Sellers who offer more wait in their client, for up to 14 s in `scenario squeeze` on 16 cores. | [Timeout squeeze](timeout-squeeze.md#when-trades-became-cheaper) |
 | One deep overload of 108 machines told 57 parties after their deadline. It did not recur after the pacing changed, but its cause was not proved. | [Separate machines](separate-machines.md#too-few-machines) |
