@@ -302,6 +302,11 @@ final class HostedReplica implements Replica {
   }
 
   @Override
+  public long agreedMillis() {
+    return reads.agreedMillis();
+  }
+
+  @Override
   public void onEvents(Runnable listener) {
     eventListeners.add(listener);
   }

@@ -109,7 +109,9 @@ final class Leadership {
         request.trees(),
         () -> {
           raft.attend(peer);
-          peers.send(peer, new PeerMessage.Barrier(request.id(), member.appliedIndex()));
+          long timeMillis = Math.max(raft.agreedMillis().orElse(0), ledger.nowMillis());
+          peers.send(
+              peer, new PeerMessage.Barrier(request.id(), member.appliedIndex(), timeMillis));
         });
   }
 

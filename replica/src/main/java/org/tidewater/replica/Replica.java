@@ -39,6 +39,12 @@ public interface Replica {
    */
   <T> void readFresh(Set<Tree> trees, Function<Ledger, T> query, Consumer<Answer<T>> done);
 
+  /**
+   * The time that a majority's clocks had reached at the latest fresh read here, or 0 before the
+   * first. An idle ledger logs nothing, so its books' own time can be far older.
+   */
+  long agreedMillis();
+
   /** Runs a query at once on the committed books here, which may be stale. Fails if rejoining. */
   <T> Answer<T> readAsItStands(Function<Ledger, T> query);
 

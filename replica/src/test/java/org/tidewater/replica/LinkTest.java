@@ -141,7 +141,8 @@ class LinkTest {
             new Envelope(Rig.SELLER, Rig.CSD, 9, resume),
             new Envelope(Rig.SELLER, Rig.CSD, 0, new Frame.Detoured(3, LinkFrame.Probe.CALL)),
             new Envelope(Rig.BUYER, Rig.CSD, 0, resume),
-            new Envelope(Rig.SELLER, Rig.CSD, 0, new Frame.Peer(0, new PeerMessage.Barrier(0, 0))));
+            new Envelope(
+                Rig.SELLER, Rig.CSD, 0, new Frame.Peer(0, new PeerMessage.Barrier(0, 0, 0))));
 
     target.receive(new HostId("csd-0"), PacketCodec.encode(forged));
     target.receive(new HostId("buyer-0"), PacketCodec.encode(forged));

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.message.Message;
@@ -27,6 +29,17 @@ class ReadTest {
     assertThat(Rig.valueOf(rig.<Status>read(reader, ledger -> Orders.status(ledger, "cash"))))
         .isEqualTo(Status.SETTLED);
     assertThat(rig.sentSince(start)).noneMatch(frame -> frame.is(LinkFrame.Sync.class));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 600000", "true, -600000", "false, 600000", "false, -600000"})
+  void aFreshReadLearnsAnIdleLedgersTimeDespiteOneWrongClock(boolean atLeader, long errorMillis) {
+    Machine wrong = atLeader ? rig.leader(Rig.BUYER) : reader;
+    wrong.clockErrorMillis = errorMillis;
+    rig.run(5_000);
+
+    long learned = Rig.valueOf(rig.<Long>read(wrong, _ -> wrong.replica().agreedMillis()));
+    assertThat(learned).isBetween(rig.wallMillis() - 50, rig.wallMillis());
   }
 
   @Test

@@ -21,6 +21,7 @@ public final class Reads {
 
   private final Calls<Long, Read> calls;
   private final List<Read> behindBarriers = new ArrayList<>();
+  private long agreedMillis;
 
   public Reads(long firstId) {
     this.calls = new Calls<>(firstId);
@@ -45,13 +46,22 @@ public final class Reads {
     Read read = calls.find(barrier.id());
     if (read != null && read.barrier < 0) {
       read.barrier = barrier.index();
+      read.timeMillis = barrier.timeMillis();
       behindBarriers.add(read);
     }
   }
 
+  /** The ledger's time by the barriers that were last reached, or 0 before the first. */
+  public long agreedMillis() {
+    return agreedMillis;
+  }
+
   public void finishThrough(long appliedIndex) {
+    long latestMillis = 0;
     for (Read read : behindBarriers) {
       if (!read.over && read.barrier <= appliedIndex) {
+        latestMillis = Math.max(latestMillis, read.timeMillis);
+        agreedMillis = latestMillis;
         calls.finish(read, new Answer.Ok<>(read.barrier));
       }
     }
@@ -61,6 +71,7 @@ public final class Reads {
   private static final class Read extends Call<Long> {
     private final Set<Tree> trees;
     private long barrier = -1;
+    private long timeMillis;
     private boolean over;
 
     Read(long id, Set<Tree> trees, long deadlineMillis, Consumer<Answer<Long>> done) {

@@ -37,7 +37,8 @@ final class PeerCodec {
           out.writeBoolean(m.trees().contains(tree));
         }
       }
-      case PeerMessage.Barrier m -> out.writeByte(9).writeLong(m.id()).writeLong(m.index());
+      case PeerMessage.Barrier m ->
+          out.writeByte(9).writeLong(m.id()).writeLong(m.index()).writeLong(m.timeMillis());
       case PeerMessage.CopyRequest m -> {
         m.applied().write(out.writeByte(10).writeLong(m.id()));
         out.writeInt(m.part());
@@ -134,7 +135,7 @@ final class PeerCodec {
               Requests.read(in));
       case 7 -> new PeerMessage.Overloaded(in.readInt(), in.readLong());
       case 8 -> new PeerMessage.BarrierRequest(in.readLong(), readTrees(in));
-      case 9 -> new PeerMessage.Barrier(in.readLong(), in.readLong());
+      case 9 -> new PeerMessage.Barrier(in.readLong(), in.readLong(), in.readLong());
       case 10 -> new PeerMessage.CopyRequest(in.readLong(), Position.read(in), in.readInt());
       case 11 ->
           new PeerMessage.CopyPart(

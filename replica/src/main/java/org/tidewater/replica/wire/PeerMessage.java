@@ -69,7 +69,8 @@ public sealed interface PeerMessage {
   /** Asks the leader how far to apply before a fresh read of these trees. */
   record BarrierRequest(long id, Set<Tree> trees) implements PeerMessage {}
 
-  record Barrier(long id, long index) implements PeerMessage {}
+  /** {@code timeMillis} is the date that the leader would give an entry now. */
+  record Barrier(long id, long index, long timeMillis) implements PeerMessage {}
 
   /** A leader's frame, for the receiver to take to replica {@code far} of a neighbour. */
   record Outward(LedgerName neighbour, int far, LinkFrame frame) implements PeerMessage {}

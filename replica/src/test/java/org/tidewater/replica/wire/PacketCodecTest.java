@@ -45,7 +45,7 @@ class PacketCodecTest {
                 new PeerMessage.Gap(5),
                 new PeerMessage.Overloaded(1, 2),
                 new PeerMessage.BarrierRequest(1, Set.of(Tree.CASH)),
-                new PeerMessage.Barrier(1, 2),
+                new PeerMessage.Barrier(1, 2, 3),
                 new PeerMessage.Outward(FUND, 1, LinkFrame.Probe.ECHO),
                 new PeerMessage.Inward(FUND, 1, new Frame.Detoured(2, LinkFrame.Probe.CHOSEN)),
                 new PeerMessage.PageRequest(new Extent(Series.LASTING, 1, 2)),

@@ -57,6 +57,9 @@ final class ScriptedReplica implements Replica {
   /** While true, it carries writes out and gives no results, which is a bug to the server. */
   volatile boolean losingResults;
 
+  /** How far this machine's clock is ahead of the ledger's time. */
+  volatile long clockErrorMillis;
+
   volatile int leader;
 
   private final Ledger ledger;
@@ -122,6 +125,11 @@ final class ScriptedReplica implements Replica {
       throw new PageLostException(Series.OUTCOMES, 0);
     }
     return new Answer.Ok<>(locked(query));
+  }
+
+  @Override
+  public long agreedMillis() {
+    return System.currentTimeMillis() - clockErrorMillis;
   }
 
   @Override

@@ -95,6 +95,24 @@ class StatementApiTest {
   }
 
   @Test
+  void aFastClockHereCallsNoOpenPeriodFinal() throws Exception {
+    rig.replicas.getFirst().clockErrorMillis = 600_000;
+    Statement.Heading heading =
+        json(ApiRig.DESK, "to=" + Instant.now().minusSeconds(300)).heading();
+
+    assertThat(heading.provisional()).isTrue();
+    assertThat(Instant.parse(heading.to())).isBefore(Instant.now().minusSeconds(590));
+  }
+
+  @Test
+  void aSlowClockHereRefusesNoPeriodThatHasBegun() throws Exception {
+    rig.replicas.getFirst().clockErrorMillis = -600_000;
+
+    assertThat(get(ApiRig.DESK, "from=" + Instant.now().plusSeconds(300)).statusCode())
+        .isEqualTo(200);
+  }
+
+  @Test
   void aPeriodThatIsNotKeptOrMakesNoSenseIsRefusedByField() throws Exception {
     Instant start = Instant.now().minus(Duration.ofDays(600));
     for (int day = 0; day < 600; day++) {

@@ -3,6 +3,7 @@ package org.tidewater.server.http.read;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.Statement;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.AccountPath;
@@ -32,6 +33,9 @@ public final class HistoryEndpoints {
   private static final String CSV = "text/csv; charset=utf-8";
   private static final String JSON = "application/json";
 
+  /** The agreed time trails a sound clock, by which a client may have chosen its period's start. */
+  private static final long AGREED_LAG_MILLIS = 1_000;
+
   /** One look at the books: the account, and the journal up to that moment. */
   private record Look(
       Balances account, Postings postings, long logMillis, @Nullable Long linkPosition) {}
@@ -55,7 +59,7 @@ public final class HistoryEndpoints {
         reply,
         look -> {
           requireReadable(look.account(), read);
-          long nowMillis = Math.max(System.currentTimeMillis(), look.logMillis() + 1);
+          long nowMillis = nowMillis(read, look.logMillis());
           StatementQuery query =
               period.within(
                   look.postings().keptFromMillis(), nowMillis, read.account(), read.asset());
@@ -75,6 +79,14 @@ public final class HistoryEndpoints {
                       new StatementReader(look.postings(), query),
                       asCsv ? new StatementCsv(out) : new StatementJson(out)));
         });
+  }
+
+  /** This machine's clock may be the one wrong one, so fresh books go by the majority's. */
+  private static long nowMillis(BookRead read, long logMillis) {
+    long leastMillis = Math.max(read.caller().replica().agreedMillis(), logMillis + 1);
+    long mostMillis =
+        read.consistency() == Consistency.FRESH ? leastMillis + AGREED_LAG_MILLIS : Long.MAX_VALUE;
+    return Math.clamp(System.currentTimeMillis(), leastMillis, mostMillis);
   }
 
   private static @Nullable Long linkPosition(Ledger ledger, @Nullable AccountPath account) {
