@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 FILE = "timeline.csv"
-COLUMNS = "start,end,what,ledger,replicas,result"
+COLUMNS = "start,end,what,ledger,replicas,result,clock_error"
 
 
 @dataclass
@@ -18,6 +18,8 @@ class Step:
     ledger: str
     replicas: list[int]
     result: str = ""
+    clock_error: float = 0
+    """By how many seconds their clocks were set ahead, or behind if negative."""
 
 
 def append(folder: Path, step: Step) -> None:
@@ -25,7 +27,15 @@ def append(folder: Path, step: Step) -> None:
         if file.tell() == 0:
             file.write(COLUMNS + "\n")
         replicas = " ".join(map(str, step.replicas))
-        row = [f"{step.start:.3f}", f"{step.end:.3f}", step.what, step.ledger, replicas, step.result]
+        row = [
+            f"{step.start:.3f}",
+            f"{step.end:.3f}",
+            step.what,
+            step.ledger,
+            replicas,
+            step.result,
+            step.clock_error or "",
+        ]
         csv.writer(file, lineterminator="\n").writerow(row)
 
 
@@ -39,6 +49,7 @@ def read(folder: Path) -> list[Step]:
                 r["ledger"],
                 [*map(int, r["replicas"].split())],
                 r["result"],
+                float(r["clock_error"] or 0),
             )
             for r in csv.DictReader(file)
         ]

@@ -3,8 +3,9 @@
 import math
 import re
 
-from ..record import Call, Json, from_rfc3339
+from ..record import Json, from_rfc3339
 from .evidence import Cases, Evidence
+from .periods import had_not_begun
 
 _SKEW = 1.0
 _DEADLINE = re.compile(r"\d{4}-\d\d-\d\dT[\d:.]+Z")
@@ -113,24 +114,9 @@ def sound_requests_are_served(evidence: Evidence) -> Cases:
             errors -= {_LOST_RACES.get(call.purpose)}
             if errors == {"deadline_too_near"} and _may_be_late(evidence, call.ledger, call.body, call.done):
                 errors.clear()
-            if errors == {"invalid_value"} and _may_not_have_begun(evidence, call):
+            if errors == {"invalid_value"} and had_not_begun(evidence, call):
                 errors.clear()
             yield f"{call.purpose} {call}: {call.reply}" if errors else None
-
-
-def _may_not_have_begun(evidence: Evidence, call: Call) -> bool:
-    """A ledger's time never goes back, but it stands still while most of its replicas' clocks are set back."""
-    if call.purpose != "statement" or call.reply["error"]["field"] != "from":
-        return False
-    begins = from_rfc3339(call.query["from"])
-    wrong = {
-        replica
-        for step in evidence.steps
-        if step.what.startswith("clock") and step.ledger == call.ledger
-        if step.start - _SKEW < begins and step.start < call.done and call.sent < step.end + _SKEW
-        for replica in step.replicas
-    }
-    return len(wrong) > len(evidence.replicas) / 2
 
 
 def _may_be_late(evidence: Evidence, ledger: str, body: object, time: float) -> bool:

@@ -3,7 +3,19 @@
 from collections import Counter
 from pathlib import Path
 
-from . import conservation, desk, durability, freshness, late, privacy, procedures, reporting, settlement, tally
+from . import (
+    conservation,
+    desk,
+    durability,
+    freshness,
+    late,
+    periods,
+    privacy,
+    procedures,
+    reporting,
+    settlement,
+    tally,
+)
 from .evidence import Check, Evidence
 
 CHECKS: dict[str, list[Check]] = {
@@ -39,7 +51,7 @@ CHECKS: dict[str, list[Check]] = {
     "api": [desk.sound_requests_are_served, desk.mistakes_are_refused, desk.malformed_files_are_refused],
     "controls": [desk.holds_hold, desk.cancels_hold, desk.dates_hold, late.late_copies_undo_nothing],
     "events": [reporting.streams_have_no_gaps, reporting.events_agree],
-    "statements": [reporting.statements_add_up, reporting.statements_stand],
+    "statements": [reporting.statements_add_up, reporting.statements_stand, periods.final_means_over],
     "credentials": [
         desk.scopes_are_enforced,
         desk.revocation_is_immediate,

@@ -1,5 +1,7 @@
 """Stories of reading. A read goes to any replica, however sick, since that is where a stale answer would come from."""
 
+import asyncio
+
 from ..network import tree_of
 from ..record import now, to_rfc3339
 from .client import Client, Query
@@ -33,10 +35,22 @@ async def listing(market: Market) -> None:
 
 
 async def statement(market: Market) -> None:
-    desk, asset, start = market.any_desk(), market.zipf(ASSETS), now() - market.random.uniform(1, 30)
-    query = {"asset": asset, "from": to_rfc3339(start), "to": to_rfc3339(start + 2)}
-    client = desk.client
-    if market.random.random() < 0.5:
-        query["account"] = f"@{client.ledger}"
-        client = market.operators[market.network.parents[client.ledger, tree_of(asset)]]
+    """A third are of about the age at which a statement becomes final, or older."""
+    ages = market.random.choice([(2, 30), (2, 30), (50, 120)])
+    client, query = _statement(market, now() - market.random.uniform(*ages), 2)
     await client.once("statement", market.random.choice(client.replicas), "statement", query=query)
+
+
+async def open_period(market: Market) -> None:
+    """Every replica is asked, since one whose clock is fast could take the period for over."""
+    client, query = _statement(market, now() - 2, 6)
+    await asyncio.gather(*(client.once("statement", replica, "statement", query=query) for replica in client.replicas))
+
+
+def _statement(market: Market, start: float, seconds: float) -> tuple[Client, Query]:
+    desk, asset = market.any_desk(), market.zipf(ASSETS)
+    query = {"asset": asset, "from": to_rfc3339(start), "to": to_rfc3339(start + seconds)}
+    if market.random.random() < 0.5:
+        return desk.client, query
+    parent = market.operators[market.network.parents[desk.client.ledger, tree_of(asset)]]
+    return parent, query | {"account": f"@{desk.client.ledger}"}

@@ -45,7 +45,8 @@ _WEIGHTS: dict[Story, float] = {
     readers.whole_ledger: 8,
     readers.any_level: 7,
     readers.listing: 1,
-    readers.statement: 1.5,
+    readers.statement: 2.5,
+    readers.open_period: 1.5,
 }
 
 

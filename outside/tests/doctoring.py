@@ -3,7 +3,18 @@
 import json
 from collections.abc import Callable
 
-from ..checker import conservation, desk, durability, freshness, late, privacy, procedures, reporting, settlement
+from ..checker import (
+    conservation,
+    desk,
+    durability,
+    freshness,
+    late,
+    periods,
+    privacy,
+    procedures,
+    reporting,
+    settlement,
+)
 from ..checker.evidence import Check, Evidence
 from ..checker.history import Instruction, outcomes
 from ..network import marker
@@ -323,6 +334,17 @@ def a_statement_lacks_a_movement(record: Evidence) -> None:
     next(c for c in record.answered("statement") if c.purpose == "statement" and c.reply["movements"]).reply[
         "movements"
     ].pop(0)
+
+
+@caught_by(periods.final_means_over)
+def a_young_statement_is_final(record: Evidence) -> None:
+    record.answered("statement")[0].reply["heading"]["provisional"] = False
+
+
+@caught_by(periods.final_means_over)
+def an_old_statement_is_provisional(record: Evidence) -> None:
+    call = record.answered("statement")[0]
+    call.reply["heading"]["to"] = to_rfc3339(call.sent - 63)
 
 
 @caught_by(procedures.audits_verify, procedures.commands_succeed)

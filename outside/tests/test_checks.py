@@ -79,14 +79,17 @@ class OutageTest(unittest.TestCase):
 
 
 class PeriodTest(unittest.TestCase):
-    def test_only_a_majority_of_wrong_clocks_excuses_a_refusal(self) -> None:
-        self.assertEqual("pass", self._verdict(Step(100, 115, "clock", "a", [0, 1])))
+    def test_only_a_majority_of_slow_clocks_excuses_a_refusal(self) -> None:
+        slow = Step(100, 115, "clock", "a", [0, 1], clock_error=-6)
+        self.assertEqual("pass", self._verdict(slow))
         for step in (
-            Step(100, 115, "clock", "a", [0]),
-            Step(100, 115, "clock", "b", [0, 1, 2]),
-            Step(100, 115, "pause", "a", [0, 1, 2]),
-            Step(100, 108, "clock", "a", [0, 1, 2]),
-            Step(107, 115, "clock", "a", [0, 1, 2]),
+            replace(slow, replicas=[2]),
+            replace(slow, ledger="b"),
+            replace(slow, clock_error=6),
+            replace(slow, clock_error=0),
+            replace(slow, clock_error=-2),
+            replace(slow, end=108),
+            replace(slow, start=111),
         ):
             with self.subTest(step):
                 self.assertEqual("FAIL", self._verdict(step))
