@@ -62,6 +62,9 @@ The first version (`dbace09`) passed 1,500 seeds, and was wrong in three ways th
 | A batch too old for the leader never counted as seen | After a pause of 7 s, a follower's writes waited a median of 2,325 ms | It counts as seen, and is not taken |
 | The batch before was found by counting down through ids | 20,000 refusals behind one open batch took 1.9 s of the loop | Open calls are linked |
 
+Three alternated runs of `bench` on `medium` (10,000 a second for 20 s, 32 cores) compared `d4402e9` with `93dbc7f`, which has other changes too. A trade took a median of
+1.34 ms of CPU (1.26 to 1.55) before and 1.38 (1.35 to 1.40) after. The p99 wait was 179 ms (164 to 434) and 216 (197 to 218). The host was noisy, so a small cost is not ruled out.
+
 ## A new stream under a slow leader
 
 A stream's head waited for a fresh read, which took 1.8 s [in one rehearsal](outside-check.md#a-slow-leader). The Java client heard `102 Processing` meanwhile, but a plain
