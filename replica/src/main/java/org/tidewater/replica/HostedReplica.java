@@ -303,7 +303,7 @@ final class HostedReplica implements Replica {
 
   @Override
   public long agreedMillis() {
-    return reads.agreedMillis();
+    return Math.max(reads.agreedMillis(), member.ledger().nowMillis());
   }
 
   @Override

@@ -40,8 +40,8 @@ public interface Replica {
   <T> void readFresh(Set<Tree> trees, Function<Ledger, T> query, Consumer<Answer<T>> done);
 
   /**
-   * The time that a majority's clocks had reached at the latest fresh read here, or 0 before the
-   * first. An idle ledger logs nothing, so its books' own time can be far older.
+   * The time that a majority's clocks had reached at the latest fresh read or entry here. Answers
+   * go by it, since this machine's clock may be the one wrong one.
    */
   long agreedMillis();
 

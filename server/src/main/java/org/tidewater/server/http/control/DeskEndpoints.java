@@ -72,7 +72,7 @@ public final class DeskEndpoints {
     Reads.fresh(
         caller,
         ledger -> {
-          long nowMillis = System.currentTimeMillis();
+          long nowMillis = caller.replica().agreedMillis();
           return lister.begin(() ->
               ledger
                   .openInstructions(query, nowMillis)

@@ -3,7 +3,6 @@ package org.tidewater.server.http.read;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -117,7 +116,7 @@ public final class IsoReads {
           if (page.next() != null) {
             reply.headers().set(Wire.NEXT_HEADER, (cursor.page + 1) + ":" + page.next());
           }
-          Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+          Instant now = Instant.ofEpochMilli(caller.replica().agreedMillis());
           sendLong(
               request,
               reply,

@@ -74,7 +74,8 @@ public final class Reads {
         reply,
         found -> {
           if (found.isPresent()) {
-            next.accept(InstructionViews.state(client, found.get(), System.currentTimeMillis()));
+            next.accept(
+                InstructionViews.state(client, found.get(), caller.replica().agreedMillis()));
           } else {
             reply.fail(Refusals.of(Refusal.UNKNOWN_REFERENCE, Field.REFERENCE));
           }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tidewater.api.json.ApiError;
@@ -50,6 +51,9 @@ final class Filing {
   private final Function<InstructionRequest, Command.Request> commands;
   private final List<Verdict> verdicts = new ArrayList<>();
 
+  /** The ledger's time at its latest answer. Only the loop may ask for it. */
+  private volatile long nowMillis;
+
   Filing(
       Caller caller,
       Errand errand,
@@ -82,8 +86,7 @@ final class Filing {
     for (List<Integer> batch : batches(all())) {
       List<Command.Request> requests = requests(batch);
       List<Result> results =
-          errand.read(
-              ledger -> ledger.rehearse(caller.signed(requests), System.currentTimeMillis()));
+          errand.read(ledger -> ledger.rehearse(caller.signed(requests), noteTime()));
       for (int i = 0; i < batch.size(); i++) {
         String ticket = rows.get(batch.get(i)).instruction().ticket();
         boolean taken =
@@ -101,12 +104,26 @@ final class Filing {
     Deque<Flight> flights = new ArrayDeque<>();
     for (List<Integer> batch : batches(places)) {
       List<Command.Request> requests = requests(batch);
-      flights.add(new Flight(batch, errand.visit(done -> caller.submit(requests, done))));
+      flights.add(new Flight(batch, errand.visit(done -> submit(requests, done))));
       if (flights.size() == BATCHES_IN_FLIGHT && !land(flights.remove())) {
         break;
       }
     }
     flights.forEach(this::land);
+  }
+
+  private void submit(List<Command.Request> requests, Consumer<Answer<List<Result>>> done) {
+    caller.submit(
+        requests,
+        answer -> {
+          noteTime();
+          done.accept(answer);
+        });
+  }
+
+  private long noteTime() {
+    nowMillis = caller.replica().agreedMillis();
+    return nowMillis;
   }
 
   /** Whether the ledger gave each row a result. */
@@ -131,9 +148,7 @@ final class Filing {
           verdicts.set(
               place,
               new Verdict.Accepted(
-                  row,
-                  InstructionViews.state(caller.client(), instruction, System.currentTimeMillis()),
-                  created));
+                  row, InstructionViews.state(caller.client(), instruction, nowMillis), created));
       case Result.Refused refused -> refuse(place, Refusals.of(refused));
       case Result.Done _ -> verdicts.set(place, new Verdict.Acceptable(row));
     }

@@ -69,8 +69,8 @@ public final class Write<T> {
         reply.onAnswer(results -> {
           Result result = results.getFirst();
           if (!isCostly(command, result, caller.quota())) {
-            answer(command, result, reply);
-          } else if (!caller.quota().allow(() -> answer(command, result, reply))) {
+            answer(caller, command, result, reply);
+          } else if (!caller.quota().allow(() -> answer(caller, command, result, reply))) {
             reply.fail(NO_ROOM_TO_ANSWER);
           }
         }));
@@ -83,8 +83,8 @@ public final class Write<T> {
         && (accepted.instruction().order().weight() > 1 || quota.isFull());
   }
 
-  private static void answer(Command.Request command, Result result, Reply reply) {
-    Object document = describe(command, result).orThrow();
+  private static void answer(Caller caller, Command.Request command, Result result, Reply reply) {
+    Object document = describe(caller, command, result).orThrow();
     boolean created = document instanceof Receipt receipt && receipt.created();
     reply.json(created ? HttpResponseStatus.CREATED : HttpResponseStatus.OK, document);
   }
@@ -130,24 +130,28 @@ public final class Write<T> {
         invalid.put(i, e.error());
       }
     }
-    Consumer<List<Result>> answer = results -> reply.ok(merge(commands, results, invalid));
+    Consumer<List<Result>> answer = results -> reply.ok(merge(caller, commands, results, invalid));
     return commands.isEmpty()
         ? () -> answer.accept(List.of())
         : () -> caller.submit(commands, reply.onAnswer(answer));
   }
 
   private static Batch.Reply<Object> merge(
-      List<Command.Request> commands, List<Result> results, Map<Integer, ApiError> invalid) {
+      Caller caller,
+      List<Command.Request> commands,
+      List<Result> results,
+      Map<Integer, ApiError> invalid) {
     List<ItemResult<Object>> merged = new ArrayList<>(commands.size() + invalid.size());
     for (int i = 0; i < commands.size(); i++) {
-      merged.add(describe(commands.get(i), results.get(i)));
+      merged.add(describe(caller, commands.get(i), results.get(i)));
     }
     invalid.forEach((place, error) -> merged.add(place, ItemResult.failed(error)));
     return new Batch.Reply<>(merged);
   }
 
-  private static ItemResult<Object> describe(Command.Request command, Result result) {
-    long nowMillis = System.currentTimeMillis();
+  private static ItemResult<Object> describe(
+      Caller caller, Command.Request command, Result result) {
+    long nowMillis = caller.replica().agreedMillis();
     return switch (result) {
       case Result.Refused refused -> ItemResult.failed(Refusals.of(refused));
       case Result.Accepted accepted ->
