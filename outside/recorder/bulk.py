@@ -32,8 +32,10 @@ async def upload(market: Market) -> None:
 
 
 async def dry_run(market: Market) -> None:
-    deals = _sales(market)
-    await deals[0].first.client.insist("dry-run", "files", _file(deals), {"format": "json", "dry_run": "true"})
+    """Every replica is asked, since each judges a dry run by itself."""
+    deals, query = _sales(market), {"format": "json", "dry_run": "true"}
+    client, file = deals[0].first.client, _file(deals)
+    await asyncio.gather(*(client.once("dry-run", replica, "files", file, query) for replica in client.replicas))
 
 
 async def malformed_file(market: Market) -> None:
