@@ -65,7 +65,8 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 | That fix helped only a log that reached the copy's position. A copy that had gone further still replaced the last entries that could make a lost page. | The simulator with [relapses](simulator.md#one-bug-in-100000-seeds) at every ledger, on 2 seeds in 1,200; `HistoryOnDiskTest` | `92d2205` |
 | A killed process left pages mended only in the cache, and the next start took them for durable. A power cut then cost that replica its snapshot and its log. With one other disk lost, the ledger lost committed entries and froze. | The simulator, on seed 46022951, the only failure in 100,000; `HistoryOnDiskTest` | `ca4faf2` |
 | In a group of five, a paused candidate or leader counted what a lost disk had said, so a term had two leaders, or a write on two disks was acknowledged. A late answer let three replicas without a saved write elect a leader. | Reading the manual's caveats; `GroupOfFiveTest` | `1af77bd` |
-| A follower's forwarded batch that was lost and sent again was committed after later ones, so a cancel or a hold could miss the instruction before it. | Reading | `dbace09` |
+| A follower's forwarded batch that was lost and sent again was committed after later ones, so a cancel or a hold could miss the instruction before it. | Reading; `WriteOrderTest` | `dbace09` |
+| That fix stalled a follower's writes for seconds after a pause, failed three in four of them at 1% loss, and could hold the loop. | Reviewing it, and timing the waits; `WriteOrderTest` | `220512f` |
 
 ## What we assumed of other software
 
@@ -111,8 +112,12 @@ These were found by reading our code against [its sources](../docs/assumptions.m
 | Two `replace` commands at once in one folder both succeeded, but one's change to the plan was lost, so later certificates went to a retired machine. | The outside check; `ReplaceCommandTest` | `cbc6b4e` |
 | Other commands raced in one folder too. A failed `credential issue --out` deleted the token that another had just issued, and a second `up` advised deleting a network that was being funded. | Looking for that kind; `ClientCommandsTest`, `UpAndDownTest`, `FolderLockTest` | `bba053e` |
 | A raw HTTP control that named no revision was unguarded, so its late copy could undo a later control. | Reading the manual's caveats; `LateCopyTest` | `02eabb3` |
-| A short pipelined request overtook a long batch that was sent before it. | Reading | `7f4fa81` |
+| A short pipelined request overtook a long batch that was sent before it, and a read could miss the write before it. | Reading; `RequestOrderTest` | `7f4fa81` |
 | A column called `On Hold` or `Settle Date` was skipped as the user's own, so its rows went ahead unheld or early. | Varying the files; `CsvTableTest` | `077ff59` |
 | In a comma-separated file, `1.000` shares for `2.500` were read as one share for 2.50, though nothing showed the decimal mark. | The same; `NumberSpellingTest` | `d714cf4` |
 | `North` and `north` were two sites, so a majority of replicas could be put in one place. | The same; `MachinesTest` | `c8e95ee` |
 | `credential issue --out`, with an old file, brought a revoked token back to life once the ledger had forgotten it. | Reading the manual's caveats; `ClientCommandsTest` | `0450475` |
+| A new event stream was silent while a slow leader confirmed it, so its client took the replica for dead. | The outside check | `8ff4bfc` |
+| `drain` with a child in its body drained the whole ledger. A stale condition showed revisions, sums past 63 bits were capped, and a fault after a commit said that nothing had changed. | Reading the manual's caveats | `987305b` |
+| One fast clock called an open statement final, with two different closings. One slow clock refused a period that had begun. | Reviewing a change to the outside check; `StatementApiTest` | `2ac603f` |
+| One wrong clock also made a dry run refuse sound rows, and misjudged which locks were overdue. | The outside check; `WrongClockTest` | `c4fa615` |

@@ -75,7 +75,7 @@ know to be committed. If the leader loses the page and the follower then takes i
 | Apply the follower's log if it holds the copy's own position (`0e5ff55`) | Missed every copy that had gone further. Found on 2 seeds in 1,200 |
 | Also apply entries of the copy's term | Not built. In both seeds the copy was three or four terms ahead |
 | Refuse a snapshot whose postings are missing | Not built: postings lost everywhere would cost the books |
-| Keep where each earlier term ended, in snapshots and copies (`92d2205`) | **Chosen.** An entry was committed if its term ended at or after it. It costs 12 bytes a term, for the last 1,024 |
+| Keep where each earlier term ended, in snapshots and copies (`92d2205`) | **Chosen.** An entry was committed if its term ended at or after it. It costs 12 bytes a term, for the last 1,024. The same search then passed 5,000 seeds |
 
 ## Does the simulator notice?
 

@@ -201,43 +201,23 @@ class HistoryOnDiskTest {
 
   @Test
   void aPageThatOnlyTheLeaderMadeAndThenLostIsMadeAgainFromItsPeersLogs() {
-    long committed = leader.status().appliedIndex();
-    rig.drop =
-        sent ->
-            sent.peerMessage() instanceof PeerMessage.Append append
-                && append.committed() > committed;
-    rig.submit(leader, issues("logged"));
-    // Its own log runs on, so its snapshot passes that entry and the others must copy from it.
-    for (int batch = 0; batch < 8; batch++) {
-      leader.replica().submit(List.of(issues("lone" + batch + "-")), _ -> {});
-      rig.run(50);
-    }
+    commitUnknownToFollowers();
+    runLeadersLogOn();
     rig.group(Rig.CSD).forEach(Machine::cutPower);
     leader.disk.named("postings-").forEach(leader.disk::delete);
     rig.drop = _ -> false;
     rig.group(Rig.CSD).forEach(Machine::start);
-    rig.assertAgreed(Rig.CSD);
 
-    assertThat(follower.notices).anyMatch(text -> text.contains("copying"));
-    assertThat(Orders.has(follower.replica().inspect(), "logged0")).isTrue();
-    assertThat(audit(follower).findings().failed()).isEmpty();
+    assertCopiedAndWhole();
   }
 
   @Test
-  void soItIsWhenThePeerReturnsTermsLaterToACopyThatHasPassedItsLog() {
+  void aLostPageIsMadeAgainFromALogThatTheCopyHasPassedByATerm() {
     Machine absent = rig.followers(Rig.CSD).getLast();
     absent.cutPower();
-    long committed = leader.status().appliedIndex();
-    rig.drop =
-        sent ->
-            sent.peerMessage() instanceof PeerMessage.Append append
-                && append.committed() > committed;
-    rig.submit(leader, issues("logged"));
+    commitUnknownToFollowers();
     rig.drop = sent -> sent.touches(follower);
-    for (int batch = 0; batch < 8; batch++) {
-      leader.replica().submit(List.of(issues("lone" + batch + "-")), _ -> {});
-      rig.run(50);
-    }
+    runLeadersLogOn();
     leader.cutPower();
     leader.disk.named("postings-").forEach(leader.disk::delete);
     // The others go on without the only entry from which the lost pages can be made.
@@ -248,11 +228,8 @@ class HistoryOnDiskTest {
     Orders.write(rig, absent, "later", 100);
     rig.group(Rig.CSD).forEach(machine -> machine.restartWith(machine.disk));
     rig.drop = _ -> false;
-    rig.assertAgreed(Rig.CSD);
 
-    assertThat(follower.notices).anyMatch(text -> text.contains("copying"));
-    assertThat(Orders.has(follower.replica().inspect(), "logged0")).isTrue();
-    assertThat(audit(follower).findings().failed()).isEmpty();
+    assertCopiedAndWhole();
   }
 
   @Test
@@ -297,6 +274,30 @@ class HistoryOnDiskTest {
     assertThat(Orders.has(follower.replica().inspect(), "round3-0")).isTrue();
     assertThat(audit(follower).findings().failed()).isEmpty();
     assertThat(follower.warnings).isEmpty();
+  }
+
+  private void commitUnknownToFollowers() {
+    long committed = leader.status().appliedIndex();
+    rig.drop =
+        sent ->
+            sent.peerMessage() instanceof PeerMessage.Append append
+                && append.committed() > committed;
+    rig.submit(leader, issues("logged"));
+  }
+
+  /** Its snapshot then passes what it has committed, and the others must copy from it. */
+  private void runLeadersLogOn() {
+    for (int batch = 0; batch < 8; batch++) {
+      leader.replica().submit(List.of(issues("lone" + batch + "-")), _ -> {});
+      rig.run(50);
+    }
+  }
+
+  private void assertCopiedAndWhole() {
+    rig.assertAgreed(Rig.CSD);
+    assertThat(follower.notices).anyMatch(text -> text.contains("copying"));
+    assertThat(Orders.has(follower.replica().inspect(), "logged0")).isTrue();
+    assertThat(audit(follower).findings().failed()).isEmpty();
   }
 
   private static Command.Request[] issues(String prefix) {
