@@ -8,9 +8,14 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+from .. import timeline
+from ..record import now
+
+_STALL = 0.25
+
 
 class Relays:
-    def __init__(self, network_folder: Path) -> None:
+    def __init__(self, network_folder: Path, out: Path) -> None:
         """Rewrites where each process dials its peers. A replica that is replaced later is dialled directly."""
         files = sorted(network_folder.glob("nodes/*/node.json"))
         self.names = [file.parent.name for file in files]
@@ -19,7 +24,7 @@ class Relays:
         for file in files:
             self._divert(file)
         # A process of its own, so that the recorder's work does not delay packets.
-        self._relay = multiprocessing.get_context("fork").Process(target=lambda: asyncio.run(self._serve()))
+        self._relay = multiprocessing.get_context("fork").Process(target=lambda: asyncio.run(self._serve(out)))
         self._relay.start()
 
     def set_cut(self, senders: list[str], receivers: list[str], cut: bool) -> None:
@@ -44,12 +49,12 @@ class Relays:
                     self._routes.append((listener, dialler, peer, address))
         file.write_text(json.dumps(settings, indent=2))
 
-    async def _serve(self) -> None:
+    async def _serve(self, out: Path) -> None:
         servers = [
             await asyncio.start_server(partial(self._join, dialler, peer, address), sock=listener)
             for listener, dialler, peer, address in self._routes
         ]
-        await asyncio.gather(*(server.serve_forever() for server in servers))
+        await asyncio.gather(_note_stalls(out), *(server.serve_forever() for server in servers))
 
     async def _join(
         self, dialler: str, peer: str, address: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
@@ -71,3 +76,12 @@ class Relays:
                 writer.write(data)
                 await writer.drain()
         writer.close()
+
+
+async def _note_stalls(out: Path) -> None:
+    """A stall here delays every packet. It excuses nothing, but tells a starved rig from a slow product."""
+    while True:
+        due = now() + 0.05
+        await asyncio.sleep(0.05)
+        if now() > due + _STALL:
+            timeline.append(out, timeline.Step(due, now(), "relays-stalled", "", []))

@@ -19,7 +19,7 @@ def run(launcher: Launcher, ledgers: Path, replicas: int, seed: int, rate: float
     provision(launcher, ledgers, replicas)
     network, strikes = Network.read(ledgers), list[Future[None]]()
     groups: list[Group] = []
-    relays = Relays(launcher.network_folder)
+    relays = Relays(launcher.network_folder, launcher.out)
     try:
         groups.extend(start_ledger(launcher, ledger, replicas) for ledger in network.ledgers)
         with ThreadPoolExecutor(2) as pool:
