@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -16,6 +17,7 @@ import org.tidewater.replica.port.HostId;
 
 /** A process's data: one folder for each host, under a lock that ends with the process. */
 public final class DataDirectory implements Closeable {
+  private static final String LOCK = ".lock";
 
   private final Path path;
   private final FileChannel lockFile;
@@ -28,7 +30,7 @@ public final class DataDirectory implements Closeable {
   /** Creates the folder if need be. Fails if another process is using it. */
   public static DataDirectory lock(Path path) throws IOException {
     createDurably(path.toAbsolutePath());
-    FileChannel lockFile = FileChannel.open(path.resolve(".lock"), CREATE, WRITE);
+    FileChannel lockFile = FileChannel.open(path.resolve(LOCK), CREATE, WRITE);
     if (lockFile.tryLock() == null) {
       lockFile.close();
       throw new IOException(
@@ -36,12 +38,19 @@ public final class DataDirectory implements Closeable {
               + path
               + " is in use by another process; stop it, or name another folder");
     }
+    try {
+      syncFound(path);
+    } catch (IOException e) {
+      lockFile.close();
+      throw e;
+    }
     return new DataDirectory(path, lockFile);
   }
 
   public Disk disk(HostId host) throws IOException {
     Path folder = path.resolve(host.value()).toAbsolutePath();
     createDurably(folder);
+    syncFound(folder);
     return new FileDisk(folder);
   }
 
@@ -65,6 +74,20 @@ public final class DataDirectory implements Closeable {
   @Override
   public void close() throws IOException {
     lockFile.close();
+  }
+
+  /** Files that were copied in may be only in the cache, and a power cut would then empty them. */
+  private static void syncFound(Path folder) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, Files::isRegularFile)) {
+      for (Path file : files) {
+        // Closing any descriptor of the lock's file would give up the lock.
+        if (!file.endsWith(LOCK)) {
+          Sync.one(file);
+        }
+      }
+    }
+    Sync.one(folder);
+    Sync.one(folder.resolve(".."));
   }
 
   private static void createDurably(Path folder) throws IOException {

@@ -9,6 +9,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.replica.port.Disk;
@@ -16,6 +18,27 @@ import org.tidewater.replica.port.HostId;
 
 class FileDiskTest {
   @TempDir Path folder;
+
+  @Test
+  void whatAnOperatorCopiedInIsSyncedBeforeItIsUsed() throws IOException {
+    Path data = folder.resolve("data");
+    Path host = Files.createDirectories(data.resolve("h"));
+    Path settings = Files.writeString(data.resolve("h.json"), "{}");
+    Path snapshot = Files.writeString(host.resolve("snapshot-alder"), "books");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      try (DataDirectory directory = DataDirectory.lock(data)) {
+        directory.disk(new HostId("h"));
+      }
+      recording.dump(folder.resolve("syncs"));
+    }
+
+    assertThat(RecordingFile.readAllEvents(folder.resolve("syncs")))
+        .map(sync -> Path.of(sync.getString("path")).normalize())
+        .contains(folder, data, host, settings, snapshot)
+        .doesNotContain(data.resolve(".lock"));
+  }
 
   @Test
   void aRenamedFileReplacesTheOldOneAndIsPrivate() throws IOException {
