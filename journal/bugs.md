@@ -11,6 +11,7 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 |---|---|
 | In one `scenario margins` run, packed processes lost all their leaders under overload. The cause was not found, though [elections that never ended](slow-disks.md#elections-never-ended) would explain it. | [Timeout squeeze](timeout-squeeze.md#margins) |
 | With 120 ms between a ledger's own replicas, about one simulated failover in ten outlasts the ladder's 1.5 s. Split votes are the likely cause, since followers stand only 30 ms apart. | [Replication](../docs/replication.md#entries-and-time) |
+| A long `simulate` slows to a third of its speed under the default collector. MicroRaft makes a thread group for each node that it builds, and threads queue to register them until a full collection clears the old ones. | [Simulator](../docs/simulator.md#the-latest-long-run) |
 | `thin-market` falls under 99% of the ideal count on about one seed in thirty. So does the ideal settler, if instructions reach it up to 100 ms late. | [Liquidity lockup](liquidity-lockup.md#the-thin-market) |
 | A busy ledger reads 35,000 to 50,000 instructions a second from one connection. Sellers who offer more wait in their client, for up to 14 s in `scenario squeeze` on 16 cores. | [Timeout squeeze](timeout-squeeze.md#when-trades-became-cheaper) |
 | One deep overload of 108 machines told 57 parties after their deadline. It did not recur after the pacing changed, but its cause was not proved. | [Separate machines](separate-machines.md#too-few-machines) |
@@ -85,6 +86,7 @@ These were found by reading our code against [its sources](../docs/assumptions.m
 | Strangers, or one credential, could hold all of a port's connections, and clients all of the process's descriptors. | The HTTP server's limits | `b63ef65` |
 | Request heads, and the answers to pipelined controls of large blocks, escaped a credential's quota. A head could have thousands of fields. | Netty's HTTP decoder | `b63ef65` |
 | A `100 Continue` could overtake an earlier reply, and after a refused `Expect` the next request was taken for its body. Requests after `Connection: close` were carried out. A slow reader could lose a connection's last reply, and a cut HTTP/1.0 download looked whole. | Netty's HTTP decoder | `b63ef65` |
+| A start used files that had been copied into its data directory, and never synced them. A power cut eight minutes later emptied its settings, and it could not start again. | `fsync(2)`, after the outside check met it; `FileDiskTest` | `dca5943` |
 
 ## The API and the commands
 
