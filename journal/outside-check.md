@@ -6,7 +6,7 @@ there is one clock. So nothing outside the simulator had tried power loss, slow 
 ## What the runs found
 
 Every full run is here. A rehearsal plays the separate machines' faults on one machine: a preloaded library delays a process's syncs and shifts its clock,
-power loss is only a kill, and partitions are left out.
+power loss is only a kill, and partitions are left out. A "one clock" run shifts the clock of one replica of every ledger in that way, throughout, and strikes nothing.
 
 | Run | Commit | Trades | Result |
 |---|---|---|---|
@@ -19,10 +19,21 @@ power loss is only a kill, and partitions are left out.
 | One machine, 180 s | `1b54971` | 15,491 | Passed. No two replacements overlapped |
 | Separate machines, 793 s | `1b54971` | 68,022 | Passed |
 | One machine, 180 s | `0e5ff55` | 15,832 | Passed, with two replacements at once |
-| Separate machines, 850 s | `02eabb3` | 72,946 | **Two statements were refused.** The check was wrong |
+| Separate machines, 850 s | `02eabb3` | 72,946 | **Two statements were refused,** rightly |
 | One machine, groups of five, 180 s | `02eabb3` | 15,360 | Passed |
 | One machine, 180 s | `02eabb3` | 15,445 | Passed |
 | One machine, groups of five, 180 s | `92ac1a1` | 15,410 | Passed |
+| One clock +120 s, 70 s | `02eabb3` | 5,884 | **Open periods were marked final, and dry runs refused** |
+| One clock +120 s; +3,600 s; -120 s | `93dbc7f` | 6,034; 5,808; 5,837 | **Dry runs were refused** by the two fast clocks |
+| One machine, groups of five, 180 s | `93dbc7f` | 15,215 | Passed |
+| One clock +120 s; -120 s | `c4fa615` | 6,059; 5,843 | Passed the 40 checks that had cases |
+| One machine, 180 s | `f930e8f` | 14,683 | Passed |
+| One machine, groups of five, 180 s, seed 401802888 | `f930e8f` | 15,386 | **15 outcomes were late** |
+| The same seed, with less else running | `f930e8f` | 15,087 | Passed |
+| Separate machines, 840 s, seed 549956714 | `f930e8f` | 67,660 | **A replica would not start after a power loss** |
+| One machine, 180 s | `dca5943` | 15,066 | Passed |
+| One machine, groups of five, 180 s | `dca5943` | 15,300 | Passed |
+| Separate machines, 850 s, seed 549956714 | `dca5943` | 70,235 | Passed |
 
 ### A slow leader
 
@@ -45,9 +56,42 @@ With all three of a custodian's clocks set back 15 s, it twice refused a stateme
 every sound request to succeed or be told to try again. But a ledger's time is its log's, which stands still until a majority of clocks pass it again, so by
 that time the refusal was true. Eleven statements from replicas whose clock alone was behind, by 20 to 600 s, were all served.
 
-We changed the check and not the product. Excusing the refusal in any outage would have been shorter, and would have hidden a replica that goes by its own stale log.
-So it is allowed only while a majority of that ledger's clocks are struck, for a period that begins after they were. The recorder now also asks for tomorrow's
-statement, which must be refused. The same record then passed.
+We changed the check. The first change allowed that refusal whenever a majority's clocks were struck. A review found it too wide, since it also covered clocks that
+were ahead and periods of any age. Now the timeline records each clock's error, a majority must be behind, and the period may be no older than that error and 2 s.
+Those 2 s are the ladder's skew and the second to which a ledger knows its time, so the recorder's periods now begin at least 2 s ago, where it was 1.
+It also asks for tomorrow's statement, which must be refused.
+
+### One wrong clock
+
+We had concluded from those eleven statements that one clock changed nothing. That was wrong, and the review showed it in the code: a replica whose clock was fast marked an open period
+final. The recorder seldom asked for an open period, and a clock is wrong for only seconds. It now asks every replica, and a new check judges the mark.
+With one clock of each ledger 120 s fast, `02eabb3` gave 133 wrong marks and 92 final statements that lacked movements. `2ac603f` fixed that.
+
+The same runs found a second fault of the kind. A dry run judged deadlines by the replica's own clock, and refused sound rows as too near. `c4fa615` fixed it, and dry runs now go to
+every replica. A clock that stays wrong for a whole run, with no other fault, found in 70 s what four runs on separate machines had missed.
+
+### A settings file that was never synced
+
+One replica was restarted from an old copy of its disk, which our script had put back without a sync. It caught up, and later led. Eight minutes on, every machine lost power,
+and its `HOST.json` came back empty. It then refused to start, blaming the file's version, and its two peers waited for it for 761 s, until we deleted that file by hand.
+Nothing acknowledged was lost, and the other 42 checks passed. But another fault had emptied a peer's disk meanwhile, so wiping this one too, the obvious remedy, would have left one disk of three.
+
+We could have called it the script's fault and added a sync. An operator's `cp` does not sync either, so since `dca5943` a start syncs the data directory's files. The last run repeats this one's seed and
+faults, with the copy still unsynced. In the run at `02eabb3` both such machines had been destroyed or replaced before their next power loss.
+
+### Late outcomes on a crowded machine
+
+With groups of five, 15 outcomes were booked or heard up to 14 s late, 14 of them in one episode. One ledger had no leader for 11 s and went through 30 terms, while one of its replicas was restarting.
+
+| Shown | Not shown |
+|---|---|
+| Tests and a simulator campaign shared the machine, whose five-minute load average reached 62 | That the relays stalled. Nothing measured them then |
+| The recorder, which starts stories by the clock, sent 12 calls in a second that should have had about 450 | That the restart had no part in the long election |
+| Four other ledgers lost their leaders within 0.3 s of each other, two of them with no replica struck | |
+| No replica logged a slow turn then, but that ledger had been committing one or two entries a second | |
+
+All traffic between the 65 processes passes one Python process, so we think that it was starved, and made round trips of about a second. The rig now notes when it stalls.
+The same seed then passed at a load average of about 40, and so did a fresh one at about 30, both with no stall. That fits the guess and does not prove it. Groups of five on separate machines, which have no relays, would be the fair test.
 
 ## Making the check sharper
 
