@@ -225,6 +225,19 @@ class ConsoleTest {
   }
 
   @Test
+  void aTokenSignsInAtEveryReplicaTheMomentItIsIssued() {
+    List<String> addresses = live.network().profile(ALDER).addresses();
+    for (int round = 0; round < 3 * addresses.size(); round++) {
+      String token = Tokens.draw();
+      visit(ALDER, addresses.get(round % addresses.size()));
+      browser.press(token);
+      issue(ALDER, CredentialRole.READER, "new" + round, token);
+      browser.press(Keys.ENTER);
+      browser.sees("header", "new" + round);
+    }
+  }
+
+  @Test
   void aFileIsCheckedAndThenSentForItsTickets() throws IOException {
     fund(ALDER, "sheets/main");
     signIn(ALDER, token(ALDER, CredentialRole.TRADER, "sheets"));
@@ -313,15 +326,22 @@ class ConsoleTest {
   /** A new credential for a group of accounts, whose client is named after the group. */
   private static String token(LedgerName ledger, CredentialRole role, String group) {
     String token = Tokens.draw();
+    issue(ledger, role, group, token);
+    return token;
+  }
+
+  private static void issue(LedgerName ledger, CredentialRole role, String group, String token) {
     live.client(ledger)
         .credentials()
         .issue(group + "-" + Json.name(role), group, role, group, token)
         .join();
-    return token;
   }
 
   private static void visit(LedgerName ledger) {
-    String address = live.network().profile(ledger).addresses().getFirst();
+    visit(ledger, live.network().profile(ledger).addresses().getFirst());
+  }
+
+  private static void visit(LedgerName ledger, String address) {
     browser.driver.get("https://" + address + "/?ledger=" + ledger);
   }
 

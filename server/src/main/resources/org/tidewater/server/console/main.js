@@ -32,7 +32,11 @@ byId('profile').addEventListener('change', async ({ target }) => {
 
 onSubmit(form, async (typed) => {
   const ledger = new Ledger(typed.ledger.trim(), typed.token.trim());
-  const me = await ledger.get('whoami');
+  // A replica that had not heard of a new token catches up, and then asks for the call again.
+  const me = await ledger.get('whoami').catch((error) => {
+    if (error.code !== 'unavailable') throw error;
+    return ledger.get('whoami');
+  });
   form.reset();
   openDesk(ledger, me);
 });
