@@ -123,3 +123,4 @@ These were found by reading our code against [its sources](../docs/assumptions.m
 | `drain` with a child in its body drained the whole ledger. A stale condition showed revisions, sums past 63 bits were capped, and a fault after a commit said that nothing had changed. | Reading the manual's caveats | `987305b` |
 | One fast clock called an open statement final, with two different closings. One slow clock refused a period that had begun. | Reviewing a change to the outside check; `StatementApiTest` | `2ac603f` |
 | One wrong clock also made a dry run refuse sound rows, and misjudged which locks were overdue. | The outside check; `WrongClockTest` | `c4fa615` |
+| The console refused a token that had only just been issued, if its replica was a follower that had not heard yet. It did not try again when told to. | One failure of `ConsoleTest` on a busy machine, then forced | `5fcb3bd` |
