@@ -57,8 +57,8 @@ every sound request to succeed or be told to try again. But a ledger's time is i
 that time the refusal was true. Eleven statements from replicas whose clock alone was behind, by 20 to 600 s, were all served.
 
 We changed the check. The first change allowed that refusal whenever a majority's clocks were struck. A review found it too wide, since it also covered clocks that
-were ahead and periods of any age. Now the timeline records each clock's error, a majority must be behind, and the period may be no older than that error and 2 s.
-Those 2 s are the ladder's skew and the second to which a ledger knows its time, so the recorder's periods now begin at least 2 s ago, where it was 1.
+were ahead and periods of any age. Now the timeline records each clock's error, a majority must be behind, and the period may be no older than that error and the second to which a ledger knows its time.
+For a while we allowed the ladder's skew too, and began periods 2 s ago instead of 1. A second review showed that this excused a refusal with no fault at all, so both were taken back.
 It also asks for tomorrow's statement, which must be refused.
 
 ### One wrong clock

@@ -3,8 +3,9 @@
 from ..record import Call, from_rfc3339
 from .evidence import Cases, Evidence
 
-_SLACK = 2.0
-"""The ladder's skew, and the second to which a ledger knows its time."""
+_KNOWN_TO = 1.0
+"""The second to which a ledger knows its time."""
+_SKEW = 1.0
 _PROVISIONAL = 60.0
 
 
@@ -13,7 +14,7 @@ def final_means_over(evidence: Evidence) -> Cases:
     for call in evidence.answered("statement"):
         heading, (earliest, latest) = call.reply["heading"], _ledger_time(evidence, call)
         final_at = from_rfc3339(heading["to"]) + _PROVISIONAL
-        right = earliest <= final_at if heading["provisional"] else final_at <= latest
+        right = earliest - _SKEW <= final_at if heading["provisional"] else final_at <= latest + _SKEW
         yield None if right else f"{call}: {heading}"
 
 
@@ -34,4 +35,4 @@ def _ledger_time(evidence: Evidence, call: Call) -> tuple[float, float]:
         for replica in step.replicas
     }
     median = sorted(errors.get(replica, 0) for replica in evidence.replicas)[len(evidence.replicas) // 2]
-    return call.sent + min(median, 0) - _SLACK, call.done + max(median, 0) + _SLACK
+    return call.sent + min(median, 0) - _KNOWN_TO, call.done + max(median, 0) + _KNOWN_TO

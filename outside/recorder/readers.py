@@ -36,14 +36,14 @@ async def listing(market: Market) -> None:
 
 async def statement(market: Market) -> None:
     """A third are of about the age at which a statement becomes final, or older."""
-    ages = market.random.choice([(2, 30), (2, 30), (50, 120)])
+    ages = market.random.choice([(1, 30), (1, 30), (50, 120)])
     client, query = _statement(market, now() - market.random.uniform(*ages), 2)
     await client.once("statement", market.random.choice(client.replicas), "statement", query=query)
 
 
 async def open_period(market: Market) -> None:
     """Every replica is asked, since one whose clock is fast could take the period for over."""
-    client, query = _statement(market, now() - 2, 6)
+    client, query = _statement(market, now() - 1, 6)
     await asyncio.gather(*(client.once("statement", replica, "statement", query=query) for replica in client.replicas))
 
 

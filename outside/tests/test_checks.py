@@ -94,9 +94,15 @@ class PeriodTest(unittest.TestCase):
             with self.subTest(step):
                 self.assertEqual("FAIL", self._verdict(step))
 
-    def _verdict(self, step: Step) -> str:
+    def test_without_such_a_majority_a_period_has_begun_after_a_second(self) -> None:
+        for replicas in ([], [2]):
+            with self.subTest(replicas):
+                step = Step(100, 115, "clock", "a", replicas, clock_error=-600)
+                self.assertEqual("FAIL", self._verdict(step, begins=108.5))
+
+    def _verdict(self, step: Step, begins: float = 105) -> str:
         refusal = {"error": {"code": "invalid_value", "field": "from"}}
-        call = Call("statement", "a", 2, "", "statement", {"from": to_rfc3339(105)}, None, 110, 110, 400, refusal)
+        call = Call("statement", "a", 2, "", "statement", {"from": to_rfc3339(begins)}, None, 110, 110, 400, refusal)
         return verdict(list(sound_requests_are_served(Evidence(SAMPLE.network, [call], [], [step], []))))
 
 
