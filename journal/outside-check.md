@@ -33,7 +33,9 @@ power loss is only a kill, and partitions are left out. A "one clock" run shifts
 | Separate machines, 840 s, seed 549956714 | `f930e8f` | 67,660 | **A replica would not start after a power loss** |
 | One machine, 180 s | `dca5943` | 15,066 | Passed |
 | One machine, groups of five, 180 s | `dca5943` | 15,300 | Passed |
-| Separate machines, 850 s, seed 549956714 | `dca5943` | 70,235 | Passed |
+| Separate machines, 850 s, seed 549956714 | `dca5943` | 70,235 | Passed, also when judged again by `9ee6a34` |
+| One machine, 180 s | `5fcb3bd` | 14,842 | Passed |
+| One machine, 180 s | `9ee6a34` | 15,459 | Passed |
 
 ### A slow leader
 
