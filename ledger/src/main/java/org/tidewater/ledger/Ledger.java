@@ -372,9 +372,10 @@ public final class Ledger {
 
   /** Rebuilds a ledger from a {@link #snapshot}, and a shelf that holds the pages that it names. */
   public static Ledger restore(LedgerConfig config, List<byte[]> chunks, Shelf shelf) {
-    ByteBuffer live = ByteBuffer.allocate(SnapshotHeader.read(chunks.getFirst()).liveBytes());
+    SnapshotHeader header = SnapshotHeader.read(chunks.getFirst());
+    ByteBuffer live = ByteBuffer.allocate(header.liveBytes());
     chunks.stream().skip(1).forEach(live::put);
-    ByteReader in = new ByteReader(live.array());
+    ByteReader in = new ByteReader(live.array()).ofVersion(header.version());
     Ledger ledger = new Ledger(config, shelf);
     ledger.context.restore(in);
     ledger.recovery.restore(in);

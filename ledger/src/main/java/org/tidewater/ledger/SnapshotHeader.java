@@ -5,13 +5,22 @@ import org.tidewater.ledger.tape.Extent;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
-/** A snapshot's first chunk: the size of the rest, and the pages of history that go with it. */
-record SnapshotHeader(int liveBytes, List<Extent> extents) {
-  private static final int VERSION = 1;
+/**
+ * A snapshot's first chunk: the size of the rest, and the pages of history that go with it.
+ *
+ * @param version the layout of the rest, which each part learns from {@link
+ *     ByteReader#isVersionOne}
+ */
+record SnapshotHeader(int version, int liveBytes, List<Extent> extents) {
+  private static final int VERSION = 2;
+
+  SnapshotHeader(int liveBytes, List<Extent> extents) {
+    this(VERSION, liveBytes, extents);
+  }
 
   byte[] toBytes() {
     return new ByteWriter()
-        .writeByte(VERSION)
+        .writeByte(version)
         .writeInt(liveBytes)
         .writeList(extents, Extent::write)
         .toArray();
@@ -19,7 +28,7 @@ record SnapshotHeader(int liveBytes, List<Extent> extents) {
 
   static SnapshotHeader read(byte[] chunk) {
     ByteReader in = new ByteReader(chunk);
-    in.expectVersion(VERSION, "the ledger's snapshot");
-    return new SnapshotHeader(in.readInt(), in.readList(Extent::read));
+    int version = in.readVersion(VERSION, "the ledger's snapshot");
+    return new SnapshotHeader(version, in.readInt(), in.readList(Extent::read));
   }
 }

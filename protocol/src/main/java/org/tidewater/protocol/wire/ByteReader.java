@@ -13,6 +13,7 @@ public final class ByteReader {
   private final byte[] bytes;
   private final int end;
   private int position;
+  private boolean versionOne;
 
   public ByteReader(byte[] bytes) {
     this(bytes, 0, bytes.length);
@@ -22,6 +23,17 @@ public final class ByteReader {
     this.bytes = bytes;
     this.position = Objects.checkFromIndexSize(offset, length, bytes.length);
     this.end = offset + length;
+  }
+
+  /** Notes the version of the stored format that these bytes are in, for decoders to ask. */
+  public ByteReader ofVersion(int version) {
+    versionOne = version == 1;
+    return this;
+  }
+
+  /** Whether the first release stored these bytes, so that fields added since are absent. */
+  public boolean isVersionOne() {
+    return versionOne;
   }
 
   /** Runs a decoder on untrusted bytes, so that a value's own range check reads as malformed. */
@@ -103,6 +115,15 @@ public final class ByteReader {
     if (found != version) {
       throw new MalformedException(format + " has version " + found + ", not " + version);
     }
+  }
+
+  /** For a format of which every version up to {@code newest} is still read. */
+  public int readVersion(int newest, String format) {
+    int found = readByte();
+    if (found < 1 || found > newest) {
+      throw new MalformedException(format + " has version " + found + ", not 1 to " + newest);
+    }
+    return found;
   }
 
   public void expectEnd() {
