@@ -32,6 +32,7 @@ import org.tidewater.server.http.control.Neighbourhood;
 import org.tidewater.server.http.control.ProcedureEndpoints;
 import org.tidewater.server.http.read.HistoryEndpoints;
 import org.tidewater.server.http.read.IsoReads;
+import org.tidewater.server.http.read.Overviews;
 import org.tidewater.server.http.read.Reads;
 import org.tidewater.server.http.route.Endpoint;
 import org.tidewater.server.http.route.Request;
@@ -46,6 +47,7 @@ public final class HttpApi {
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
   private final Router router;
+  private final Neighbourhood neighbourhood;
   private final MembershipEndpoints membership;
   private final Function<LedgerName, String> metrics;
   private final Writes writes = new Writes();
@@ -67,6 +69,7 @@ public final class HttpApi {
       Neighbourhood neighbourhood,
       long descriptors) {
     this.room = new ConnectionRoom(Math.clamp(descriptors, 1, MAX_CONNECTIONS));
+    this.neighbourhood = neighbourhood;
     this.membership = new MembershipEndpoints(neighbourhood);
     this.router = new Router(replicas, credentials);
     this.metrics = metrics;
@@ -159,6 +162,9 @@ public final class HttpApi {
       case EVENTS -> Reads.events(request, reply);
       case EVENT_STREAM -> Reads.eventStream(request, reply);
       case BALANCES -> Reads.balances(request, reply);
+      case BALANCE_TREE -> Overviews.balanceTree(request, reply);
+      case SENDERS -> Overviews.senders(request, reply);
+      case NEIGHBOURS -> Overviews.neighbours(caller, neighbourhood, reply);
       case STATEMENT -> HistoryEndpoints.statement(request, reply);
       case AUDIT -> HistoryEndpoints.auditExport(request, reply);
       case STATUS -> Reads.status(request, reply);

@@ -18,7 +18,6 @@ import org.tidewater.replica.answer.HostStats;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.HostId;
-import org.tidewater.replica.wire.PacketCodec;
 import org.tidewater.server.peer.PeerNetwork;
 import org.tidewater.server.trust.Directory;
 
@@ -92,7 +91,7 @@ public record Metrics(
     neighbours.forEach((neighbour, hosts) -> {
       String[] tag = {"neighbour", neighbour.value()};
       if (leads) {
-        hosts.forEach(this::redial);
+        hosts.forEach(network::dial);
       }
       page.gauge("link.connected.replicas", connected(hosts), tag);
       page.flag("link.stalled", health.stalledLinks().contains(neighbour), tag);
@@ -116,12 +115,5 @@ public record Metrics(
 
   private long connected(List<HostId> hosts) {
     return hosts.stream().filter(network::reaches).count();
-  }
-
-  /** A host dials only when it has something to send, so an idle link would look down for ever. */
-  private void redial(HostId peer) {
-    if (!network.reaches(peer) && !peer.equals(host.id())) {
-      network.send(peer, PacketCodec.encode(List.of()));
-    }
   }
 }

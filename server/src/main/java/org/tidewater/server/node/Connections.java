@@ -144,6 +144,11 @@ final class Connections implements Neighbourhood {
     return new Peers(Certificates.serial(tls.certificate()), tls.expiry(), all);
   }
 
+  @Override
+  public void dial(LedgerName ledger) {
+    directory.circle(ledger).values().forEach(hosts -> hosts.forEach(network::dial));
+  }
+
   private Peers.Host peer(LedgerName ledger, HostId id) {
     Card card = requireNonNull(directory.operatorOf(id)).card();
     String address = directory.address(id).toString();

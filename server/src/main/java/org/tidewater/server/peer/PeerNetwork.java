@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,6 +26,7 @@ import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Network;
+import org.tidewater.replica.wire.PacketCodec;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.tls.NodeTls;
@@ -162,6 +164,13 @@ public final class PeerNetwork implements Network {
   public boolean reaches(HostId host) {
     Outbound connection = outbound.get(host);
     return host.equals(self) || (connection != null && connection.isUp());
+  }
+
+  /** A host dials only when it has something to send, so an idle link would look down for ever. */
+  public void dial(HostId host) {
+    if (!reaches(host)) {
+      send(host, PacketCodec.encode(List.of()));
+    }
   }
 
   public long refusedConnections() {

@@ -56,6 +56,8 @@ class DeskIsolationTest {
         .contains(
             "files",
             "balances",
+            "balances/tree?open=bank/apac",
+            "instructions/locked/senders",
             "locks",
             "instructions",
             "events?client=apac",
@@ -113,6 +115,7 @@ class DeskIsolationTest {
       view.rehearse(account);
       view.rehearse(Aliases.of(account));
     }
+    view.add("instructions/locked/senders", null);
     for (String reference : List.of("same", "open")) {
       view.add("instructions/" + reference + "?client=apac", null);
       for (String action :
@@ -143,6 +146,8 @@ class DeskIsolationTest {
             "client=apac-reader",
             "cursor=bank/apac/a",
             "levels=5",
+            "open=bank/apac",
+            "open=bank/emea:bank/apac/a",
             "after=2",
             "limit=1",
             "consistency=as_it_stands");

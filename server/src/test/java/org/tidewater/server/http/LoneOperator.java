@@ -63,6 +63,9 @@ final class LoneOperator implements Neighbourhood {
   }
 
   @Override
+  public void dial(LedgerName ledger) {}
+
+  @Override
   public Peers peers(LedgerName ledger) {
     Peers.Host self = new Peers.Host(ledger.value(), "test-0", "test", 0, "h.example:1", true);
     return new Peers("1f", Instant.EPOCH, List.of(self));

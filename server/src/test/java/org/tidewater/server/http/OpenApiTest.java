@@ -190,6 +190,9 @@ class OpenApiTest {
     call(Endpoint.CANCEL, "instructions/block/cancel", null);
     call(Endpoint.BALANCES, "balances?levels=5", null);
     call(Endpoint.BALANCES, "balances?levels=5&limit=1&consistency=as_it_stands", null);
+    call(Endpoint.BALANCE_TREE, "balances/tree?open=f,f:f/a", null);
+    call(Endpoint.SENDERS, "instructions/block/senders", null);
+    call(Endpoint.NEIGHBOURS, "neighbours", null);
     call(Endpoint.DRAIN, "drain?drain_revision=0", null);
     call(Endpoint.CONDITION, "condition", null);
     call(Endpoint.CONDITION, "condition?consistency=fresh", null);

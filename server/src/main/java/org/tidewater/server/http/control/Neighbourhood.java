@@ -22,4 +22,7 @@ public interface Neighbourhood {
   Optional<String> clash(Contact contact);
 
   Peers peers(LedgerName ledger);
+
+  /** Starts to connect to those of its peers to which there is no connection. */
+  void dial(LedgerName ledger);
 }

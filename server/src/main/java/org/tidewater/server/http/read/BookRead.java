@@ -3,15 +3,25 @@ package org.tidewater.server.http.read;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.view.BalanceQuery;
+import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
@@ -20,6 +30,8 @@ import org.tidewater.server.http.caller.Quota;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.translate.Fields;
+import org.tidewater.server.translate.LedgerViews;
+import org.tidewater.server.translate.Refusals;
 
 /**
  * What reads of balances and of locks have in common: which holdings, and how fresh.
@@ -32,6 +44,9 @@ public record BookRead(
     @Nullable Tree tree,
     @Nullable Asset asset,
     Consistency consistency) {
+  private static final Balances.Page NOTHING =
+      new Balances.Page(List.of(), List.of(), Map.of(), null);
+
   public BookRead {
     if (tree != null && asset != null && asset.tree() != tree) {
       throw Fields.invalid("tree", "the asset is in the other tree");
@@ -51,6 +66,21 @@ public record BookRead(
   public Set<Tree> trees() {
     Tree only = asset != null ? asset.tree() : tree;
     return only == null ? EnumSet.allOf(Tree.class) : EnumSet.of(only);
+  }
+
+  /** The ledger's answer as the API shows it, or else its refusal as an {@link ApiException}. */
+  BalancePage page(BalanceQuery query, Balances answer) {
+    Subtree viewer = caller.subtree();
+    return switch (answer) {
+      case Balances.Page page -> LedgerViews.balances(page, consistency, viewer);
+      case Balances.Refused(Refusal reason) when reason == Refusal.FROZEN ->
+          throw new ApiException(Refusals.of(reason, Field.NONE));
+      // A desk that has opened no account yet holds nothing, as a new ledger does.
+      case Balances.Refused _ when Objects.equals(query.account(), viewer.top()) ->
+          LedgerViews.balances(NOTHING, consistency, viewer);
+      case Balances.Refused(Refusal reason) ->
+          throw new ApiException(Refusals.of(reason, Field.ACCOUNT));
+    };
   }
 
   public <T> void run(Function<Ledger, T> query, Reply reply, Consumer<T> next) {

@@ -1,8 +1,5 @@
 package org.tidewater.server.http.read;
 
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -19,9 +16,7 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.BalanceQuery;
-import org.tidewater.ledger.view.Balances;
 import org.tidewater.ledger.view.Events;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.Replica;
@@ -40,9 +35,6 @@ public final class Reads {
 
   /** Instructions and events are this ledger's alone, so a fresh read of them asks no other. */
   private static final Set<Tree> NO_TREES = Set.of();
-
-  private static final Balances.Page NOTHING =
-      new Balances.Page(List.of(), List.of(), Map.of(), null);
 
   private Reads() {}
 
@@ -128,22 +120,8 @@ public final class Reads {
 
   static void readBalances(
       BookRead read, BalanceQuery query, Reply reply, Consumer<BalancePage> next) {
-    Subtree viewer = read.caller().subtree();
     read.run(
-        ledger -> ledger.balances(query),
-        reply,
-        balances -> {
-          switch (balances) {
-            case Balances.Page page ->
-                next.accept(LedgerViews.balances(page, read.consistency(), viewer));
-            case Balances.Refused(Refusal reason) when reason == Refusal.FROZEN ->
-                reply.fail(Refusals.of(reason, Field.NONE));
-            // A desk that has opened no account yet holds nothing, as a new ledger does.
-            case Balances.Refused _ when Objects.equals(read.account(), viewer.top()) ->
-                next.accept(LedgerViews.balances(NOTHING, read.consistency(), viewer));
-            case Balances.Refused(Refusal reason) -> reply.fail(Refusals.of(reason, Field.ACCOUNT));
-          }
-        });
+        ledger -> ledger.balances(query), reply, found -> next.accept(read.page(query, found)));
   }
 
   /** Answered even while rejoining, which is when an operator needs it most. */

@@ -12,6 +12,7 @@ public enum Endpoint {
   INSTRUCT("POST", "instructions"),
   INSTRUCT_BATCH("POST", "instructions/batch"),
   LOOK_UP("GET", "instructions/{reference}"),
+  SENDERS("GET", "instructions/{reference}/senders"),
   CANCEL("POST", "instructions/{reference}/cancel"),
   HOLD("POST", "instructions/{reference}/hold"),
   RELEASE("POST", "instructions/{reference}/release"),
@@ -37,9 +38,11 @@ public enum Endpoint {
   EVENTS("GET", "events"),
   EVENT_STREAM("GET", "events/stream"),
   BALANCES("GET", "balances"),
+  BALANCE_TREE("GET", "balances/tree"),
   STATEMENT("GET", "statement"),
   AUDIT("GET", "audit"),
   STATUS("GET", "status"),
+  NEIGHBOURS("GET", "neighbours"),
   HEALTH("GET", "health"),
   METRICS("GET", "metrics"),
   CONDITION("GET", "condition"),
@@ -150,6 +153,9 @@ public enum Endpoint {
         || this == ADVICES
         || this == HOLDINGS
         || this == BALANCES
+        || this == BALANCE_TREE
+        || this == SENDERS
+        || this == NEIGHBOURS
         || this == EVENTS
         || this == METRICS;
   }
@@ -168,6 +174,7 @@ public enum Endpoint {
       case LOCKS -> List.of("account", "asset", "tree", "cursor", "limit", "consistency");
       case EVENTS -> List.of("after", "limit", "client");
       case EVENT_STREAM -> List.of("after", "client");
+      case BALANCE_TREE -> List.of("account", "asset", "open", "cursor", "limit", "consistency");
       case BALANCES ->
           List.of("account", "asset", "tree", "levels", "cursor", "limit", "consistency");
       case UPLOAD -> List.of("dry_run", "format", "decimal_mark", "date_order", "zone");

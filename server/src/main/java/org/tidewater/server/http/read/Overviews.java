@@ -1,0 +1,123 @@
+package org.tidewater.server.http.read;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.BalanceTree;
+import org.tidewater.api.json.Neighbours;
+import org.tidewater.api.json.Senders;
+import org.tidewater.api.json.Wire;
+import org.tidewater.api.operator.Peers;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.view.BalanceQuery;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.http.control.Neighbourhood;
+import org.tidewater.server.http.route.Request;
+import org.tidewater.server.translate.Fields;
+
+/** Reads that a screen needs whole, because it could not piece them together from others. */
+public final class Overviews {
+  private Overviews() {}
+
+  /** One page of an account's children: those past {@code after}. */
+  private record Branch(@Nullable AccountPath account, @Nullable AccountPath after) {}
+
+  /** All the pages are read between two entries of the log, so every level adds up. */
+  public static void balanceTree(Request request, Reply reply) {
+    BookRead read = new BookRead(request);
+    List<Branch> branches = new ArrayList<>();
+    branches.add(new Branch(read.account(), request.parameter("cursor", AccountPath::new)));
+    branches.addAll(
+        requireNonNullElse(
+            request.parameter("open", text -> branches(read.caller(), text)), List.of()));
+    int limit = request.pageSize();
+    if (branches.size() * limit > Wire.MAX_PAGE_SIZE) {
+      throw Fields.invalid(
+          "open", "the limit times the number of pages is at most " + Wire.MAX_PAGE_SIZE);
+    }
+    List<BalanceQuery> queries =
+        branches.stream()
+            .map(at -> new BalanceQuery(at.account, read.tree(), read.asset(), 1, at.after, limit))
+            .toList();
+    read.run(
+        ledger -> queries.stream().map(ledger::balances).toList(),
+        reply,
+        answers ->
+            reply.ok(
+                new BalanceTree(
+                    IntStream.range(0, queries.size())
+                        .mapToObj(i -> read.page(queries.get(i), answers.get(i)))
+                        .toList())));
+  }
+
+  private static List<Branch> branches(Caller caller, String text) {
+    return Arrays.stream(text.split(",", -1))
+        .map(item -> item.split(":", 2))
+        .map(parts ->
+            new Branch(
+                caller.confine("open", new AccountPath(parts[0])),
+                parts.length > 1 ? new AccountPath(parts[1]) : null))
+        .toList();
+  }
+
+  /** A client of any wider sub-tree may have instructed on the caller's accounts. */
+  public static void senders(Request request, Reply reply) {
+    Caller caller = request.caller();
+    Reference reference = request.reference();
+    Reads.fresh(caller, ledger -> senders(caller, ledger, reference), reply, reply::ok);
+  }
+
+  private static Senders senders(Caller caller, Ledger ledger, Reference reference) {
+    SortedSet<ClientId> clients = new TreeSet<>(ledger.credentials().clientsWithin(Subtree.WHOLE));
+    clients.addAll(caller.ledger().fileClients());
+    List<String> senders = new ArrayList<>();
+    for (ClientId client : clients) {
+      Subtree theirs = ledger.credentials().subtreeOf(client);
+      if (theirs.covers(caller.subtree()) || caller.subtree().covers(theirs)) {
+        Instruction found = ledger.lookUp(client, reference);
+        if (found != null && caller.subtree().covers(found.order())) {
+          senders.add(client.value());
+        }
+      }
+    }
+    return new Senders(senders);
+  }
+
+  public static void neighbours(Caller caller, Neighbourhood neighbourhood, Reply reply) {
+    caller.requireWholeLedger();
+    Ledger ledger = caller.replica().inspect();
+    neighbourhood.dial(caller.replica().name());
+    List<Peers.Host> hosts = neighbourhood.peers(caller.replica().name()).hosts();
+    reply.ok(
+        new Neighbours(
+            ledger.closures().isDraining(),
+            ledger.links().all().stream()
+                .map(link -> neighbour(ledger, link.neighbour(), hosts))
+                .toList()));
+  }
+
+  private static Neighbours.Neighbour neighbour(
+      Ledger ledger, LedgerName name, List<Peers.Host> hosts) {
+    List<Peers.Host> its =
+        hosts.stream().filter(host -> host.ledger().equals(name.value())).toList();
+    return new Neighbours.Neighbour(
+        name.value(),
+        !ledger.config().trusts(name),
+        ledger.closures().isSuspended(name),
+        its.size(),
+        (int) its.stream().filter(Peers.Host::connected).count());
+  }
+}
