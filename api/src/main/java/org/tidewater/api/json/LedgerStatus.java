@@ -33,7 +33,9 @@ public record LedgerStatus(
     PROBING,
     CATCHING_UP,
     FOLLOWER,
-    LEADER
+    LEADER,
+    /** Its books are not the group's, so it has stopped. */
+    DIVERGED
   }
 
   /**

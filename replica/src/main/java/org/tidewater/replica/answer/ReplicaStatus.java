@@ -24,7 +24,9 @@ public record ReplicaStatus(
     PROBING,
     CATCHING_UP,
     FOLLOWER,
-    LEADER
+    LEADER,
+    /** Its books are not the group's, so it has stopped. */
+    DIVERGED
   }
 
   public boolean isLeader() {

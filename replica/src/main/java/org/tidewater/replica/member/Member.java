@@ -50,7 +50,9 @@ public final class Member {
     PROBING,
     RUNNING,
     /** Writing a peer's snapshot. The old Raft node is left untouched, and then replaced. */
-    INSTALLING
+    INSTALLING,
+    /** Its books are not the group's. It hears and says nothing more, and keeps its disk. */
+    DIVERGED
   }
 
   private final ReplicaConfig config;
@@ -105,12 +107,14 @@ public final class Member {
   }
 
   public void receive(int peer, Frame.Hello hello) {
-    sessions.receive(peer, hello);
-    reviewRejoin();
+    if (!isDiverged()) {
+      sessions.receive(peer, hello);
+      reviewRejoin();
+    }
   }
 
   public boolean admits(int peer, Frame.Peer frame) {
-    return sessions.admits(peer, frame);
+    return !isDiverged() && sessions.admits(peer, frame);
   }
 
   public void receive(int peer, PeerMessage.Raft message) {
@@ -157,6 +161,9 @@ public final class Member {
   }
 
   public void send(int peer, PeerMessage message) {
+    if (isDiverged()) {
+      return;
+    }
     if (!(message instanceof PeerMessage.VoteRequest)
         || (rejoin.isVoting() && now() >= standsFromMillis)) {
       sessions.send(peer, message);
@@ -165,6 +172,9 @@ public final class Member {
 
   /** Opens this replica's part of a turn. */
   public void beginTurn(long nowMillis) {
+    if (isDiverged()) {
+      return;
+    }
     copySource.expire(nowMillis);
     pages.repair(nowMillis);
     if (fetch != null && fetch.hasFailed(nowMillis)) {
@@ -197,6 +207,9 @@ public final class Member {
 
   /** Ends it, and returns when the next is due. */
   public long endTurn(long nowMillis) {
+    if (isDiverged()) {
+      return Long.MAX_VALUE;
+    }
     // An install ends outside this replica's turn, so it keeps looking in until its node runs
     // again.
     long due = stage == Stage.RUNNING ? raft.flush(nowMillis) : nowMillis + PROBE_MILLIS;
@@ -291,6 +304,9 @@ public final class Member {
   }
 
   private void resume(Replay replay, Copy copy) {
+    if (isDiverged()) {
+      return;
+    }
     Run tail = copy.image().tail();
     seat.store().save(tail, copy.committed());
     replay.add(tail, copy.committed());
@@ -300,6 +316,24 @@ public final class Member {
     sessions.renew();
     raft.start(Math.max(copy.term(), rejoin.highestTerm()));
     sessions.greetAll();
+  }
+
+  /** Stops this replica until its process ends. To its peers it is as good as down. */
+  public void diverge(String why) {
+    if (!isDiverged()) {
+      stage = Stage.DIVERGED;
+      caughtUp = false;
+      fetch = null;
+      observer.warn(
+          config.name()
+              + ": has diverged and stopped serving, because "
+              + why
+              + "; keep its data, and see docs/runbooks/diverged.md");
+    }
+  }
+
+  public boolean isDiverged() {
+    return stage == Stage.DIVERGED;
   }
 
   public void replaced(int peer) {

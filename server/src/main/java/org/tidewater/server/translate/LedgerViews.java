@@ -72,6 +72,7 @@ public final class LedgerViews {
   private static LedgerStatus.Phase phase(ReplicaStatus.Phase phase) {
     return switch (phase) {
       case PROBING -> LedgerStatus.Phase.PROBING;
+      case DIVERGED -> LedgerStatus.Phase.DIVERGED;
       case CATCHING_UP -> LedgerStatus.Phase.CATCHING_UP;
       case FOLLOWER -> LedgerStatus.Phase.FOLLOWER;
       case LEADER -> LedgerStatus.Phase.LEADER;
