@@ -96,7 +96,7 @@ public final class Ledger {
     parties = new Parties(context, book, archive, trees::relay);
     roster =
         new Roster(config, links, (tree, child) -> trees.relay(tree).addChild(links.get(child)));
-    recovery = new Recovery(context, links, this::confirmed);
+    recovery = new Recovery(context, links, trees, this::confirmed);
     Restrictions restrictions = new Restrictions(context, links, recovery, trees::withdrawExpects);
     reception = new Reception(context, restrictions, book, parties, archive, roster);
   }

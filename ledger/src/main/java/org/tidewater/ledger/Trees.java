@@ -13,6 +13,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.audit.Heading;
 import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
@@ -24,6 +25,7 @@ import org.tidewater.ledger.match.Bridge;
 import org.tidewater.ledger.match.CashVenue;
 import org.tidewater.ledger.match.SecuritiesVenue;
 import org.tidewater.ledger.match.Venue;
+import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.view.Alarm;
@@ -37,13 +39,15 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /** A ledger's part in each tree that it is in, and the routing of neighbours' messages to them. */
-final class Trees {
+final class Trees implements Recovery.Children {
   private final Context context;
+  private final Book book;
   private final Map<Tree, Relay> relays = new EnumMap<>(Tree.class);
   private final Map<Tree, Venue> venues = new EnumMap<>(Tree.class);
 
   Trees(Context context, Links links, Book book) {
     this.context = context;
+    this.book = book;
     LedgerConfig config = context.config();
     for (Tree tree : Tree.values()) {
       Branch branch = config.branch(tree);
@@ -91,6 +95,18 @@ final class Trees {
 
   int recordsOf(LedgerName child) {
     return relays.values().stream().mapToInt(relay -> relay.recordsOf(child)).sum();
+  }
+
+  @Override
+  public boolean hasOpenRecords(LedgerName child) {
+    return recordsOf(child) > 0;
+  }
+
+  @Override
+  public boolean holdsAnything(LedgerName child) {
+    List<Asset> held = new ArrayList<>();
+    book.get(AccountPath.omnibusOf(child)).forEachBalance((asset, _) -> held.add(asset));
+    return !held.isEmpty();
   }
 
   void withdrawExpects(LedgerName neighbour) {

@@ -75,7 +75,7 @@ class CredentialsTest {
     assertThat(reason(issue(grant("next", CLIENT.value(), Rights.READER, "other"))))
         .isEqualTo(Refusal.CLIENT_CONFLICT);
     assertThat(reason(issue(grant("desk", "desk", Rights.READER, "fund"))))
-        .isEqualTo(Refusal.CREDENTIAL_CONFLICT);
+        .isEqualTo(Refusal.TOKEN_USED);
     assertThat(issue(grant("next", "desk", Rights.READER, "fund"))).isEqualTo(Result.DONE);
   }
 
@@ -204,6 +204,46 @@ class CredentialsTest {
     assertThat(issue(desk)).isEqualTo(Result.DONE);
   }
 
+  @Test
+  void aTokenIsNeverValidAgainOnceItsCredentialHasLeftTheTable() {
+    issue(desk);
+    net.apply("beta", new Access.Revoke(desk.name()));
+    for (int i = 1; i < Credentials.LIMIT; i++) {
+      issue(grant("n" + i, "desk", Rights.READER, "fund"));
+    }
+    net.tickAt(net.nowMillis + Limits.DEFAULT.keepMillis() + 1);
+    assertThat(issue(grant("last", "desk", Rights.READER, "fund"))).isEqualTo(Result.DONE);
+    net.restoreTwin("beta");
+
+    assertThat(net.ledgers.get("beta").credentials().find(desk.name())).isNull();
+    assertThat(reason(issue(desk))).isEqualTo(Refusal.TOKEN_USED);
+    assertThat(reason(signed(desk, new Command.Open(MAIN)))).isEqualTo(Refusal.REVOKED);
+  }
+
+  @Test
+  void aRevokedNameIsIssuedAgainAndLateCopiesOfTheOldOnesRequestsDoNothing() {
+    Grant next = withToken(desk, desk.client(), "1");
+    issue(desk);
+    assertThat(reason(issue(next))).isEqualTo(Refusal.CREDENTIAL_CONFLICT);
+    Access.Revoke revoke = new Access.Revoke(desk.name(), net.nowMillis);
+    net.apply("beta", revoke);
+
+    assertThat(reason(issue(withToken(desk, new ClientId("fresh"), "1"))))
+        .isEqualTo(Refusal.CREDENTIAL_CONFLICT);
+    assertThat(issue(next)).isEqualTo(Result.DONE);
+    net.restoreTwin("beta");
+
+    assertThat(reason(signed(desk, new Command.Open(MAIN)))).isEqualTo(Refusal.REVOKED);
+    assertThat(reason(net.apply("beta", revoke))).isEqualTo(Refusal.REVISION_CONFLICT);
+    assertThat(signed(next, new Command.Open(MAIN))).isEqualTo(Result.DONE);
+    net.apply("beta", new Access.Revoke(desk.name()));
+    assertThat(reason(issue(desk))).isEqualTo(Refusal.TOKEN_USED);
+  }
+
+  private static Grant withToken(Grant grant, ClientId client, String digit) {
+    return new Grant(grant.name(), client, grant.rights(), grant.subtree(), digit.repeat(64));
+  }
+
   private static Grant grant(String name, String client, Rights rights, String top) {
     return new Grant(
         new CredentialName(name),
@@ -218,7 +258,7 @@ class CredentialsTest {
   }
 
   private Result signed(Grant signer, Command.Request request) {
-    return net.apply("beta", new Access.Signed(signer.name(), request));
+    return net.apply("beta", new Access.Signed(signer, request));
   }
 
   private static Refusal reason(Result result) {

@@ -70,7 +70,7 @@ class DecoderFuzzTest {
     CommandCodec.write(open, once);
     int requestBytes = once.size();
     once.clear();
-    CommandCodec.write(new Access.Signed(new CredentialName("desk"), open), once);
+    CommandCodec.write(new Access.Signed(new CredentialName("desk"), 0, open), once);
     byte[] signed = once.toArray();
     ByteWriter nested = new ByteWriter();
     for (int depth = 0; depth < 100_000; depth++) {

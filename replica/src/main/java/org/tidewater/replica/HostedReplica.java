@@ -363,6 +363,19 @@ final class HostedReplica implements Replica {
   }
 
   @Override
+  public boolean excuse(LedgerName child) {
+    wake();
+    Leadership leading = leadership();
+    if (leading != null) {
+      loop.ports()
+          .observer()
+          .warn(name() + ": an operator has excused " + child + " from confirming its link");
+      leading.excuse(child);
+    }
+    return leading != null;
+  }
+
+  @Override
   public boolean handOver(int successor) {
     if (successor < 0 || successor >= config.members().size()) {
       return false;

@@ -77,6 +77,10 @@ final class Leadership {
     guard.vouch();
   }
 
+  void excuse(LedgerName child) {
+    guard.excuse(child);
+  }
+
   boolean isOver() {
     return member.readyLeader() != member.self() || member.raft().term() != term;
   }

@@ -35,7 +35,7 @@ public interface Replica {
   /**
    * Runs a query on books that reflect everything acknowledged before this call: at this ledger,
    * and to either party of a settlement in the given trees. With no trees it asks no other ledger,
-   * which suits a look-up.
+   * so it may lack an outcome that is on its way here.
    */
   <T> void readFresh(Set<Tree> trees, Function<Ledger, T> query, Consumer<Answer<T>> done);
 
@@ -66,6 +66,14 @@ public interface Replica {
    * is unheard.
    */
   void vouchForDisk();
+
+  /**
+   * If this replica leads a restored ledger, it tries once to log that the ledger need not wait for
+   * this child.
+   *
+   * @return false if it does not lead
+   */
+  boolean excuse(LedgerName child);
 
   /**
    * If this replica leads, it tries once to have that one take over, which pauses the log for a

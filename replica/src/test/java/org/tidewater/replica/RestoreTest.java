@@ -115,8 +115,7 @@ class RestoreTest {
 
     Grant after = desk("after", "b");
     rig.commit(rig.leader(Rig.SELLER), new Access.Issue(after));
-    var release =
-        new Access.Signed(after.name(), new Control.Hold(after.client(), reference, false));
+    var release = new Access.Signed(after, new Control.Hold(after.client(), reference, false));
     assertThat(Rig.valueOf(rig.submit(rig.leader(Rig.SELLER), release)))
         .containsExactly(new Result.Refused(Refusal.HELD_FROM_ABOVE, Field.NONE));
   }

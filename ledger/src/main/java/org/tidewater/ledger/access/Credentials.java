@@ -1,17 +1,21 @@
 package org.tidewater.ledger.access;
 
-import java.util.Iterator;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.protocol.wire.ByteReader;
@@ -22,8 +26,14 @@ public final class Credentials {
   /** The limit on credentials, and separately on the clients that have ever had one. */
   public static final int LIMIT = 10_000;
 
-  /** {@code revokedMillis} is 0 while the credential is valid. */
-  public record Issued(Grant grant, long issuedMillis, long revokedMillis) {
+  /**
+   * A credential, valid or revoked.
+   *
+   * @param issuedMillis later than that of any earlier credential of its name
+   * @param revokedMillis 0 while it is valid
+   * @param byRestore whether it was revoked only because the ledger was restored
+   */
+  public record Issued(Grant grant, long issuedMillis, long revokedMillis, boolean byRestore) {
     public boolean isRevoked() {
       return revokedMillis != 0;
     }
@@ -33,6 +43,7 @@ public final class Credentials {
   private final Predicate<ClientId> hasInstructed;
   private final Map<CredentialName, Issued> byName = new TreeMap<>();
   private final Map<String, CredentialName> byToken = new TreeMap<>();
+  private final SpentTokens spent = new SpentTokens();
 
   /** A client keeps its sub-tree for good, or a new desk would inherit another's events. */
   private final Map<ClientId, Subtree> subtrees = new TreeMap<>();
@@ -42,58 +53,111 @@ public final class Credentials {
     this.hasInstructed = hasInstructed;
   }
 
+  /** A revoked credential's name may be issued again, to the same client and with a new token. */
   public Result issue(Grant grant) {
     Issued earlier = byName.get(grant.name());
-    if (earlier != null) {
-      return earlier.grant().equals(grant)
-          ? Result.DONE
-          : new Result.Refused(Refusal.CREDENTIAL_CONFLICT, Field.NAME);
+    if (earlier != null && earlier.grant().equals(grant)) {
+      return Result.DONE;
     }
-    if (byToken.containsKey(grant.tokenSha256())) {
-      return new Result.Refused(Refusal.CREDENTIAL_CONFLICT, Field.TOKEN_SHA256);
+    Result.Refused conflict = conflict(grant, earlier);
+    if (conflict != null) {
+      return conflict;
     }
-    boolean known = subtrees.containsKey(grant.client());
-    if (!subtreeOf(grant.client()).equals(grant.subtree())
-        && (known || hasInstructed.test(grant.client()))) {
-      return new Result.Refused(Refusal.CLIENT_CONFLICT, Field.CLIENT);
-    }
-    forgetLongRevoked();
-    if (byName.size() >= LIMIT || (!known && subtrees.size() >= LIMIT)) {
+    Issued displaced = earlier == null && byName.size() >= LIMIT ? longestRevoked() : earlier;
+    if ((displaced == null ? byName.size() >= LIMIT : spent.isFull())
+        || (!subtrees.containsKey(grant.client()) && subtrees.size() >= LIMIT)) {
       return new Result.Refused(Refusal.TOO_MANY_CREDENTIALS, Field.NONE);
     }
+    if (displaced != null) {
+      byName.remove(displaced.grant().name());
+      byToken.remove(displaced.grant().tokenSha256());
+      spent.add(displaced.grant());
+    }
     subtrees.put(grant.client(), grant.subtree());
-    put(new Issued(grant, context.nowMillis(), 0));
+    long issuedMillis =
+        Math.max(context.nowMillis(), earlier == null ? 0 : earlier.issuedMillis() + 1);
+    put(new Issued(grant, issuedMillis, 0, false));
     return Result.DONE;
   }
 
-  public Result revoke(CredentialName name) {
-    Issued issued = byName.get(name);
+  private Result.@Nullable Refused conflict(Grant grant, @Nullable Issued earlier) {
+    // Under another client the bearer would have fresh references, and a repeat would book twice.
+    if (earlier != null
+        && !(earlier.isRevoked() && earlier.grant().client().equals(grant.client()))) {
+      return new Result.Refused(Refusal.CREDENTIAL_CONFLICT, Field.NAME);
+    }
+    if (byToken.containsKey(grant.tokenSha256()) || spent.contains(grant)) {
+      return new Result.Refused(Refusal.TOKEN_USED, Field.TOKEN_SHA256);
+    }
+    if (!subtreeOf(grant.client()).equals(grant.subtree())
+        && (subtrees.containsKey(grant.client()) || hasInstructed.test(grant.client()))) {
+      return new Result.Refused(Refusal.CLIENT_CONFLICT, Field.CLIENT);
+    }
+    return null;
+  }
+
+  /** The one to give up its place in a full table, if any has been revoked for long enough. */
+  private @Nullable Issued longestRevoked() {
+    return byName.values().stream()
+        .filter(issued -> issued.isRevoked() && !isRecent(issued.revokedMillis()))
+        .min(Comparator.comparingLong(Issued::revokedMillis))
+        .orElse(null);
+  }
+
+  private boolean isRecent(long millis) {
+    return millis >= context.nowMillis() - context.limits().keepMillis();
+  }
+
+  public Result revoke(Access.Revoke request) {
+    Issued issued = byName.get(request.name());
     if (issued == null) {
       return new Result.Refused(Refusal.UNKNOWN_CREDENTIAL, Field.NAME);
     }
-    if (!issued.isRevoked()) {
-      put(new Issued(issued.grant(), issued.issuedMillis(), Math.max(1, context.nowMillis())));
+    if (request.issuedMillis() != Access.Revoke.WHICHEVER
+        && request.issuedMillis() != issued.issuedMillis()) {
+      return new Result.Refused(Refusal.REVISION_CONFLICT, Field.ISSUED_AT);
     }
+    revoke(issued, false);
     return Result.DONE;
+  }
+
+  /** A revocation that came after the backup is lost, and nobody can tell whose it was. */
+  public void revokeAllAfterRestore() {
+    all().forEach(issued -> revoke(issued, true));
+  }
+
+  private void revoke(Issued issued, boolean byRestore) {
+    if (!issued.isRevoked()) {
+      long revokedMillis = Math.max(1, context.nowMillis());
+      put(new Issued(issued.grant(), issued.issuedMillis(), revokedMillis, byRestore));
+    }
+  }
+
+  /**
+   * A credential that a restore revoked, whose client has yet to get another, and whose requests
+   * the bearer of this grant could send again as new ones. Null if there is none.
+   */
+  public @Nullable Grant awaitingReplacement(Grant grant) {
+    if (!grant.rights().include(Rights.TRADER) || subtrees.containsKey(grant.client())) {
+      return null;
+    }
+    Set<ClientId> served = new TreeSet<>();
+    byName.values().stream()
+        .filter(issued -> !issued.isRevoked())
+        .forEach(issued -> served.add(issued.grant().client()));
+    return byName.values().stream()
+        .filter(Issued::byRestore)
+        .map(Issued::grant)
+        .filter(old -> old.rights().include(Rights.TRADER) && !served.contains(old.client()))
+        .filter(
+            old -> old.subtree().covers(grant.subtree()) || grant.subtree().covers(old.subtree()))
+        .findFirst()
+        .orElse(null);
   }
 
   private void put(Issued issued) {
     byName.put(issued.grant().name(), issued);
     byToken.put(issued.grant().tokenSha256(), issued.grant().name());
-  }
-
-  /**
-   * A revoked credential is kept for a while, so that a late copy of its issue cannot revive it.
-   */
-  private void forgetLongRevoked() {
-    long oldestMillis = context.nowMillis() - context.limits().keepMillis();
-    for (Iterator<Issued> all = byName.values().iterator(); all.hasNext(); ) {
-      Issued issued = all.next();
-      if (issued.isRevoked() && issued.revokedMillis() < oldestMillis) {
-        byToken.remove(issued.grant().tokenSha256());
-        all.remove();
-      }
-    }
   }
 
   public @Nullable Issued find(CredentialName name) {
@@ -131,10 +195,13 @@ public final class Credentials {
         });
     out.writeList(
         byName.values(),
-        (issued, to) ->
-            issued
-                .grant()
-                .write(to.writeLong(issued.issuedMillis()).writeLong(issued.revokedMillis())));
+        (issued, to) -> {
+          issued
+              .grant()
+              .write(to.writeLong(issued.issuedMillis()).writeLong(issued.revokedMillis()));
+          to.writeBoolean(issued.byRestore());
+        });
+    spent.write(out);
   }
 
   public void restore(ByteReader in) {
@@ -144,7 +211,12 @@ public final class Credentials {
     for (int left = in.readCount(); left > 0; left--) {
       long issuedMillis = in.readLong();
       long revokedMillis = in.readLong();
-      put(new Issued(Grant.read(in), issuedMillis, revokedMillis));
+      put(
+          new Issued(
+              Grant.read(in), issuedMillis, revokedMillis, !in.isVersionOne() && in.readBoolean()));
+    }
+    if (!in.isVersionOne()) {
+      spent.restore(in);
     }
   }
 }

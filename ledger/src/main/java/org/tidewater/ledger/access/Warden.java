@@ -41,6 +41,10 @@ public final class Warden {
       return new Refused(Refusal.REVOKED, Field.NONE);
     }
     Grant grant = issued.grant();
+    if (grant.tokenMark() != signed.tokenMark()) {
+      // The signer was revoked, and another credential has its name.
+      return new Refused(Refusal.REVOKED, Field.NONE);
+    }
     if (!grant.rights().include(Rights.TRADER)) {
       return FORBIDDEN;
     }

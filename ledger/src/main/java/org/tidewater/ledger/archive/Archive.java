@@ -52,6 +52,12 @@ public final class Archive {
 
   private long added;
 
+  /** The time of the books that were last restored from a backup, or 0. */
+  private long backupMillis;
+
+  /** When they took their first instruction after that, or 0 until they have. */
+  private long resumedMillis;
+
   /** A move is looked up as soon as it is added, to answer its client. */
   private @Nullable Outcome newest;
 
@@ -184,7 +190,24 @@ public final class Archive {
   /** Forgets what has been kept long enough, and returns the weight of what remains. */
   public long trim() {
     newest = null;
-    return recent.trim(context.nowMillis()) + lasting.trim(context.nowMillis());
+    if (backupMillis != 0 && resumedMillis == 0) {
+      resumedMillis = context.nowMillis();
+    }
+    long sinceMillis = context.nowMillis() - resumedMillis;
+    long millis =
+        sinceMillis < context.limits().keepMillis()
+            ? backupMillis + sinceMillis
+            : context.nowMillis();
+    return recent.trim(millis) + lasting.trim(millis);
+  }
+
+  /**
+   * The time for which a backup lay unused does not count against its references. Clients send
+   * again whatever may have been lost, and one that survived would otherwise be booked twice.
+   */
+  public void resumeFromBackup() {
+    backupMillis = context.nowMillis();
+    resumedMillis = 0;
   }
 
   public List<Extent> extents() {
@@ -199,6 +222,7 @@ public final class Archive {
     });
     recent.write(out);
     lasting.write(out);
+    out.writeLong(backupMillis).writeLong(resumedMillis);
   }
 
   public void restore(ByteReader in) {
@@ -211,5 +235,9 @@ public final class Archive {
     }
     recent.restore(in);
     lasting.restore(in);
+    if (!in.isVersionOne()) {
+      backupMillis = in.readLong();
+      resumedMillis = in.readLong();
+    }
   }
 }

@@ -5,13 +5,30 @@ public sealed interface Access extends Command.Request {
   /** Issuing an equal grant again changes nothing, even once it has been revoked. */
   record Issue(Grant grant) implements Access {}
 
-  record Revoke(CredentialName name) implements Access {}
+  /**
+   * Ends a credential for good. Its name may then be given to another.
+   *
+   * @param issuedMillis says which credential of that name, so that a late copy spares the next
+   */
+  record Revoke(CredentialName name, long issuedMillis) implements Access {
+    public static final long WHICHEVER = -1;
+
+    public Revoke(CredentialName name) {
+      this(name, WHICHEVER);
+    }
+  }
 
   /**
    * A request made with an issued credential. The ledger judges it at its place in the log, so no
    * replica that is behind can act for a credential that has been revoked.
+   *
+   * @param tokenMark tells the signer from any later credential of its name
    */
-  record Signed(CredentialName signer, Command.Request request) implements Access {
+  record Signed(CredentialName signer, long tokenMark, Command.Request request) implements Access {
+    public Signed(Grant signer, Command.Request request) {
+      this(signer.name(), signer.tokenMark(), request);
+    }
+
     public Signed {
       if (request instanceof Signed) {
         throw new IllegalArgumentException("a request is signed once");

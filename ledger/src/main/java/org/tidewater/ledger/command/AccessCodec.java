@@ -11,24 +11,26 @@ final class AccessCodec {
   static void write(Access access, ByteWriter out) {
     switch (access) {
       case Access.Issue issue -> issue.grant().write(out.writeByte(1));
-      case Access.Revoke revoke -> out.writeByte(2).writeString(revoke.name().value());
+      case Access.Revoke revoke ->
+          out.writeByte(2).writeString(revoke.name().value()).writeLong(revoke.issuedMillis());
       case Access.Signed signed ->
           CommandCodec.write(
-              signed.request(), out.writeByte(3).writeString(signed.signer().value()));
+              signed.request(),
+              out.writeByte(3).writeString(signed.signer().value()).writeLong(signed.tokenMark()));
     }
   }
 
   static Access read(ByteReader in) {
     int tag = in.readByte();
     return tag == 3
-        ? new Access.Signed(CredentialName.read(in), readRequest(in))
+        ? new Access.Signed(CredentialName.read(in), in.readLong(), readRequest(in))
         : readUnsigned(tag, in);
   }
 
   static Access readUnsigned(int tag, ByteReader in) {
     return switch (tag) {
       case 1 -> new Access.Issue(Grant.read(in));
-      case 2 -> new Access.Revoke(CredentialName.read(in));
+      case 2 -> new Access.Revoke(CredentialName.read(in), in.readLong());
 
       default -> throw new MalformedException("no such request about credentials");
     };

@@ -71,6 +71,9 @@ public sealed interface Command {
   /** After a start of the whole group, a parent or the other root has not answered in time. */
   record Unheard(LedgerName neighbour) implements Recovering {}
 
+  /** An operator lets a restored ledger go on without this child's answer. */
+  record Excused(LedgerName child) implements Recovering {}
+
   /**
    * The leader has compared a link with the neighbour's end of it.
    *

@@ -41,6 +41,7 @@ public final class CommandCodec {
         out.writeByte(30).writeNullable(restrict.child(), LedgerName::write);
         restrict.revision().write(out.writeBoolean(restrict.closed()));
       }
+      case Command.Excused excused -> excused.child().write(out.writeByte(34));
       case Command.Restored _ -> out.writeByte(31);
       case Command.Unheard unheard -> unheard.neighbour().write(out.writeByte(33));
       case Command.Compared comparison -> comparison.write(out.writeByte(32));
@@ -81,6 +82,7 @@ public final class CommandCodec {
               in.readNullable(LedgerName::read), in.readBoolean(), Revision.read(in));
       case 31 -> new Command.Restored();
       case 32 -> Command.Compared.read(in);
+      case 34 -> new Command.Excused(LedgerName.read(in));
       case 33 -> new Command.Unheard(LedgerName.read(in));
       default -> throw new MalformedException("no such command: " + tag);
     };

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.command;
 
+import java.util.HexFormat;
 import java.util.regex.Pattern;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -27,6 +28,11 @@ public record Grant(
       throw new IllegalArgumentException("a token's SHA-256 is 64 lower-case hexadecimal digits");
     }
     return hex;
+  }
+
+  /** The last 64 bits of the token's hash: enough to tell one ledger's tokens apart. */
+  public long tokenMark() {
+    return HexFormat.fromHexDigitsToLong(tokenSha256, 48, 64);
   }
 
   public void write(ByteWriter out) {

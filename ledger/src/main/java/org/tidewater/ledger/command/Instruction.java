@@ -1,8 +1,11 @@
 package org.tidewater.ledger.command;
 
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Ticket;
+import org.tidewater.protocol.value.Tree;
 
 /**
  * An instruction as its client sees it.
@@ -32,5 +35,28 @@ public record Instruction(
 
   public boolean isOverdue(long nowMillis) {
     return status == Status.LOCKED && nowMillis > dueMillis;
+  }
+
+  /** Whether one leg is booked here, and the other is still to come. */
+  public boolean isDecided() {
+    return standing != null && standing.legToCome() != null;
+  }
+
+  /**
+   * The trees that may hold news of a settlement that this view lacks. One that is decided waits
+   * for its other leg only until that is overdue, since it already shows how the trade ended.
+   */
+  public Set<Tree> treesToAsk(long nowMillis) {
+    Set<Tree> trees = EnumSet.noneOf(Tree.class);
+    boolean active = status == Status.LOCKED || status == Status.SHORT || status == Status.PENDING;
+    if (active && !(isDecided() && isOverdue(nowMillis)) && order instanceof Order.Settle settle) {
+      if (settle.securities() != null) {
+        trees.add(Tree.SECURITIES);
+      }
+      if (settle.cash() != null) {
+        trees.add(Tree.CASH);
+      }
+    }
+    return trees;
   }
 }

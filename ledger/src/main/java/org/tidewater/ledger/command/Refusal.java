@@ -48,7 +48,11 @@ public enum Refusal {
   DRAINING("an operator is draining this ledger, and it takes no new work until it is resumed"),
   WITHHELD(
       "this ledger has gone back in time, and serves nothing unless its neighbours confirm that it missed nothing"),
-  FROZEN("the books differ from the parent's figure, and an operator must clear the alarm");
+  FROZEN("the books differ from the parent's figure, and an operator must clear the alarm"),
+  TOKEN_USED("this token belongs or once belonged to another credential; draw a new one"),
+  NOT_WAITING("only a restored ledger that is waiting for its neighbours can go on without one"),
+  CHILD_NEEDED(
+      "only that child's own answer can show that the backup is right about what it holds or has open");
 
   private final String explanation;
 

@@ -1,12 +1,21 @@
 package org.tidewater.ledger.command;
 
+import org.jspecify.annotations.Nullable;
+import org.tidewater.protocol.value.Tree;
+
 /**
  * What an open instruction waits for, and its controls as they are now.
  *
  * @param held true from the hold on, though an attempt that already holds a lock may still settle
+ * @param legToCome once one leg of a trade is booked, the tree of the other
  */
 public record Standing(
-    Cause cause, boolean held, Revision holdRevision, int priority, Revision priorityRevision) {
+    Cause cause,
+    boolean held,
+    Revision holdRevision,
+    int priority,
+    Revision priorityRevision,
+    @Nullable Tree legToCome) {
   /** Only this side's reasons have names. Why the other side is late is not known here. */
   public enum Cause {
     OWN_SECURITIES,

@@ -2,9 +2,13 @@ package org.tidewater.ledger.operate;
 
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
@@ -28,17 +32,29 @@ public final class Recovery {
     BEHIND
   }
 
+  /** What the books say of each child. */
+  public interface Children {
+    boolean hasOpenRecords(LedgerName child);
+
+    boolean holdsAnything(LedgerName child);
+  }
+
   private final Context context;
   private final Links links;
+  private final Children children;
   private final Runnable onConfirmed;
   private final Map<LedgerName, Command.Compared> compared = new TreeMap<>();
 
   /** Each parent that is yet to confirm its link after a restart, and what had been sent to it. */
   private final Map<LedgerName, Long> unheard = new TreeMap<>();
 
+  /** The children that an operator has said a restored ledger need not wait for. */
+  private final Set<LedgerName> excused = new TreeSet<>();
+
   private Stage stage = Stage.SERVING;
 
-  public Recovery(Context context, Links links, Runnable onConfirmed) {
+  public Recovery(Context context, Links links, Children children, Runnable onConfirmed) {
+    this.children = children;
     this.context = context;
     this.links = links;
     this.onConfirmed = onConfirmed;
@@ -58,6 +74,43 @@ public final class Recovery {
    */
   public Command.@Nullable Compared comparison(LedgerName neighbour) {
     return compared.get(neighbour);
+  }
+
+  /** Whether a restored ledger still needs this neighbour's answer. */
+  public boolean awaits(LedgerName neighbour) {
+    return !compared.containsKey(neighbour) && !isExcused(neighbour);
+  }
+
+  /**
+   * Whether a restored ledger goes on whatever this child says, or if it never answers. If it turns
+   * out to be ahead, only its own link is shut.
+   */
+  public boolean isExcused(LedgerName neighbour) {
+    return excused.contains(neighbour)
+        || (stage == Stage.CONFIRMING
+            && isWitnessedAbove()
+            && context.closures().isSuspended(neighbour)
+            && !children.hasOpenRecords(neighbour)
+            && !children.holdsAnything(neighbour));
+  }
+
+  /** A custodian or a bank decides nothing, so its parent has seen every change to an omnibus. */
+  private boolean isWitnessedAbove() {
+    Role role = context.config().role();
+    return !role.isRoot() && role != Role.INSTITUTION;
+  }
+
+  /** Why an operator cannot excuse this neighbour, or null. */
+  public @Nullable Refusal whyNotExcusable(LedgerName child) {
+    if (links.find(child) == null || context.config().trusts(child)) {
+      return Refusal.NOT_A_CHILD;
+    } else if (stage != Stage.CONFIRMING) {
+      return Refusal.NOT_WAITING;
+    }
+    // An open record would bring it new messages, and those could hide a gap.
+    return children.hasOpenRecords(child) || (children.holdsAnything(child) && !isWitnessedAbove())
+        ? Refusal.CHILD_NEEDED
+        : null;
   }
 
   /**
@@ -113,14 +166,26 @@ public final class Recovery {
 
   public void apply(Command.Recovering command) {
     switch (command) {
-      case Command.Restored _ ->
-          stage = stage == Stage.BEHIND || hasGap() ? Stage.BEHIND : Stage.CONFIRMING;
+      case Command.Restored _ -> {
+        if (stage != Stage.BEHIND) {
+          stage = Stage.CONFIRMING;
+          if (hasGap()) {
+            stage = Stage.BEHIND;
+          }
+        }
+      }
       case Command.Unheard(LedgerName neighbour) -> {
         if (isServing() && context.config().trusts(neighbour)) {
           unheard.putIfAbsent(neighbour, links.get(neighbour).sent());
         }
       }
       case Command.Compared comparison -> note(comparison);
+      case Command.Excused(LedgerName child) -> {
+        if (whyNotExcusable(child) == null && excused.add(child)) {
+          context.closures().set(child, true);
+          serveIfConfirmed();
+        }
+      }
     }
     context.setAwaitingParent(awaitsParent());
   }
@@ -132,21 +197,28 @@ public final class Recovery {
       return;
     }
     compared.merge(neighbour, comparison, Command.Compared::widest);
-    if (comparison.isGap()) {
-      // A child's word alone must not stop a ledger, or any institution could stop a root.
-      if (!isServing() || context.config().trusts(neighbour)) {
-        stage = Stage.BEHIND;
-      }
-    } else if (stage == Stage.CONFIRMING && compared.size() == links.all().size()) {
+    // A child's word alone must not stop a ledger, or any institution could stop a root.
+    if (comparison.isGap()
+        && (isServing() ? context.config().trusts(neighbour) : !isExcused(neighbour))) {
+      stage = Stage.BEHIND;
+    }
+    serveIfConfirmed();
+  }
+
+  private void serveIfConfirmed() {
+    if (stage == Stage.CONFIRMING
+        && links.all().stream().map(Link::neighbour).noneMatch(this::awaits)) {
       stage = Stage.SERVING;
-      compared.clear();
+      compared.values().removeIf(comparison -> !comparison.isGap());
+      excused.clear();
       context.raise(Alarm.RESTORED);
       onConfirmed.run();
     }
   }
 
   private boolean hasGap() {
-    return compared.values().stream().anyMatch(Command.Compared::isGap);
+    return compared.values().stream()
+        .anyMatch(link -> link.isGap() && !isExcused(link.neighbour()));
   }
 
   void endDispute(LedgerName child) {
@@ -157,6 +229,7 @@ public final class Recovery {
     out.writeEnum(stage).writeList(compared.values(), Command.Compared::write);
     out.writeList(
         unheard.entrySet(), (entry, to) -> entry.getKey().write(to.writeLong(entry.getValue())));
+    out.writeList(excused, LedgerName::write);
   }
 
   public void restore(ByteReader in) {
@@ -165,6 +238,9 @@ public final class Recovery {
     for (int left = in.readCount(); left > 0; left--) {
       long sent = in.readLong();
       unheard.put(LedgerName.read(in), sent);
+    }
+    if (!in.isVersionOne()) {
+      excused.addAll(in.readList(LedgerName::read));
     }
     context.setAwaitingParent(awaitsParent());
   }

@@ -24,6 +24,7 @@ import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -316,7 +317,8 @@ final class Party implements Holder.Owner {
             hold.isHeld(),
             hold.revision(),
             priority,
-            priorityRevision);
+            priorityRevision,
+            legToCome());
     return new Instruction(
         brief.reference(),
         brief.order(),
@@ -328,6 +330,12 @@ final class Party implements Holder.Owner {
         0,
         timeline,
         standing);
+  }
+
+  /** Each leg comes down its own tree, so one may be booked long before the other. */
+  private @Nullable Tree legToCome() {
+    Stake open = paid == received ? null : paid ? brief.gets() : brief.gives();
+    return open == null ? null : open.asset().tree();
   }
 
   Status status() {

@@ -76,7 +76,7 @@ public final class Reception {
       case Command.Admit admit -> roster.admit(admit.child());
       case Control control -> control(control, sender);
       case Access.Issue issue -> credentials.issue(issue.grant());
-      case Access.Revoke revoke -> credentials.revoke(revoke.name());
+      case Access.Revoke revoke -> credentials.revoke(revoke);
       case Access.Signed signed -> {
         Result.Refused refused = warden.check(signed);
         yield refused != null
@@ -246,6 +246,7 @@ public final class Reception {
       party.setHold(party.hold().heldBy(Subtree.WHOLE));
       context.runErrands();
     }
-    credentials.all().forEach(issued -> credentials.revoke(issued.grant().name()));
+    credentials.revokeAllAfterRestore();
+    archive.resumeFromBackup();
   }
 }

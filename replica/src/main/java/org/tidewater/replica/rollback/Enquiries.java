@@ -69,7 +69,7 @@ final class Enquiries {
       case CONFIRMING ->
           ledger.links().all().stream()
               .map(Link::neighbour)
-              .allMatch(other -> other.equals(asker) || recovery.comparison(other) != null);
+              .allMatch(other -> other.equals(asker) || !recovery.awaits(other));
       case FROM_BACKUP, BEHIND -> false;
     };
   }

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
@@ -94,6 +96,7 @@ public final class RollbackGuard {
   private final List<Watch> trusted = new ArrayList<>();
   private final Map<LedgerName, Command.Compared> findings = new LinkedHashMap<>();
   private final List<Command.Unheard> silences = new ArrayList<>();
+  private final Set<Command.Excused> excuses = new LinkedHashSet<>();
   private final boolean mayBeOld;
   private final long waitUntilMillis;
   private long dueMillis;
@@ -197,6 +200,11 @@ public final class RollbackGuard {
     }
   }
 
+  /** An operator's word that a restored ledger need not wait for this child. */
+  public void excuse(LedgerName child) {
+    excuses.add(new Command.Excused(child));
+  }
+
   /** Asks and answers what is due, and returns when more will be. */
   public long step(long nowMillis) {
     enquiries.step();
@@ -244,7 +252,8 @@ public final class RollbackGuard {
   public boolean needsEntry() {
     return recovery.stage() == Recovery.Stage.FROM_BACKUP
         || !findings.isEmpty()
-        || !silences.isEmpty();
+        || !silences.isEmpty()
+        || !excuses.isEmpty();
   }
 
   public void contribute(EntryBody body) {
@@ -255,5 +264,7 @@ public final class RollbackGuard {
     silences.clear();
     findings.values().forEach(body::add);
     findings.clear();
+    excuses.forEach(body::add);
+    excuses.clear();
   }
 }

@@ -92,11 +92,12 @@ public final class Refusals {
       case FORBIDDEN, OUTSIDE_SUBTREE, HELD_FROM_ABOVE -> ErrorCode.FORBIDDEN;
       case REVISION_CONFLICT -> ErrorCode.REVISION_CONFLICT;
       case UNKNOWN_CREDENTIAL -> ErrorCode.UNKNOWN_CREDENTIAL;
-      case CREDENTIAL_CONFLICT, CLIENT_CONFLICT -> ErrorCode.CREDENTIAL_CONFLICT;
+      case CREDENTIAL_CONFLICT, CLIENT_CONFLICT, TOKEN_USED -> ErrorCode.CREDENTIAL_CONFLICT;
       case TOO_MANY_CREDENTIALS -> ErrorCode.TOO_MANY_CREDENTIALS;
       case OVERLOADED -> ErrorCode.OVERLOADED;
       case FROZEN, WITHHELD -> ErrorCode.FROZEN;
       case DRAINING -> ErrorCode.DRAINING;
+      case NOT_WAITING, CHILD_NEEDED -> ErrorCode.INVALID_VALUE;
       case NOT_A_CHILD -> ErrorCode.NOT_A_CHILD;
       // The server draws the secret, so a bad one is no fault of the client's.
       case BAD_SECRET -> ErrorCode.INTERNAL_ERROR;

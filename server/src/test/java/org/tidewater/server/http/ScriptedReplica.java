@@ -173,6 +173,12 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
+  public boolean excuse(LedgerName child) {
+    var _ = locked(books -> books.apply(0, new Command.Excused(child)));
+    return true;
+  }
+
+  @Override
   public boolean handOver(int successor) {
     leader = successor;
     return true;

@@ -86,7 +86,7 @@ final class Keyholder {
     Result whileValid =
         inside ? Result.DONE : new Result.Refused(Refusal.OUTSIDE_SUBTREE, Field.ACCOUNT);
     send(
-        new Access.Signed(grant.name(), open),
+        new Access.Signed(grant, open),
         result ->
             demand(
                 result.equals(new Result.Refused(Refusal.REVOKED, Field.NONE))

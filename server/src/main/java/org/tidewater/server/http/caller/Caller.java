@@ -47,7 +47,7 @@ public record Caller(
   public List<? extends Command.Request> signed(List<? extends Command.Request> requests) {
     return issued == null
         ? requests
-        : requests.stream().map(request -> new Access.Signed(issued.name(), request)).toList();
+        : requests.stream().map(request -> new Access.Signed(issued, request)).toList();
   }
 
   /** The query against this credential's quota: empty if it has had its share of the loop. */
