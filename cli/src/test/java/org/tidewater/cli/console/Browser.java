@@ -85,8 +85,51 @@ final class Browser implements AutoCloseable {
 
   /** Clicks the button in this part that has this text or label. */
   void click(String part, String name) {
-    By button = By.xpath(".//button[. = '%1$s' or @aria-label = '%1$s']".formatted(name));
-    eventually(() -> find(part).findElement(button).click());
+    eventually(() -> button(part, name).click());
+  }
+
+  WebElement button(String part, String name) {
+    return find(part)
+        .findElement(By.xpath(".//button[. = '%1$s' or @aria-label = '%1$s']".formatted(name)));
+  }
+
+  /** Clicks twice on one spot, and has the page answer the first click before the second. */
+  void doubleClick(String part, String name, Runnable between) {
+    List<?>[] spot = new List<?>[1];
+    String middle =
+        """
+        arguments[0].scrollIntoView({block: 'center'});
+        const box = arguments[0].getBoundingClientRect();
+        return [box.x + box.width / 2, box.y + box.height / 2];
+        """;
+    eventually(() -> spot[0] = (List<?>) driver.executeScript(middle, button(part, name)));
+    clickAt(spot[0], 1);
+    between.run();
+    clickAt(spot[0], 2);
+  }
+
+  private void clickAt(List<?> at, int count) {
+    for (String type : List.of("mousePressed", "mouseReleased")) {
+      driver.executeCdpCommand(
+          "Input.dispatchMouseEvent",
+          Map.of(
+              "type", type, "x", at.get(0), "y", at.get(1), "button", "left", "clickCount", count));
+    }
+  }
+
+  /** From now on, counts the page's calls whose address matches. */
+  void countCalls(String pattern) {
+    driver.executeScript(
+        """
+        const [pattern, real] = [new RegExp(arguments[0]), window.fetch];
+        window.calls = 0;
+        window.fetch = (url, options) => (window.calls += pattern.test(url), real(url, options));
+        """,
+        pattern);
+  }
+
+  Object calls() {
+    return driver.executeScript("return window.calls");
   }
 
   /** Replaces what is in a form's fields, given as name, value, name, value. */

@@ -10,6 +10,7 @@ import static org.tidewater.cli.live.LiveNetwork.SHARES;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -112,6 +113,7 @@ class ConsoleTest {
     browser.press(Keys.TAB, Keys.ENTER);
     browser.sees("#exceptions", "1 short · 1 held");
     browser.sees("#detail", "Held", "Release");
+    awaitHoldButton();
     browser.press(Keys.ENTER);
     browser.sees("#detail", "Pending", "Hold");
     browser.press(Keys.TAB, "7");
@@ -129,7 +131,7 @@ class ConsoleTest {
     browser.eventually(() -> assertThat(browser.count("#instructions tbody tr")).isOne());
     browser.click("#instructions", "z-too-large");
     cancel();
-    browser.sees("#instructions", "Nothing is open.");
+    browser.sees("#instructions", "Nothing is short.");
     browser.sees("#finished", "Cancelled", "z-too-large");
   }
 
@@ -283,6 +285,245 @@ class ConsoleTest {
     browser.sees("#accounts", "Fresh");
   }
 
+  @Test
+  void theTreeAddsUpThoughValueMovesAfterEveryRead() {
+    fund(ALDER, "sums/a/x");
+    fund(ALDER, "sums/b/y");
+    String token = token(ALDER, CredentialRole.TRADER, "sums");
+    signIn(ALDER, token);
+    // No two reads of balances see the same books.
+    browser.driver.executeScript(
+        """
+        const [token, asset, real] = [...arguments, window.fetch];
+        window.fetch = async (url, options) => {
+          const response = await real(url, options);
+          if (url.includes('/balances')) {
+            const move = {reference: crypto.randomUUID(), from: 'sums/a/x', to: 'sums/b/y', asset, amount: '1'};
+            await real('/v1/ledgers/alder/moves', {method: 'POST', headers: {Authorization: `Bearer ${token}`}, body: JSON.stringify(move)});
+          }
+          return response;
+        };
+        """,
+        token,
+        SHARES.code());
+    browser.fill("#narrow", "asset", SHARES.code() + Keys.ENTER);
+    browser.click("#accounts", "Accounts under sums/a");
+    browser.sees("#accounts tbody", "x");
+    browser.click("#accounts", "Accounts under sums/b");
+    browser.sees("#accounts tbody", "x", "y");
+
+    List<?> shown =
+        (List<?>)
+            browser.driver.executeScript(
+                "return [...document.querySelectorAll('#accounts .balance')].map(cell => +cell.textContent.replace(',', ''))");
+    long a = (Long) shown.get(1);
+    assertThat(a).isLessThan(1_000);
+    assertThat(shown).isEqualTo(List.of(2_000L, a, a, 2_000 - a, 2_000 - a));
+  }
+
+  @Test
+  void openingMoreGroupsThanOneReadHoldsClosesTheOldest() {
+    String wide = "wide/" + "w".repeat(60) + "%02d";
+    live.client(ALDER)
+        .open(IntStream.range(0, 60).mapToObj((wide + "/leaf%1$02d")::formatted).toList())
+        .join();
+    signIn(ALDER, token(ALDER, CredentialRole.READER, "wide"));
+    browser.sees("#accounts", "w59");
+    browser.driver.executeScript(
+        "document.querySelectorAll('button.twisty').forEach(each => each.click())");
+    browser.sees("#accounts", "Fresh", "leaf20", "leaf59");
+    assertThat(browser.text("#accounts")).doesNotContain("leaf00");
+  }
+
+  @Test
+  void aPausedOrDeadReplicasFiguresAreNotCalledFresh() throws IOException, InterruptedException {
+    fund(BIRCH, "stale/main");
+    signIn(BIRCH, token(BIRCH, CredentialRole.READER, "stale"));
+    browser.click("#accounts", "main");
+    NodeProcess replica = live.network().processesOf(BIRCH).getFirst();
+    browser.sees("#detail", "Fresh");
+    replica.pause();
+    try {
+      // Said only of a call that is still waiting, and not of one that has timed out.
+      browser.sees("#health", "This replica is not answering");
+      seesEveryPartOutOfDate();
+      browser.photograph("paused");
+    } finally {
+      replica.resume();
+    }
+    browser.sees("#accounts", "Fresh");
+    browser.sees("#detail", "Fresh");
+    browser.eventually(() -> assertThat(browser.text("body")).doesNotContain("Out of date"));
+
+    replica.kill();
+    try {
+      browser.sees("#health", "This replica did not answer");
+      seesEveryPartOutOfDate();
+      browser.photograph("dead");
+    } finally {
+      replica.start();
+      live.awaitWhole();
+    }
+    browser.sees("#accounts", "Fresh");
+  }
+
+  private static void seesEveryPartOutOfDate() {
+    for (String part : List.of("#instructions", "#accounts", "#detail", "#finished")) {
+      assertThat(browser.text(part)).contains("Out of date: as at").doesNotContain("Fresh");
+    }
+  }
+
+  @Test
+  void aCustodianSeesTradesPassAndWhichClientIsSuspendedOrSilent()
+      throws IOException, InterruptedException {
+    String token = Tokens.draw();
+    live.client(HARBOR)
+        .credentials()
+        .issue("watch", null, CredentialRole.READER, null, token)
+        .join();
+    signIn(HARBOR, token);
+    try (Trading trading = live.trade(ALDER, BIRCH)) {
+      browser.eventually(() ->
+          assertThat(browser.text("#rate"))
+              .containsPattern("(?s)Locks settled.*\n[1-9][\\d,]* in the last"));
+      browser.sees("#instructions", "None of this ledger’s own");
+      browser.sees("#wait", "Only a trade’s own parties can time it");
+      browser.photograph("custodian");
+      trading.finish();
+    }
+
+    live.succeed("suspend --ledger harbor --child alder");
+    try {
+      browser.sees("#health", "Suspended: alder.");
+      live.succeed("drain --ledger harbor");
+      browser.sees("#health", "draining");
+    } finally {
+      live.succeed("resume --ledger harbor");
+      live.succeed("resume --ledger harbor --child alder");
+    }
+    browser.eventually(() -> assertThat(browser.text("#health")).isEmpty());
+
+    List<NodeProcess> client = live.network().processesOf(ALDER);
+    try {
+      for (NodeProcess process : client) {
+        process.pause();
+      }
+      browser.sees("#health", "Out of this replica’s reach: alder.");
+      browser.photograph("client-silent");
+    } finally {
+      resume(client);
+      live.awaitWhole();
+    }
+    browser.eventually(() -> assertThat(browser.text("#health")).isEmpty());
+  }
+
+  @Test
+  void aDoubleClickOrPressActsOnce() {
+    fund(ALDER, "twice/group/main");
+    sell("once", "twice/group/main", 1);
+    signIn(ALDER, token(ALDER, CredentialRole.TRADER, "twice"));
+    browser.click("#instructions", "once");
+    browser.sees("#detail", "Hold");
+    browser.countCalls("/(hold|release)");
+    browser.doubleClick(
+        "#detail",
+        "Hold",
+        () -> {
+          browser.sees("#detail", "Held", "Release");
+          awaitHoldButton();
+        });
+    assertThat(browser.calls()).isEqualTo(1L);
+
+    // A second press, the moment that the button has turned into its opposite.
+    browser.driver.executeAsyncScript(
+        """
+        const [done] = arguments, button = () => document.querySelector('[data-key=hold]');
+        new MutationObserver((_, observer) => {
+          if (button().textContent !== 'Hold') return;
+          observer.disconnect();
+          button().click();
+          done();
+        }).observe(document.body, {subtree: true, childList: true});
+        button().click();
+        """);
+    assertThat(browser.calls()).isEqualTo(2L);
+
+    browser.doubleClick(
+        "#accounts", "Accounts under twice/group", () -> browser.sees("#accounts", "main"));
+    browser.click("#accounts", "main");
+    browser.sees("#detail", "Nothing is locked.");
+    browser.sees("#accounts", "main");
+  }
+
+  @Test
+  void findReachesWhateverTheDeskMaySeeWhoeverSentIt() throws IOException {
+    fund(ALDER, "search/main");
+    live.client(ALDER).instruct(sale("from  above", "search/main", 1)).join();
+    live.client(ALDER).instruct(sale("ended", "search/main", 1)).join();
+    live.client(ALDER).cancel("ended").join();
+    live.client(ALDER).instruct(sale("shared", "search/main", 2)).join();
+    sell("shared", "search/main", 3);
+    signIn(ALDER, token(ALDER, CredentialRole.TRADER, "search"));
+    browser.sees("#instructions", "from  above");
+
+    browser.fill("#find", "reference", "from  above" + Keys.ENTER);
+    browser.sees("#detail", "from  above", "Pending");
+    browser.fill("#find", "reference", " ended " + Keys.ENTER);
+    browser.sees("#detail", "ended", "Cancelled");
+    browser.fill("#find", "reference", "shared" + Keys.ENTER);
+    browser.sees("#detail", "2 clients have used this reference");
+    browser.photograph("find");
+    browser.click("#detail", "Sent by search");
+    browser.sees("#detail", "shared", "75.00");
+  }
+
+  @Test
+  void aFileThatChangedAfterItWasChosenIsAskedForAgain() throws IOException {
+    fund(ALDER, "mended/main");
+    signIn(ALDER, token(ALDER, CredentialRole.TRADER, "mended"));
+    browser.click("header", "Upload a file");
+    String rows =
+        "reference,side,isin,quantity,amount,currency,deadline,securities_account\nrow,sell,%s,%%s,2.00,USD,%s,mended/main\n"
+            .formatted(SHARES, Instant.now().plusSeconds(3_600));
+    Path file = folder.resolve("mended.csv");
+    for (String broken : List.of(rows.formatted("ten"), "")) {
+      Files.setLastModifiedTime(
+          Files.writeString(file, broken), FileTime.from(Instant.now().minusSeconds(60)));
+      browser.fill("#upload", "file", file.toString());
+      browser.click("#upload", "Check");
+      browser.sees("#upload .problem", "Nothing in the file");
+
+      Files.writeString(file, rows.formatted("10"));
+      browser.click("#upload", "Send");
+      browser.sees("#upload .problem", "changed", "nothing was sent. Choose it again.");
+    }
+    browser.photograph("mended");
+    browser.fill("#upload", "file", file.toString());
+    browser.click("#upload", "Send");
+    browser.sees("#upload", "1 accepted, and 0 refused");
+  }
+
+  @Test
+  void amountsAreTakenAsTheyArePrintedAndNoOtherCommaIsGuessedAt() {
+    fund(ALDER, "commas/a");
+    fund(ALDER, "commas/b");
+    signIn(ALDER, token(ALDER, CredentialRole.TRADER, "commas"));
+    startInstruction("Sell", "grouped", "commas/a=1,000 commas/b=200");
+    browser.fill("#instruct", "quantity", "1,200", "cash_account", "commas/a");
+    for (String amount : List.of("1010,50", "1.010,50", "0,100", "10,10.50")) {
+      browser.fill("#instruct", "amount", amount + Keys.ENTER);
+      browser.sees("#instruct .problem", "Amount: a comma may only part thousands");
+    }
+    browser.fill("#instruct", "currency", "KWD", "amount", "1,010" + Keys.ENTER);
+    browser.sees("#instruct .problem", "could be a fraction of KWD");
+    browser.fill("#instruct", "currency", "USD", "amount", "1,010.50 USD" + Keys.ENTER);
+    browser.sees("#detail", "grouped", "1,200", "1,010.50 USD", "commas/a", "1,000");
+  }
+
+  private static void awaitHoldButton() {
+    browser.eventually(() -> browser.find("[data-key=hold][aria-disabled=false]"));
+  }
+
   private static boolean pauseCatchesALock(List<NodeProcess> processes)
       throws IOException, InterruptedException {
     for (NodeProcess process : processes) {
@@ -383,12 +624,15 @@ class ConsoleTest {
     String group = account.substring(0, account.indexOf('/'));
     ORDER_SYSTEMS
         .computeIfAbsent(group, ConsoleTest::orderSystem)
-        .instruct(
-            InstructionRequest.deliver(reference, Instant.now().plusSeconds(3_600))
-                .leg(SHARES, shares, account)
-                .leg(CASH, 25_00 * shares, account)
-                .build())
+        .instruct(sale(reference, account, shares))
         .join();
+  }
+
+  private static InstructionRequest sale(String reference, String account, long shares) {
+    return InstructionRequest.deliver(reference, Instant.now().plusSeconds(3_600))
+        .leg(SHARES, shares, account)
+        .leg(CASH, 25_00 * shares, account)
+        .build();
   }
 
   private static LedgerClient orderSystem(String group) {

@@ -32,17 +32,15 @@ export class AccountView {
     ];
   }
 
-  load() {
-    const query = { account: this.#account, cursor: this.#pager.cursor, limit: PAGE_SIZE };
-    return freshIfPossible((consistency) => this.#session.ledger.get('locks', { ...query, consistency }));
-  }
+  load = freshIfPossible((consistency) =>
+    this.#session.ledger.get('locks', { account: this.#account, cursor: this.#pager.cursor, limit: PAGE_SIZE, consistency }));
 
   draw(page) {
     const { locks, next } = page;
     redraw(this.#freshness, freshness(page));
     const pages = this.#pager.controls('locks', next, this.#session.changed);
     redraw(this.#locks,
-      locks.length ? locks.map((lock) => this.#row(lock)) : emptyRow(3, 'Nothing is locked.'),
+      locks.length ? locks.map((lock) => this.#row(lock)) : emptyRow(3, this.#pager.cursor ? 'No more.' : 'Nothing is locked.'),
       pages && el('tr', {}, el('td', { colspan: 3 }, pages)));
   }
 

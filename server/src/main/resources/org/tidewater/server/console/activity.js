@@ -1,5 +1,6 @@
 // The live rate and wait, from the events of each client that this credential may see. However busy the
 // ledger is, one round reads a bounded number of events and looks up a bounded number of instructions.
+// A child's trades pass with no instruction or event, so a ledger that has children counts its locks.
 
 import { instructionPath } from './api.js';
 import { byId, el, emptyRow, redraw } from './dom.js';
@@ -21,6 +22,7 @@ export class Activity {
   #waits = [];
   #finished = [];
   #lastRoundAt;
+  #settledLocks;
 
   constructor(session) {
     this.#session = session;
@@ -30,6 +32,7 @@ export class Activity {
   async #load() {
     const me = await this.#session.ledger.get('whoami');
     this.#session.me = me;
+    const settledLocks = me.account ? 0 : (await this.#session.ledger.get('status')).work.settled_locks;
     const at = Date.now();
     const busy = me.clients.filter((client) => me.last_events[client] > (this.#cursors.get(client) ?? 0));
     const share = Math.ceil((this.#lastRoundAt ? EVENTS_PER_ROUND : LOOK_UPS_PER_ROUND) / busy.length);
@@ -37,7 +40,7 @@ export class Activity {
     const newest = news.flatMap(({ events }) => events).sort(newestFirst).slice(0, LOOK_UPS_PER_ROUND);
     const states = await Promise.all(newest.map(({ client, reference }) =>
       this.#session.ledger.get(instructionPath(reference), { client }).catch(ifForgotten([]))));
-    return { at, news, states: states.flat() };
+    return { at, news, settledLocks, states: states.flat() };
   }
 
   /** If more has happened than `most` events, the newest stand for the rest. */
@@ -49,37 +52,48 @@ export class Activity {
     return { client, last, settled, events: events.map((event) => ({ ...event, client })) };
   }
 
-  #draw({ at, news, states }) {
+  #draw({ at, news, settledLocks, states }) {
     for (const { client, last } of news) this.#cursors.set(client, last);
-    const waits = this.#lastRoundAt ? states.map(waitOf).filter((wait) => wait !== undefined) : [];
+    const waits = at - (this.#lastRoundAt ?? 0) < WAIT_WINDOW_MILLIS ? states.map(waitOf).filter((wait) => wait !== undefined) : [];
     this.#waits = [...this.#waits, ...waits.map((millis) => ({ at, millis }))].filter((wait) => at - wait.at < WAIT_WINDOW_MILLIS);
     if (this.#lastRoundAt) {
-      const round = { seconds: (at - this.#lastRoundAt) / 1_000, settled: sum(news, 'settled'), wait: median(waits) };
+      const locks = Math.max(0, settledLocks - this.#settledLocks);
+      const round = { seconds: (at - this.#lastRoundAt) / 1_000, settled: sum(news, 'settled'), locks, wait: median(waits) };
       this.#rounds = [...this.#rounds, round].slice(-POINTS);
     }
     this.#lastRoundAt = at;
+    this.#settledLocks = settledLocks;
     this.#finished = [...states, ...this.#finished].slice(0, LOOK_UPS_PER_ROUND);
     this.#drawFigures();
     // A busy ledger turns the whole list over each round, so it stands still while the keyboard is in it.
     if (byId('finished').contains(document.activeElement)) return;
     redraw(byId('finished').querySelector('tbody'),
-      this.#finished.length ? this.#finished.map((state) => this.#row(state)) : emptyRow(4, 'Nothing yet.'));
+      this.#finished.length ? this.#finished.map((state) => this.#row(state)) : emptyRow(4, this.#whyEmpty()));
+  }
+
+  #whyEmpty() {
+    const { me, hasChildren } = this.#session;
+    if (me.account) return `None from the clients of ${me.account}.`;
+    return hasChildren ? 'None of this ledger’s own.' : 'Nothing yet.';
   }
 
   #drawFigures() {
     const recent = this.#rounds.slice(-ROUNDS_AVERAGED);
-    const rate = sum(recent, 'settled') / sum(recent, 'seconds');
+    const { hasChildren } = this.#session;
+    const counted = hasChildren ? 'locks' : 'settled';
+    const rate = sum(recent, counted) / sum(recent, 'seconds');
     drawFigure('rate', {
-      label: 'Settled a second',
+      label: hasChildren ? 'Locks settled a second' : 'Settled a second',
       value: recent.length ? grouped(rate.toFixed(rate < 10 ? 1 : 0)) : '–',
-      note: recent.length > 0 && `${grouped(Math.round(sum(this.#rounds, 'settled')))} in the last ${duration(1_000 * sum(this.#rounds, 'seconds'))}`,
-      past: this.#rounds.map(({ settled, seconds }) => settled / seconds),
+      note: recent.length > 0 && `${grouped(Math.round(sum(this.#rounds, counted)))} in the last ${duration(1_000 * sum(this.#rounds, 'seconds'))}`,
+      past: this.#rounds.map((round) => round[counted] / round.seconds),
     });
     const waits = this.#waits.map(({ millis }) => millis);
+    const none = hasChildren ? 'Only a trade’s own parties can time it' : 'None sampled in the last minute';
     drawFigure('wait', {
       label: 'Median wait',
       value: waits.length ? duration(median(waits)) : '–',
-      note: waits.length ? `Longest ${duration(Math.max(...waits))}, of ${waits.length} sampled` : 'No trade in the last minute',
+      note: waits.length ? `Longest ${duration(Math.max(...waits))}, of ${waits.length} sampled` : none,
       past: this.#rounds.map(({ wait }) => wait).filter((wait) => wait !== undefined),
     });
   }

@@ -28,12 +28,12 @@ export class Ledger {
   }
 
   async get(path, query) {
-    return (await this.#call(path, query, {}, PATIENCE_MILLIS)).json();
+    return documentOf(await this.#call(path, query, {}, PATIENCE_MILLIS), {});
   }
 
   async post(path, query, document) {
     const request = { method: 'POST', body: document && JSON.stringify(document) };
-    return (await this.#call(path, query, request, PATIENCE_MILLIS)).json();
+    return documentOf(await this.#call(path, query, request, PATIENCE_MILLIS), request);
   }
 
   /** Fetches a file, or sends one if it is given. Returns the response. */
@@ -51,11 +51,18 @@ export class Ledger {
         signal: AbortSignal.timeout(patienceMillis),
       });
     } catch {
-      const advice = request.method ? 'It may have acted; sending the same again is safe.' : 'Any other replica serves the same console.';
-      throw new ApiError({ code: 'unreachable', message: `This replica did not answer. ${advice}` });
+      throw unanswered(request);
     }
     if (response.ok) return response;
-    const { error, problems } = await response.json();
+    const { error, problems } = await documentOf(response, request);
     throw new ApiError(error, problems);
   }
+}
+
+/** A replica can also fail in the middle of its reply, and a proxy answers for a dead one with a page of its own. */
+const documentOf = (response, request) => response.json().catch(() => Promise.reject(unanswered(request)));
+
+function unanswered({ method }) {
+  const advice = method ? 'It may have acted; sending the same again is safe.' : 'Any other replica serves the same console.';
+  return new ApiError({ code: 'unreachable', message: `This replica did not answer. ${advice}` });
 }

@@ -2,6 +2,7 @@
 
 import { AccountView } from './account-view.js';
 import { byId, el } from './dom.js';
+import { FindView } from './find-view.js';
 import { InstructionView } from './instruction-view.js';
 import { Panel } from './panel.js';
 
@@ -14,23 +15,24 @@ const NOTHING = {
 export class Detail {
   #session;
   #root = byId('detail');
+  #panel;
   #view;
   #opener;
 
   constructor(session) {
     this.#session = session;
+    this.#panel = new Panel(this.#root, session, () => this.#view.load(), (answer) => this.#view.draw(answer));
+    this.refresh = this.#panel.refresh;
     this.#place(NOTHING);
-    this.refresh = new Panel(this.#root, session, () => this.#view.load(), (answer) => this.#view.draw(answer)).refresh;
     this.#root.addEventListener('keydown', ({ key }) => key === 'Escape' && this.#returnFocus());
   }
 
   showInstruction(client, reference) {
-    this.#show(new InstructionView(this.#session, [client], reference));
+    this.#show(new InstructionView(this.#session, client, reference));
   }
 
-  find(reference) {
-    const { client, clients } = this.#session.me;
-    this.#show(new InstructionView(this.#session, [...new Set([client, ...clients])], reference));
+  find(typed) {
+    this.#show(new FindView(this.#session, typed, (client, reference) => this.#place(new InstructionView(this.#session, client, reference))));
   }
 
   showAccount(account) {
@@ -41,12 +43,13 @@ export class Detail {
     if (!this.#root.contains(document.activeElement)) this.#opener = document.activeElement;
     this.#place(view);
     this.#root.focus();
-    this.refresh();
   }
 
   #place(view) {
     this.#view = view;
     this.#root.querySelector('.body').replaceChildren(...view.parts);
+    this.#panel.clear();
+    this.refresh();
   }
 
   /** The button that opened this panel may have been redrawn since. */

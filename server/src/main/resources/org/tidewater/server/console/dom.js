@@ -61,6 +61,22 @@ export function onSubmit(form, action) {
   });
 }
 
+/**
+ * The first click of a pair changes the page, so the second would land on the opposite control, or on
+ * whatever has moved under it. A key that is held down presses a button again and again likewise.
+ */
+export function ignoreRepeats() {
+  const swallow = (event) => {
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  const isControl = ({ target }) => target.closest('button, select, label.check, [type=file]');
+  for (const type of ['mousedown', 'click']) {
+    document.addEventListener(type, (event) => event.detail > 1 && isControl(event) && swallow(event), { capture: true });
+  }
+  document.addEventListener('keydown', (event) => event.repeat && event.key === 'Enter' && swallow(event), { capture: true });
+}
+
 /** Saves a response once all of it has come, so that half a file is never taken for a whole one. */
 export async function download(name, response) {
   const blob = await response.blob().catch(() => Promise.reject(new Error('The download was cut short. Try again.')));

@@ -50,15 +50,17 @@ function request(typed) {
   const text = (name) => typed[name]?.trim() || undefined;
   const number = (name) => text(name) && Number(text(name));
   const action = ACTIONS[typed.action];
+  const isin = text('isin')?.toUpperCase();
+  const currency = text('currency')?.toUpperCase();
   return {
     reference: text('reference'),
     side: action.side,
-    isin: text('isin')?.toUpperCase(),
-    quantity: text('quantity'),
-    currency: text('currency')?.toUpperCase(),
-    amount: text('amount'),
-    ...accounts('securities', text('securities_account')),
-    ...accounts('cash', text('cash_account')),
+    isin,
+    quantity: plain('quantity', text('quantity'), isin),
+    currency,
+    amount: plain('amount', text('amount'), currency),
+    ...accounts('securities', text('securities_account'), isin),
+    ...accounts('cash', text('cash_account'), currency),
     settlement_date: text('settlement_date') ?? (text('deadline') || action.ticket ? undefined : day(Date.now())),
     deadline: text('deadline') && new Date(`${text('deadline')}Z`).toISOString(),
     priority: number('priority'),
@@ -69,11 +71,29 @@ function request(typed) {
 }
 
 /** One account, or a block written as `fund/a=60 fund/b=40`. */
-function accounts(leg, text) {
+function accounts(leg, text, asset) {
   if (!text?.includes('=')) return { [`${leg}_account`]: text };
   const shares = text.split(/\s+/).map((share) => share.split('='));
   if (shares.some((share) => share.length !== 2)) {
     throw new ApiError({ field: `${leg}_account`, message: 'write a block as ACCOUNT=AMOUNT, with spaces between the accounts' });
   }
-  return { [`${leg}_allocations`]: shares.map(([account, amount]) => ({ account, amount })) };
+  return { [`${leg}_allocations`]: shares.map(([account, amount]) => ({ account, amount: plain(`${leg}_account`, amount, asset) })) };
 }
+
+/** An amount as the page prints it, such as `1,010.50 USD`, as the API takes it. No other comma is guessed at. */
+function plain(field, typed, asset) {
+  const [, number, unit] = typed?.match(/^(\S+)\s+(\S+)$/) ?? [];
+  const text = unit && unit.toUpperCase() === asset ? number : typed;
+  if (!text?.includes(',')) return text;
+  if (!/^[1-9]\d{0,2}(,\d{3})+(\.\d+)?$/.test(text)) {
+    throw new ApiError({ field, message: 'a comma may only part thousands, as in 1,010.50' });
+  }
+  if (/^\d+,\d+$/.test(text) && decimalsOf(asset) >= 3) {
+    throw new ApiError({ field, message: `${text} could be a fraction of ${asset}; write its decimals too, after a point` });
+  }
+  return text.replaceAll(',', '');
+}
+
+const decimalsOf = (asset) => /^[A-Z]{3}$/.test(asset)
+  ? new Intl.NumberFormat('en', { style: 'currency', currency: asset }).resolvedOptions().maximumFractionDigits
+  : 0;

@@ -6,11 +6,13 @@ import { badge, grouped, leg, summary } from './format.js';
 import { timeline } from './timeline.js';
 
 const PRIORITIES = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9];
+/** Hold turns into Release where it stands, so it rests for longer than a double press takes. */
+const REST_MILLIS = 700;
 
 export class InstructionView {
   #session;
   #reference;
-  #clients;
+  #client;
   #heading = el('div', {});
   #terms = el('div', {});
   #actions = el('div', { class: 'actions' });
@@ -18,38 +20,36 @@ export class InstructionView {
   #problem = el('p', { class: 'problem', role: 'alert', hidden: true });
   #timeline = el('div', {});
   #message = el('div', { class: 'actions' });
+  #state;
+  #holdRests = false;
   #priorityRevision = 0;
   #prioritising = Promise.resolve();
   /** Drawn apart, so that a ticking clock does not close a menu or drop a selection. */
   parts = [this.#heading, this.#terms, this.#actions, this.#problem, this.#ticket, this.#timeline, this.#message];
 
-  /** A reference is unique only to its client, so the first of `clients` that has it is shown. */
-  constructor(session, clients, reference) {
+  constructor(session, client, reference) {
     this.#session = session;
-    this.#clients = clients;
+    this.#client = client;
     this.#reference = reference;
   }
 
-  async load() {
-    for (const client of this.#clients) {
-      try {
-        const state = await this.#session.ledger.get(instructionPath(this.#reference), { client });
-        this.#clients = [client];
-        return state;
-      } catch (error) {
-        if (error.code !== 'unknown_reference' || client === this.#clients.at(-1)) throw error;
-      }
-    }
+  load() {
+    return this.#session.ledger.get(instructionPath(this.#reference), { client: this.#client });
   }
 
   draw(state) {
+    this.#state = state;
     this.#notePriority(state);
     redraw(this.#heading, el('div', { class: 'title' }, el('h2', {}, quoted(state.reference)), badge(state.status)), waiting(state));
     redraw(this.#terms, terms(state));
-    redraw(this.#actions, this.#session.mayTrade && !state.finished_at && this.#buttons(state));
+    this.#drawActions();
     redraw(this.#ticket, state.ticket && !state.finished_at && this.#ticketToCopy(state.ticket));
     redraw(this.#timeline, timeline(state));
     redraw(this.#message, state.instruction?.isin && this.#messageLink(state));
+  }
+
+  #drawActions() {
+    redraw(this.#actions, this.#session.mayTrade && !this.#state.finished_at && this.#buttons(this.#state));
   }
 
   #messageLink({ status, client, reference }) {
@@ -62,13 +62,25 @@ export class InstructionView {
 
   #buttons({ held, hold_revision: revision, priority, cancel_requested: cancelling }) {
     const cancel = () => confirm(`Cancel ${this.#reference}? This cannot be undone.`) && this.#act('cancel');
+    const hold = () => this.#hold(held ? 'release' : 'hold', revision);
     const change = ({ target }) => this.#prioritise(Number(target.value));
     return [
-      el('button', { 'data-key': 'hold', 'data-revision': revision, click: () => this.#act(held ? 'release' : 'hold', { hold_revision: revision }) }, held ? 'Release' : 'Hold'),
+      el('button', { 'data-key': 'hold', 'data-revision': revision, 'aria-disabled': String(this.#holdRests), click: hold }, held ? 'Release' : 'Hold'),
       el('label', {}, 'Priority', el('select', { 'data-key': 'priority', change },
         PRIORITIES.map((level) => el('option', { selected: level === (priority ?? 0) }, String(level))))),
       el('button', { class: 'danger', 'data-key': 'cancel', disabled: cancelling, click: cancel }, cancelling ? 'Cancel requested' : 'Cancel'),
     ];
+  }
+
+  async #hold(action, revision) {
+    if (this.#holdRests) return;
+    this.#holdRests = true;
+    this.#drawActions();
+    await this.#act(action, { hold_revision: revision });
+    setTimeout(() => {
+      this.#holdRests = false;
+      this.#drawActions();
+    }, REST_MILLIS);
   }
 
   /** Arrow keys change it several times in a row, so each waits for the revision that the last one made. */
@@ -82,7 +94,7 @@ export class InstructionView {
 
   async #act(action, revision, document) {
     try {
-      this.#notePriority(await this.#session.ledger.post(`${instructionPath(this.#reference)}/${action}`, { client: this.#clients[0], ...revision }, document));
+      this.#notePriority(await this.#session.ledger.post(`${instructionPath(this.#reference)}/${action}`, { client: this.#client, ...revision }, document));
       say(this.#problem, null);
     } catch (error) {
       say(this.#problem, error.message);

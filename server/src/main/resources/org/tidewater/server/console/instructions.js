@@ -51,8 +51,15 @@ export class Instructions {
       statuses.map((status) => this.#filter(status, `${capitalised(status)} ${grouped(counts[status] ?? 0)}`)));
     const pages = this.#pager.controls('instructions', next, this.refresh);
     redraw(byId('instructions').querySelector('tbody'),
-      instructions.length ? instructions.map((state) => this.#row(state)) : emptyRow(8, 'Nothing is open.'),
+      instructions.length ? instructions.map((state) => this.#row(state)) : emptyRow(8, this.#whyEmpty()),
       pages && el('tr', {}, el('td', { colspan: 8 }, pages)));
+  }
+
+  #whyEmpty() {
+    if (this.#pager.cursor) return 'No more.';
+    if (this.#status) return `Nothing is ${this.#status}${this.#account ? ` in ${this.#account}` : ''}.`;
+    if (this.#account) return `Nothing is open in ${this.#account}.`;
+    return this.#session.hasChildren ? 'None of this ledger’s own. Its clients’ trades show as locks on their accounts.' : 'Nothing is open.';
   }
 
   #drawCount(id, label, statuses, counts) {
@@ -60,7 +67,7 @@ export class Instructions {
     drawFigure(id, {
       label: this.#account ? `${label} in ${this.#account}` : label,
       value: grouped(present.reduce((sum, status) => sum + counts[status], 0)),
-      note: present.map((status) => `${grouped(counts[status])} ${status}`).join(' · ') || 'None',
+      note: present.map((status) => `${grouped(counts[status])} ${status}`).join(' · ') || (this.#session.hasChildren ? 'None of this ledger’s own' : 'None'),
       alarming: statuses === EXCEPTIONS && present.length > 0,
     });
   }
@@ -84,5 +91,12 @@ export class Instructions {
   }
 }
 
-export const instructionLink = (session, { client, reference }) =>
-  link(`${client} ${reference}`, () => session.showInstruction(client, reference), quoted(reference));
+export function instructionLink(session, { client, reference }) {
+  const button = link(`${client} ${reference}`, () => session.showInstruction(client, reference), quoted(reference));
+  button.dataset.client = client;
+  button.title = reference;
+  return button;
+}
+
+export const sendersOnScreen = (reference) =>
+  [...document.querySelectorAll('[data-client]')].filter(({ title }) => title === reference).map(({ dataset }) => dataset.client);

@@ -4,7 +4,7 @@ import { Accounts } from './accounts.js';
 import { Activity } from './activity.js';
 import { Ledger } from './api.js';
 import { Detail } from './detail.js';
-import { byId, onSubmit, say } from './dom.js';
+import { byId, ignoreRepeats, onSubmit, say } from './dom.js';
 import { watchHealth } from './health.js';
 import { offerInstructForm } from './instruct.js';
 import { Instructions } from './instructions.js';
@@ -15,6 +15,7 @@ const form = byId('sign-in');
 const problem = form.querySelector('.problem');
 const address = new URLSearchParams(location.search);
 
+ignoreRepeats();
 form.elements.ledger.value = address.get('ledger') ?? '';
 form.elements[address.has('ledger') ? 'token' : 'ledger'].focus();
 if (address.has('ended')) say(problem, 'The token is no longer valid. Sign in with another.');
@@ -48,6 +49,7 @@ function openDesk(ledger, me) {
     ledger,
     me,
     mayTrade: me.role === 'trader' || me.role === 'operator',
+    hasChildren: false,
     end: () => location.replace(`${home}&ended`),
     showInstruction: (client, reference) => detail.showInstruction(client, reference),
     showAccount: (account) => detail.showAccount(account),

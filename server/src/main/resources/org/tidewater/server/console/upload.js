@@ -1,5 +1,6 @@
 // The form that checks or sends a file of instructions.
 
+import { ApiError } from './api.js';
 import { byId, download, el, onSubmit, quoted, redraw } from './dom.js';
 import { grouped } from './format.js';
 
@@ -14,12 +15,25 @@ export function offerUploadForm(session) {
   onSubmit(form, async ({ file, ...conventions }, action) => {
     redraw(report, 'Working…');
     try {
+      await requireUnchanged(form.elements.file);
       redraw(report, await (action === 'send' ? send : check)(session, file, conventions));
     } catch (error) {
       redraw(report, errorTable(error.problems ?? []));
       throw error;
     }
   });
+}
+
+/** A browser will not read a file that has changed since it was chosen, and reports that as a failure of the network. */
+async function requireUnchanged(input) {
+  try {
+    const reader = input.files[0].stream().getReader();
+    await reader.read();
+    await reader.cancel();
+  } catch {
+    input.value = '';
+    throw new ApiError({ field: 'file', message: 'it has changed or moved since you chose it, so nothing was sent. Choose it again.' });
+  }
 }
 
 async function check(session, file, conventions) {
