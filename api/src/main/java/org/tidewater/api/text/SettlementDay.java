@@ -11,6 +11,7 @@ import java.time.ZoneOffset;
  */
 public final class SettlementDay {
   private static final LocalTime CUT_OFF = LocalTime.of(23, 59, 59);
+  private static final int DATE_LENGTH = "2030-01-31".length();
 
   private SettlementDay() {}
 
@@ -18,9 +19,14 @@ public final class SettlementDay {
     return day.atStartOfDay().toInstant(ZoneOffset.UTC);
   }
 
-  /** The cut-off of the day in which a moment falls. */
-  public static Instant cutOffAfter(Instant moment) {
-    return cutOff(of(moment));
+  /**
+   * The cut-off of the day that a settlement date names. East of Greenwich that day starts while
+   * the UTC day before is still open, and in the west its evening falls in the UTC day after.
+   */
+  public static Instant cutOffOf(String settlementDate) {
+    LocalDate opening = of(parse(settlementDate));
+    LocalDate written = LocalDate.parse(settlementDate.substring(0, DATE_LENGTH));
+    return cutOff(written.isAfter(opening) ? written : opening);
   }
 
   /** The deadline of an instruction that names this day and no deadline of its own. */

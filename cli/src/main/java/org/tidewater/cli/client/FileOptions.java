@@ -3,6 +3,7 @@ package org.tidewater.cli.client;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -22,7 +23,14 @@ import picocli.CommandLine.Option;
 /** How {@code instruct} is to read a file, and what it is to do with it. */
 final class FileOptions {
   static final Set<String> NAMES =
-      Set.of("--check", "--dry-run", "--out", "--decimal-mark", "--date-order", "--zone");
+      Set.of(
+          "--check",
+          "--dry-run",
+          "--out",
+          "--decimal-mark",
+          "--date-order",
+          "--zone",
+          "--ignore-columns");
 
   private static final int AFTER_ONE_INSTRUCTION = 70;
 
@@ -66,11 +74,19 @@ final class FileOptions {
       description = "Of FILE's times that state none, such as Europe/London (default: UTC).")
   private ZoneId zone = ZoneOffset.UTC;
 
+  @Option(
+      names = "--ignore-columns",
+      order = AFTER_ONE_INSTRUCTION,
+      split = ",",
+      paramLabel = "TITLE",
+      description = "Columns of FILE that have no bearing on settlement.")
+  private List<String> ignored = new ArrayList<>();
+
   List<Row> read(Path file, byte[] bytes) {
     return InstructionFile.read(
         file.toString(),
         bytes,
-        new Conventions(decimalMark, dateOrder, zone),
+        new Conventions(decimalMark, dateOrder, zone, ignored),
         new FileRules(),
         InstructionFile.MAX_ROWS);
   }
@@ -87,10 +103,13 @@ final class FileOptions {
     if (dateOrder != null) {
       parameters.put("date_order", Json.name(dateOrder));
     }
+    if (!ignored.isEmpty()) {
+      parameters.put("ignore_columns", String.join(",", ignored));
+    }
     return parameters;
   }
 
-  private Format format() {
+  Format format() {
     String name = out == null ? ".json" : out.toString().toLowerCase(Locale.ROOT);
     return name.endsWith(".json")
         ? Format.JSON

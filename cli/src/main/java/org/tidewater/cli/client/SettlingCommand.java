@@ -89,7 +89,7 @@ abstract class SettlingCommand extends InstructingCommand {
 
   private String deadline(LedgerClient client) {
     if (deadline == null && ticket == null && settlementDate != null) {
-      return SettlementDay.cutOffAfter(SettlementDay.parse(settlementDate)).toString();
+      return SettlementDay.cutOffOf(settlementDate).toString();
     }
     if (deadline == null) {
       return ticket == null

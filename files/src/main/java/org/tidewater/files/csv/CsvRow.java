@@ -10,14 +10,15 @@ import org.tidewater.files.Problems;
 
 /** One row of a {@link CsvTable}. A bad field ends the row with a {@link FileException}. */
 public final class CsvRow {
+  public static final String TOO_WIDE =
+      "has more fields than the header; quote any field that holds a separator";
+
   private final String source;
-  private final char separator;
   private final Map<String, Integer> positions;
   private final CsvRecord fields;
 
-  CsvRow(String source, char separator, Map<String, Integer> positions, CsvRecord fields) {
+  CsvRow(String source, Map<String, Integer> positions, CsvRecord fields) {
     this.source = source;
-    this.separator = separator;
     this.positions = positions;
     this.fields = fields;
   }
@@ -27,14 +28,13 @@ public final class CsvRow {
     return fields.getStartingLineNumber();
   }
 
-  /** The file's separator, which tells a decimal comma from a grouping one. */
-  public char separator() {
-    return separator;
-  }
-
   /** The field without surrounding space; empty if the row or the table leaves it out. */
   public String text(String column) {
-    int position = positions.getOrDefault(column, Integer.MAX_VALUE);
+    return text(fields, positions.getOrDefault(column, Integer.MAX_VALUE));
+  }
+
+  /** As {@link #text(String)}, by position. */
+  public static String text(CsvRecord fields, int position) {
     return position < fields.getFieldCount() ? trim(fields.getField(position)) : "";
   }
 
@@ -61,9 +61,11 @@ public final class CsvRow {
     return new FileException(source, List.of(new Problem(number(), column, message)));
   }
 
-  /** Text pasted from a web page often has no-break spaces around it. */
+  /** Text pasted from a web page often has no-break spaces around it. Those inside it stay. */
   private static String trim(String field) {
-    return field.replace('\u00a0', ' ').strip();
+    String spaced = field.replace('\u00a0', ' ');
+    int start = spaced.length() - spaced.stripLeading().length();
+    return field.substring(start, start + spaced.strip().length());
   }
 
   private static long parseWholeNumber(String text) {

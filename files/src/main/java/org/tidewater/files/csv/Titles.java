@@ -5,8 +5,8 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Compares what a file calls a column with the column's name. */
-final class Titles {
-  private static final Pattern WORD_GAP = Pattern.compile("[\\h_-]+");
+public final class Titles {
+  private static final Pattern FILLER = Pattern.compile("[\\h\\v\\p{Cf}_.,:/#*-]+");
   private static final Pattern NO_LETTER = Pattern.compile("^(on|is)[\\h_-]*|[^a-z0-9]");
 
   /** Up to this length, one other letter often makes another word, as in "ticker". */
@@ -14,23 +14,19 @@ final class Titles {
 
   private Titles() {}
 
-  /** So that "Cash Parent" and "cashParent" both name cash_parent. */
-  static boolean names(String title, String column) {
-    return letters(title).equals(letters(column));
+  /** What is compared, so that "Cash Parent" and "cashParent" both name cash_parent. */
+  public static String key(String title) {
+    return FILLER.matcher(title).replaceAll("").toLowerCase(Locale.ROOT);
   }
 
   /** Whether the title may be the column's name mistyped, cut short or with a word added. */
   static boolean resembles(String title, String column) {
     String typed = NO_LETTER.matcher(title.strip().toLowerCase(Locale.ROOT)).replaceAll("");
-    String name = letters(column);
+    String name = key(column);
     return isShortFor(typed, name)
         || (typed.length() == name.length() + 1 && isShortFor(name, typed))
         || (typed.length() == name.length() && isSlip(typed, name))
         || (column.contains("_") && typed.contains(name));
-  }
-
-  private static String letters(String name) {
-    return WORD_GAP.matcher(name.strip()).replaceAll("").toLowerCase(Locale.ROOT);
   }
 
   /** It has the first letter of the whole, and at least half of them all in their order. */

@@ -2,11 +2,9 @@ package org.tidewater.files.instruct;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -83,6 +81,7 @@ final class Draft {
     check(Column.SECURITIES_ACCOUNT, rules::checkAccount);
     check(Column.CASH_ACCOUNT, rules::checkAccount);
     check(Column.TICKET, Ticket::parse);
+    check(Column.SETTLEMENT_DATE, SettlementDay::parse);
     checkLeg(Column.ISIN, AssetCodes::isin, Column.QUANTITY);
     checkLeg(Column.CURRENCY, AssetCodes::currency, Column.AMOUNT);
     if (has(Column.ISIN) || has(Column.QUANTITY)) {
@@ -129,10 +128,7 @@ final class Draft {
       return;
     }
     require(code, amount);
-    set(
-        code,
-        values.getOrDefault(code, ""),
-        text -> assets.apply(text.toUpperCase(Locale.ROOT)).code());
+    set(code, values.getOrDefault(code, ""), text -> assets.apply(Words.code(text)).code());
     if (!faults.containsKey(code)) {
       Asset asset = Asset.of(requireNonNull(values.get(code)));
       check(
@@ -171,8 +167,7 @@ final class Draft {
     if (stated != null) {
       return stated;
     }
-    Instant opening = SettlementDay.parse(requireNonNull(get(Column.SETTLEMENT_DATE)));
-    return SettlementDay.cutOffAfter(opening).toString();
+    return SettlementDay.cutOffOf(requireNonNull(get(Column.SETTLEMENT_DATE))).toString();
   }
 
   private @Nullable Integer digit(Column column) {

@@ -84,6 +84,7 @@ public final class InstructionFile {
     } else if (WORKBOOK.matcher(start).lookingAt()) {
       throw problems.stop(0, "this is a workbook or an archive; save the sheet as \"CSV UTF-8\"");
     } else if (XML.matcher(start).lookingAt()) {
+      conventions.refuseForXml(problems);
       Sese023.read(bytes, problems, file::check);
     } else {
       new Sheet(conventions).read(bytes, problems, draft -> file.check(COLUMNS, () -> draft));

@@ -78,11 +78,12 @@ final class NumberSpelling {
   private DecimalMark settle(String text, int scale, char separator) {
     // Where the comma is the decimal mark, spreadsheets separate fields with something else. But
     // someone who types 2.500 there may mean thousands, and its spare zero would pass as a decimal.
+    // And 2,500 of a currency with three decimals is as likely to be two and a half.
     boolean unproved =
         seen.isEmpty()
-            && scale < GROUP_DIGITS
-            && DecimalMark.POINT.isIn(text)
-            && text.endsWith("0");
+            && (DecimalMark.POINT.isIn(text)
+                ? scale < GROUP_DIGITS && text.endsWith("0")
+                : scale >= GROUP_DIGITS);
     if (separator == ',' && !seen.contains(DecimalMark.COMMA) && !unproved) {
       return DecimalMark.POINT;
     }

@@ -19,6 +19,29 @@ import org.tidewater.api.text.SettlementDay;
  * @param number its first line in a CSV file, or its place among a file's messages, from 1
  */
 public record Row(long number, InstructionRequest instruction) {
+  /** The same terms under another reference. */
+  public Row under(String reference) {
+    return new Row(
+        number,
+        new InstructionRequest(
+            reference,
+            instruction.side(),
+            instruction.isin(),
+            instruction.quantity(),
+            instruction.amount(),
+            instruction.currency(),
+            instruction.deadline(),
+            instruction.securitiesAccount(),
+            instruction.cashAccount(),
+            instruction.securitiesAllocations(),
+            instruction.cashAllocations(),
+            instruction.priority(),
+            instruction.internal(),
+            instruction.ticket(),
+            instruction.settlementDate(),
+            instruction.hold()));
+  }
+
   /** The ten usual columns, and any other term that is set and that they do not show. */
   public Map<String, String> columns() {
     Map<String, String> columns = new LinkedHashMap<>();

@@ -1,27 +1,28 @@
 package org.tidewater.files.instruct;
 
+import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.files.FileException;
+import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
-import org.tidewater.files.csv.CsvRow;
-import org.tidewater.files.csv.CsvTable;
 
 /** Reads a CSV file twice: to learn how it spells numbers and dates, and then for its rows. */
 final class Sheet {
-  private static final CsvTable TABLE =
-      new CsvTable(
-          titles(EnumSet.range(Column.REFERENCE, Column.SECURITIES_ACCOUNT)),
-          titles(EnumSet.range(Column.CASH_ACCOUNT, Column.BLOCK)));
+  /** What a spreadsheet leaves of a long number, of a failed formula, or of text that it guards. */
+  private static final Pattern MANGLED =
+      Pattern.compile(
+          "\\d([.,]\\d+)?E\\+\\d+|#(N/A|REF!|VALUE!|NAME\\?|DIV/0!|NUM!|NULL!|SPILL!|#+)|=?\".*\"");
 
+  private final List<String> ignored;
   private final NumberSpelling numbers;
   private final TimeSpelling times;
 
@@ -31,6 +32,7 @@ final class Sheet {
   private String lastPlainDeadline = "";
 
   Sheet(Conventions conventions) {
+    ignored = conventions.ignoredColumns();
     numbers = new NumberSpelling(conventions.decimalMark());
     times = new TimeSpelling(conventions.dateOrder(), conventions.zone());
   }
@@ -41,22 +43,36 @@ final class Sheet {
     } catch (FileException _) {
       // The second pass meets the same problems, and reports them with all the others.
     }
-    pass(bytes, problems, row -> action.accept(draft(row)));
+    pass(bytes, problems, (layout, row) -> action.accept(draft(layout, row)));
   }
 
-  private static void pass(byte[] bytes, Problems problems, Consumer<CsvRow> action) {
+  private void pass(byte[] bytes, Problems problems, BiConsumer<Layout, CsvRecord> action) {
+    Ending ending = new Ending();
     try {
-      TABLE.read(new ByteArrayInputStream(bytes), problems, action);
+      Layout.scanner(ignored)
+          .read(
+              new ByteArrayInputStream(bytes),
+              problems,
+              header -> {
+                Layout layout = new Layout(header, ignored, problems);
+                return row -> {
+                  ending.note(layout, row);
+                  if (layout.check(row)) {
+                    action.accept(layout, row);
+                  }
+                };
+              });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    ending.check(bytes, problems);
   }
 
-  private void observe(CsvRow row) {
-    numbers.observe(text(row, Column.QUANTITY));
-    numbers.observe(text(row, Column.AMOUNT));
-    observeTime(text(row, Column.DEADLINE));
-    observeTime(text(row, Column.SETTLEMENT_DATE));
+  private void observe(Layout layout, CsvRecord row) {
+    numbers.observe(layout.text(row, Column.QUANTITY));
+    numbers.observe(layout.text(row, Column.AMOUNT));
+    observeTime(layout.text(row, Column.DEADLINE));
+    observeTime(layout.text(row, Column.SETTLEMENT_DATE));
   }
 
   private void observeTime(String text) {
@@ -74,50 +90,76 @@ final class Sheet {
     return lastPlainDeadline;
   }
 
-  private Draft draft(CsvRow row) {
-    Draft draft = new Draft(row.number(), _ -> "");
+  private Draft draft(Layout layout, CsvRecord row) {
+    Draft draft = new Draft(row.getStartingLineNumber(), _ -> "");
     for (Column column : Column.values()) {
-      draft.set(column, text(row, column), spelling(row, column));
+      draft.set(column, layout.text(row, column), spelling(layout, row, column, draft));
     }
     return draft;
   }
 
-  private UnaryOperator<String> spelling(CsvRow row, Column column) {
+  private UnaryOperator<String> spelling(Layout layout, CsvRecord row, Column column, Draft draft) {
+    char separator = layout.header().separator();
     return switch (column) {
       case REFERENCE -> Sheet::intact;
       case SIDE -> word -> Words.side(word).name();
       case ISIN, CURRENCY, SECURITIES_ACCOUNT, CASH_ACCOUNT, TICKET -> UnaryOperator.identity();
-      case QUANTITY -> text -> numbers.plain(text, 0, row.separator());
-      case AMOUNT -> text -> numbers.plain(text, scale(row), row.separator());
+      case QUANTITY -> text -> numbers.plain(text, 0, separator);
+      case AMOUNT ->
+          text -> numbers.plain(text, scale(layout.text(row, Column.CURRENCY)), separator);
       case DEADLINE -> this::deadline;
-      case SETTLEMENT_DATE -> times::parseDayOrMoment;
+      case SETTLEMENT_DATE -> text -> times.parseDayOrMoment(text, draft.get(Column.DEADLINE));
       case PRIORITY, INTERNAL -> Words::digit;
       case HOLD, BLOCK -> Words::flag;
     };
   }
 
-  /** Only a reference may go beyond ASCII, so only there could a wrong encoding pass unseen. */
+  /**
+   * A reference may be any text, so only there could damage pass unseen, and open a trade twice.
+   */
   private static String intact(String reference) {
     if (reference.indexOf('\ufffd') >= 0) {
       throw new IllegalArgumentException("this is not UTF-8; save the file as \"CSV UTF-8\"");
     }
+    if (MANGLED.matcher(reference).matches()) {
+      throw new IllegalArgumentException(
+          "a spreadsheet or an export has changed this; write the reference itself, as text");
+    }
     return reference;
   }
 
-  private static int scale(CsvRow row) {
+  private static int scale(String currency) {
     try {
-      return AssetCodes.scale(
-          AssetCodes.currency(text(row, Column.CURRENCY).toUpperCase(Locale.ROOT)));
+      return AssetCodes.scale(AssetCodes.currency(currency.toUpperCase(Locale.ROOT)));
     } catch (IllegalArgumentException _) {
       return 0; // The currency gets an error of its own.
     }
   }
 
-  private static String text(CsvRow row, Column column) {
-    return row.text(column.title());
-  }
+  /** Tells a file that was cut off in its last row from one whose rows leave empty cells out. */
+  private static final class Ending {
+    private long shortRows;
+    private long rows;
+    private long lastIfShort;
 
-  private static List<String> titles(Set<Column> columns) {
-    return columns.stream().map(Column::title).toList();
+    void note(Layout layout, CsvRecord row) {
+      boolean isShort = layout.endsEarly(row);
+      rows++;
+      shortRows += isShort ? 1 : 0;
+      lastIfShort = isShort ? row.getStartingLineNumber() : 0;
+    }
+
+    void check(byte[] bytes, Problems problems) {
+      // UTF-16 may put a zero after the line break.
+      int last = bytes[bytes.length - (bytes.length > 1 && bytes[bytes.length - 1] == 0 ? 2 : 1)];
+      if (lastIfShort > 0 && shortRows == 1 && rows > 1 && last != '\n' && last != '\r') {
+        problems.add(
+            new Problem(
+                lastIfShort,
+                "",
+                "has fewer fields than the rows before it, so the file may have been cut off;"
+                    + " if it is whole, end it with a line break"));
+      }
+    }
   }
 }

@@ -6,18 +6,23 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.Month;
+import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.text.SettlementDay;
 
 /**
  * Reads a date and time in the usual spellings, going by the rest of the file for day and month.
@@ -32,6 +37,7 @@ final class TimeSpelling {
       Pattern.compile(
           "(?<date>.+?)(?:T|,?\\h+(?:AT\\h+)?)(?<hour>\\d{1,2}):(?<minute>\\d{2})(?::(?<second>\\d{2})(?:[.,](?<fraction>\\d{1,9}))?)?"
               + "\\h*(?<half>[AP]M)?\\h*(?<zone>Z|UTC|GMT|(?:UTC|GMT)?[+-]\\d{2}(?::?\\d{2})?)?");
+  private static final Pattern FULL_YEAR = Pattern.compile("\\d{4}");
   private static final Pattern YEAR_FIRST =
       Pattern.compile("(\\d{4})[-/.](\\d{1,2})[-/.](\\d{1,2})");
   private static final Pattern YEAR_LAST =
@@ -44,7 +50,9 @@ final class TimeSpelling {
 
   private final @Nullable DateOrder chosen;
   private final ZoneId zone;
-  private final Set<DateOrder> seen = EnumSet.noneOf(DateOrder.class);
+
+  /** By the mark between day and month: 01.02.2030 is not from whoever wrote 1/31/2030. */
+  private final Map<String, Set<DateOrder>> seen = new HashMap<>();
 
   /** {@code zone} is for times that state none. */
   TimeSpelling(@Nullable DateOrder chosen, ZoneId zone) {
@@ -56,24 +64,54 @@ final class TimeSpelling {
   void observe(String text) {
     Matcher moment = moment(text);
     Matcher date = YEAR_LAST.matcher(moment.matches() ? moment.group("date") : text);
-    if (date.matches() && Math.max(number(date.group(1)), number(date.group(3))) > MONTHS) {
-      seen.add(number(date.group(1)) > MONTHS ? DateOrder.DMY : DateOrder.MDY);
+    if (date.matches()
+        && !mayStartWithYear(date)
+        && Math.max(number(date.group(1)), number(date.group(3))) > MONTHS) {
+      seen.computeIfAbsent(date.group(2), _ -> EnumSet.noneOf(DateOrder.class))
+          .add(number(date.group(1)) > MONTHS ? DateOrder.DMY : DateOrder.MDY);
     }
   }
 
-  /** A date, or a date and time, as the API spells it. */
-  String parseDayOrMoment(String text) {
-    if (moment(text).matches()) {
-      return parse(text).toString();
+  /**
+   * A settlement date as the API spells it. A time keeps its offset, which says what day was meant.
+   *
+   * @param deadline the row's own, as the API spells it
+   */
+  String parseDayOrMoment(String text, @Nullable String deadline) {
+    Matcher moment = moment(text);
+    if (moment.matches()) {
+      OffsetDateTime stated = parseWithOffset(text);
+      checkYear(moment.group("date"), stated.getYear(), deadline);
+      return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(stated);
     }
     try {
-      return date(text.toUpperCase(Locale.ROOT), "expected a date such as 2030-01-31").toString();
+      String capitals = text.toUpperCase(Locale.ROOT);
+      LocalDate day = date(capitals, "expected a date such as 2030-01-31");
+      checkYear(capitals, day.getYear(), deadline);
+      return day.toString();
     } catch (DateTimeException e) {
       throw new IllegalArgumentException("there is no such date", e);
     }
   }
 
+  /**
+   * Spreadsheets put the year of 31-Mar-18 last. If its writer did not, it would settle at once.
+   */
+  private static void checkYear(String date, int year, @Nullable String deadline) {
+    if (deadline != null
+        && !FULL_YEAR.matcher(date).find()
+        && year < SettlementDay.of(Instant.parse(deadline)).getYear() - 1) {
+      throw new IllegalArgumentException(
+          "that would be in %s, long before the deadline; write all four digits of the year"
+              .formatted(year));
+    }
+  }
+
   Instant parse(String text) {
+    return parseWithOffset(text).toInstant();
+  }
+
+  private OffsetDateTime parseWithOffset(String text) {
     Matcher moment = moment(text);
     if (!moment.matches()) {
       throw new IllegalArgumentException(RULE);
@@ -87,7 +125,7 @@ final class TimeSpelling {
         throw new IllegalArgumentException(
             "the clocks change then in " + zone + ", so add an offset");
       }
-      return local.toInstant(offsets.getFirst());
+      return local.atOffset(offsets.getFirst());
     } catch (DateTimeException e) {
       throw new IllegalArgumentException("there is no such date or time", e);
     }
@@ -105,6 +143,10 @@ final class TimeSpelling {
     if (date.usePattern(YEAR_LAST).matches()) {
       int first = number(date.group(1));
       int second = number(date.group(3));
+      if (chosen == null && mayStartWithYear(date)) {
+        throw new IllegalArgumentException(
+            "the year could be first or last; write all four of its digits, or if it is last give --date-order (date_order in the API): dmy or mdy");
+      }
       boolean dayFirst = first == second || order(date.group(2)) == DateOrder.DMY;
       return LocalDate.of(
           year(date.group(4)), dayFirst ? second : first, dayFirst ? first : second);
@@ -116,14 +158,23 @@ final class TimeSpelling {
     throw new IllegalArgumentException(rule);
   }
 
+  /** As 31-03-18 may, in a match of {@link #YEAR_LAST}. */
+  private static boolean mayStartWithYear(Matcher date) {
+    return date.group(1).length() == 2
+        && date.group(4).length() == 2
+        && number(date.group(3)) <= MONTHS
+        && number(date.group(4)) <= Month.JANUARY.maxLength();
+  }
+
   private DateOrder order(String separator) {
     if (chosen != null) {
       return chosen;
     }
-    if (seen.size() == 1) {
-      return seen.iterator().next();
+    Set<DateOrder> shown = seen.getOrDefault(separator, Set.of());
+    if (shown.size() == 1) {
+      return shown.iterator().next();
     }
-    if (seen.isEmpty() && separator.equals(".")) {
+    if (shown.isEmpty() && separator.equals(".")) {
       return DateOrder.DMY; // No country writes the month first with dots.
     }
     throw new IllegalArgumentException(

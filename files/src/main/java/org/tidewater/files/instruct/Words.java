@@ -7,6 +7,7 @@ import org.tidewater.api.json.InstructionRequest.Side;
 /** The short words of a file or a command line. */
 public final class Words {
   private static final Pattern DIGIT = Pattern.compile("\\d([.,]0+)?");
+  private static final Pattern MINOR_UNIT = Pattern.compile("[A-Za-z][A-Z][a-z]");
 
   private Words() {}
 
@@ -19,6 +20,15 @@ public final class Words {
           throw new IllegalArgumentException(
               "expected deliver or receive (or sell, buy, DELI, RECE)");
     };
+  }
+
+  /** An asset's code in capitals. Case has a meaning in one place: GBp is pence, and ZAr cents. */
+  static String code(String text) {
+    if (MINOR_UNIT.matcher(text).matches()) {
+      throw new IllegalArgumentException(
+          "a small last letter means a minor unit, such as pence; give the amount in the currency itself, with its code in capitals");
+    }
+    return text.toUpperCase(Locale.ROOT);
   }
 
   static String flag(String word) {

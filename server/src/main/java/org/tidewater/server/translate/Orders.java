@@ -82,7 +82,7 @@ public final class Orders {
     Instant notBefore =
         Fields.optional("settlement_date", request.settlementDate(), SettlementDay::parse);
     Ticket ticket = Fields.optional("ticket", request.ticket(), Ticket::parse);
-    Deadline deadline = deadline(request.deadline(), ticket, notBefore);
+    Deadline deadline = deadline(request.deadline(), ticket, request.settlementDate());
     Scope scope =
         Objects.requireNonNullElse(
             Fields.optional("internal", request.internal(), Scope::internal), Scope.NETWORK);
@@ -97,14 +97,14 @@ public final class Orders {
 
   /** Left out, it is the ticket's, or else the settlement date's cut-off. */
   private static Deadline deadline(
-      @Nullable String stated, @Nullable Ticket ticket, @Nullable Instant notBefore) {
+      @Nullable String stated, @Nullable Ticket ticket, @Nullable String settlementDate) {
     if (stated == null && ticket != null) {
       return ticket.deadline();
     }
-    boolean byDate = stated == null && notBefore != null;
+    boolean byDate = stated == null && settlementDate != null;
     return Fields.required(
         "deadline",
-        byDate ? SettlementDay.cutOffAfter(requireNonNull(notBefore)).toString() : stated,
+        byDate ? SettlementDay.cutOffOf(requireNonNull(settlementDate)).toString() : stated,
         Times::parse);
   }
 

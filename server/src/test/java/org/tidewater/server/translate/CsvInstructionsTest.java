@@ -121,7 +121,7 @@ class CsvInstructionsTest {
   @Test
   void optionsSettleWhatTheFileLeavesOpen() {
     Conventions berlin =
-        new Conventions(DecimalMark.COMMA, DateOrder.DMY, ZoneId.of("Europe/Berlin"));
+        new Conventions(DecimalMark.COMMA, DateOrder.DMY, ZoneId.of("Europe/Berlin"), List.of());
 
     assertThat(read(file(";", "1.000", "10", "01/02/2030 17:00"), berlin).getFirst())
         .containsEntry("quantity", "1000")

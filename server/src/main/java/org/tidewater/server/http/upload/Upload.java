@@ -74,7 +74,10 @@ public final class Upload implements Body {
         new Conventions(
             request.choice("decimal_mark", DecimalMark.values()),
             request.choice("date_order", DateOrder.values()),
-            Objects.requireNonNullElse(request.parameter("zone", Upload::zone), ZoneOffset.UTC));
+            Objects.requireNonNullElse(request.parameter("zone", Upload::zone), ZoneOffset.UTC),
+            Objects.requireNonNullElse(
+                request.parameter("ignore_columns", titles -> List.of(titles.split(",", -1))),
+                List.of()));
     roomTaken =
         room.take(request.headers().getInt(HttpHeaderNames.CONTENT_LENGTH, room.maxBytes()));
     timer = hangUpLater();
@@ -151,7 +154,8 @@ public final class Upload implements Body {
             InstructionFile.read("file", file.take(), conventions, new FileRules(), room.maxRows()),
             caller.confine("account", null),
             errand);
-    Filing filing = new Filing(caller, errand, rows, commands);
+    Filing filing =
+        new Filing(caller, errand, SpacedReferences.resolve(rows, caller, errand), commands);
     Answers answers = new Answers(dryRun, dryRun ? filing.rehearse() : filing.carryOut());
     answers.write(format, out);
     return new DefaultHttpHeaders()

@@ -1,0 +1,58 @@
+package org.tidewater.server.http.upload;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.tidewater.files.instruct.Row;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.errand.Errand;
+
+/**
+ * Version 0.1.0 stored a CSV row's reference with plain spaces for its no-break ones. Such a row,
+ * sent again, must find that instruction and not open another.
+ */
+final class SpacedReferences {
+  private static final int LOOK_UPS_AT_A_TIME = 200;
+
+  private SpacedReferences() {}
+
+  static List<Row> resolve(List<Row> rows, Caller caller, Errand errand) {
+    if (rows.stream()
+        .map(SpacedReferences::reference)
+        .allMatch(text -> spaced(text).equals(text))) {
+      return rows;
+    }
+    Set<String> all = rows.stream().map(SpacedReferences::reference).collect(toSet());
+    List<String> doubtful = all.stream().filter(text -> !all.contains(spaced(text))).toList();
+    Set<String> stored = new HashSet<>();
+    for (int from = 0; from < doubtful.size(); from += LOOK_UPS_AT_A_TIME) {
+      List<String> some =
+          doubtful.subList(from, Math.min(doubtful.size(), from + LOOK_UPS_AT_A_TIME));
+      stored.addAll(
+          errand.read(ledger ->
+              some.stream()
+                  .filter(
+                      text -> !holds(ledger, caller, text) && holds(ledger, caller, spaced(text)))
+                  .toList()));
+    }
+    return rows.stream()
+        .map(row -> stored.contains(reference(row)) ? row.under(spaced(reference(row))) : row)
+        .toList();
+  }
+
+  private static boolean holds(Ledger ledger, Caller caller, String reference) {
+    return ledger.lookUp(caller.client(), new Reference(reference)) != null;
+  }
+
+  private static String reference(Row row) {
+    return row.instruction().reference();
+  }
+
+  private static String spaced(String reference) {
+    return reference.replace('\u00a0', ' ');
+  }
+}

@@ -1,0 +1,239 @@
+package org.tidewater.server.translate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.files.FileException;
+import org.tidewater.files.instruct.Conventions;
+import org.tidewater.files.instruct.DateOrder;
+import org.tidewater.files.instruct.InstructionFile;
+import org.tidewater.files.instruct.Row;
+
+/** No row, column or value of a CSV file is lost or changed without a word. */
+class CsvMeaningTest {
+  private static final String HEADER =
+      "reference,side,isin,currency,deadline,securities_account,quantity,amount";
+  private static final String TERMS = ",sell,US0378331005,USD,2031-03-20T17:00:00Z,a,";
+  private static final String A = "A" + TERMS + "100,2500.00";
+  private static final String B = "B" + TERMS + "100,2500.00";
+  private static final String C = "C" + TERMS + "100,2500.00";
+
+  @ParameterizedTest
+  @CsvSource({
+    "Value Date, 2031-03-19, settlement_date, 2031-03-19",
+    "ISD, 19.03.2031, settlement_date, 2031-03-19",
+    "Intended Settlement Date, 19-Mar-31, settlement_date, 2031-03-19",
+    "Hold Indicator, Y, hold, true",
+    "On Hold?, yes, hold, true",
+    "Cash Acct., b, cash_account, b"
+  })
+  void readsASynonym(String title, String cell, String key, String value) {
+    assertThat(only(HEADER + "," + title, A + "," + cell)).containsEntry(key, value);
+  }
+
+  @Test
+  void readsAHeaderOfSynonymsWithNoDeadline() {
+    assertThat(
+            only(
+                "Client Ref,Buy/Sell,ISIN Code,Ccy,Value Date,Safekeeping Account,Qty,Net Amount",
+                "A,sell,US0378331005,USD,2031-03-20,a,100,2500.00"))
+        .isEqualTo(only(HEADER, A.replace("17:00:00", "23:59:59")));
+    refused("lacks deadline, or settlement_date", HEADER.replace("deadline", "Trade Date"), A);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Status, Cancelled",
+    "Fees, 12.50",
+    "Time Zone, CET",
+    "hodl, Y",
+    "Amount (000s), 2.5",
+    "決済日, 2031-03-19",
+    "Net Amount, 2487.50",
+    "Account, b"
+  })
+  void refusesAnyOtherColumnWithContentUnlessToldToIgnoreIt(String title, String cell) {
+    String[] lines = {HEADER + "," + title, A + ",", B + "," + cell};
+    refused("row 3: the column '" + title + "' holds '" + cell + "'", lines);
+    refused("--ignore-columns '" + title + "'", lines);
+    assertThat(read(ignoring(title), lines)).isEqualTo(read(HEADER, A, B));
+    assertThat(only(HEADER + "," + title, A + ",")).isEqualTo(only(HEADER, A));
+  }
+
+  @Test
+  void aColumnWithNoTitleGoesByItsPlace() {
+    refused("the column 'column 9' holds 'HOLD'", HEADER + ",", A + ",HOLD");
+    assertThat(read(ignoring("column 9"), HEADER + ",", A + ",x")).isEqualTo(read(HEADER, A));
+    assertThat(read("," + HEADER, "0," + A)).isEqualTo(read(HEADER, A));
+  }
+
+  @Test
+  void twoColumnsWithOneMeaningMustAgree() {
+    assertThat(only(HEADER + ",ISD,Value Date", A + ",2031-03-19,2031-03-19"))
+        .containsEntry("settlement_date", "2031-03-19");
+    refused("also gives the hold", HEADER + ",On Hold,hold", A + ",Y,");
+    refused("also gives the settlement_date", HEADER + ",ISD,Value Date", A + ",,2031-03-19");
+    refused("repeats amount", HEADER + ",Amount", A + ",1");
+  }
+
+  @Test
+  void passesOverWhatOnlyDescribes() {
+    assertThat(
+            read(
+                "Client Ref," + HEADER + ",Notes,Trader,Trade Date,Price",
+                "X," + A + ",\"first, call\nthen, send\",Ann,2031-03-17,25"))
+        .isEqualTo(read(HEADER, A));
+  }
+
+  @Test
+  void aStrayQuoteHidesNoRow() {
+    String header = HEADER + ",notes";
+    refused("row 2: has a misplaced or unclosed quote", header, A + ",\"rush", B + ",", C + ",");
+    refused("row 2: has a quote that is not closed", header, A + ",\"rush", B + ",12\"", C + ",");
+    refused("row 2: has a misplaced", header, A + ",\"rush", B + ",\"ok\"", C + ",");
+    refused("row 4: has a misplaced", header + ",hold", A + ",\"a\nb\",", B + ",\"rush,Y");
+  }
+
+  @Test
+  void joinedFilesLoseNoRow() {
+    refused("row 3: is a second header", HEADER, A, HEADER + ",hold", B + ",Y");
+    refused("row 3: is a second header", HEADER, A, "\uFEFF" + HEADER, B);
+    refused("row 1: stands above the header", A, HEADER, B);
+    refused("row 2: stands above the header", HEADER.replace("side", "way"), A, HEADER, B);
+    refused("row 1: stands above the header", A.replace(',', ';'), HEADER, B);
+    refused("row 3", HEADER.replace(',', ';'), A.replace(',', ';'), HEADER + ",hold", B + ",Y");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "100,2,500.00,",
+        "100,2,500.00",
+        "100,2500,50,",
+        "100,2500,50",
+        "1,500,2500.00,",
+        "1,500,2500.00"
+      })
+  void anUnquotedSeparatorChangesNoNumber(String cells) {
+    refused("quote", HEADER + ",notes", "A" + TERMS + cells);
+    refused("quote", HEADER + ",notes,", "A" + TERMS + cells);
+  }
+
+  @Test
+  void aSeparatorAtTheEndPassesWhereItCanHaveShiftedNothing() {
+    String header =
+        "reference,side,isin,quantity,amount,currency,deadline,securities_account,notes";
+    assertThat(read(header, "A,sell,US0378331005,100,2500.00,USD,2031-03-20T17:00:00Z,a,rush,"))
+        .isEqualTo(read(HEADER, A));
+    refused("more fields", HEADER + ",priority", "A" + TERMS + "100,2500,5,");
+  }
+
+  @Test
+  void aFileThatIsCutOffIsRefused() {
+    String cut = String.join("\n", HEADER + ",hold", A + ",Y", "B" + TERMS + "100,25");
+    assertThatThrownBy(() -> parse(cut, Conventions.DEFAULT)).hasMessageContaining("cut off");
+    assertThat(parse(cut + "\n", Conventions.DEFAULT)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GBp", "ZAr", "USd", "EUr", "ILs", "GBX", "ZAc"})
+  void aMinorUnitIsNotItsCurrency(String code) {
+    refused("row 2, currency: '" + code + "'", HEADER, A.replace("USD", code));
+  }
+
+  @Test
+  void aCommaBeforeThreeDigitsMayBeDecimalInACurrencyThatHasThree() {
+    refused("--decimal-mark", HEADER, A.replace("USD", "KWD").replace("2500.00", "\"2,500\""));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"31-03-18", "31/03/18", "18.03.31", "31-03-18 09:00", "31-Mar-18"})
+  void aYearOfTwoDigitsIsNotGuessedAt(String date) {
+    refused("four", HEADER + ",settlement_date", A + "," + date);
+  }
+
+  @Test
+  void theOrderOfADateIsTakenFromTheUserOrFromDatesLikeIt() {
+    Conventions dayFirst = new Conventions(null, DateOrder.DMY, ZoneOffset.UTC, List.of());
+    assertThat(read(dayFirst, HEADER + ",ISD", A + ",18-03-31").getFirst())
+        .containsEntry("settlement_date", "2031-03-18");
+    assertThat(read(HEADER + ",ISD", A + ",01.03.2031", B + ",3/19/2031").getFirst())
+        .containsEntry("settlement_date", "2031-03-01");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2031-03-18T00:00:00+01:00, UTC, 2031-03-17T23:00:00Z, 2031-03-18T23:59:59Z",
+    "2031-03-18 00:00:00, Asia/Tokyo, 2031-03-17T15:00:00Z, 2031-03-18T23:59:59Z",
+    "2031-03-18T00:00:00-05:00, UTC, 2031-03-18T05:00:00Z, 2031-03-18T23:59:59Z",
+    "2031-03-18T21:00:00-05:00, UTC, 2031-03-19T02:00:00Z, 2031-03-19T23:59:59Z"
+  })
+  void theCutOffIsThatOfTheDayAsWritten(String cell, String zone, String opens, String deadline) {
+    Conventions local = new Conventions(null, null, ZoneId.of(zone), List.of());
+    String row = A.replace("2031-03-20T17:00:00Z", cell);
+    assertThat(read(local, HEADER.replace("deadline", "settlement_date"), row).getFirst())
+        .containsEntry("settlement_date", opens)
+        .containsEntry("deadline", deadline);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"T\u00a01", "売り-1", "Mu\u0308ller", "007", "a  b", "1E5"})
+  void aReferenceIsKeptAsItIs(String reference) {
+    assertThat(only(HEADER, "\u00a0" + reference + " " + TERMS + "1,1"))
+        .containsEntry("reference", reference);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.23457E+11", "#N/A", "#REF!", "=\"007\"", " \"A\""})
+  void aReferenceThatWasDamagedIsRefused(String reference) {
+    refused("row 2, reference", HEADER, reference + TERMS + "1,1");
+  }
+
+  @Test
+  void anOptionForCsvIsRefusedWithXml() {
+    Conventions tokyo = new Conventions(null, null, ZoneId.of("Asia/Tokyo"), List.of());
+    assertThatThrownBy(() -> parse("<Document/>", tokyo)).hasMessageContaining("--zone");
+    assertThatThrownBy(() -> parse("<Document/>", ignoring("x")))
+        .hasMessageContaining("--ignore-columns");
+  }
+
+  private static Conventions ignoring(String title) {
+    return new Conventions(null, null, ZoneOffset.UTC, List.of(title));
+  }
+
+  private static void refused(String reason, String... lines) {
+    assertThatThrownBy(() -> read(lines))
+        .isInstanceOf(FileException.class)
+        .hasMessageContaining(reason);
+  }
+
+  private static Map<String, String> only(String header, String row) {
+    List<Map<String, String>> rows = read(header, row);
+    assertThat(rows).hasSize(1);
+    return rows.getFirst();
+  }
+
+  private static List<Map<String, String>> read(String... lines) {
+    return read(Conventions.DEFAULT, lines);
+  }
+
+  private static List<Map<String, String>> read(Conventions conventions, String... lines) {
+    return parse(String.join("\n", lines) + "\n", conventions);
+  }
+
+  private static List<Map<String, String>> parse(String text, Conventions conventions) {
+    return InstructionFile.read("f.csv", text.getBytes(UTF_8), conventions, new FileRules(), 10)
+        .stream()
+        .map(Row::columns)
+        .toList();
+  }
+}
