@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Revision;
@@ -120,6 +121,38 @@ class RestoreTest {
     sim.runFor(Replica.TIMEOUT_MILLIS);
     assertThat(readings).allMatch(reading -> reading.page().isEmpty());
     assertServesNothing();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCustodianGoesOnWithoutAClientThatHasLeft(boolean suspendedFirst) throws IOException {
+    sim = Simulation.start(Scripts.aliceAndBob(), 1);
+    dice = new Dice(1);
+    victim = sim.ledger("alice-custodian");
+    group = sim.cluster().group(victim);
+    LedgerName alice = sim.ledger("alice");
+    sim.fund("alice", SHARES, QUANTITY);
+    sim.fund("bob", CASH, PRICE);
+    settle(agreeLaterTrade());
+    if (suspendedFirst) {
+      sim.clients()
+          .submit(victim, List.of(new Command.Restrict(alice, true, Revision.ANY)), _ -> {});
+    }
+    sim.runFor(1_000);
+    sim.faults().cutPower(alice);
+
+    restore(backUp());
+    if (!suspendedFirst) {
+      sim.runFor(20_000);
+      assertServesNothing();
+      sim.leader(victim.value()).call(victim, replica -> replica.excuse(alice));
+    }
+
+    awaitStage(Recovery.Stage.SERVING);
+    assertThat(books().closures().isSuspended(alice)).isTrue();
+    sim.clients().submit(victim, List.of(new Command.ClearAlarms(Revision.ANY)), _ -> {});
+    sim.runUntil("the alarm is cleared", () -> sim.health(victim.value()).alarms().isEmpty());
+    sim.finish();
   }
 
   private void startTrading(int seed) {

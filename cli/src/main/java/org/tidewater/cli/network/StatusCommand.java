@@ -27,8 +27,13 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (LocalNetwork network = LocalNetwork.open(folder.path)) {
-      Map<LedgerName, GroupStatus> groups = network.survey().ask(network.profiles().keySet());
-      if (groups.values().stream().allMatch(group -> group.answers().isEmpty())) {
+      Map<LedgerName, GroupStatus> groups =
+          network.survey().askPatiently(network.profiles().keySet());
+      long silent =
+          groups.entrySet().stream()
+              .mapToLong(entry -> silent(network.processesOf(entry.getKey()), entry.getValue()))
+              .sum();
+      if (silent == 0 && groups.values().stream().allMatch(group -> group.answers().isEmpty())) {
         System.out.println(
             "No replica answers. Start them with 'tidewater up" + folder.asArgument() + "'.");
         return 1;
@@ -42,11 +47,23 @@ public final class StatusCommand implements Callable<Integer> {
       long serving = groups.values().stream().filter(StatusCommand::serves).count();
       long caughtUp = groups.values().stream().mapToLong(GroupStatus::caughtUp).sum();
       long replicas = groups.values().stream().mapToLong(GroupStatus::replicas).sum();
+      if (silent > 0) {
+        System.out.printf(
+            "Replicas that are running but did not answer in time: %d. They may be paused or only busy, and count as failed below.%n",
+            silent);
+      }
       System.out.printf(
           "%d of %d ledgers are serving, and %d of %d replicas have caught up.%n",
           serving, groups.size(), caughtUp, replicas);
       return serving == groups.size() ? 0 : 1;
     }
+  }
+
+  private static long silent(List<NodeProcess> processes, GroupStatus group) {
+    return IntStream.range(0, group.replicas())
+        .filter(replica -> processes.get(replica).pid().isPresent())
+        .filter(replica -> group.answers().stream().noneMatch(one -> one.replica() == replica))
+        .count();
   }
 
   private static boolean serves(GroupStatus group) {
@@ -69,7 +86,10 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private static String work(GroupStatus group) {
-    return group.leader().map(StatusCommand::work).orElse("NO LEADER");
+    return group
+        .leader()
+        .map(StatusCommand::work)
+        .orElse(group.answers().size() < group.replicas() ? "NO LEADER ANSWERS" : "NO LEADER");
   }
 
   private static String work(LedgerStatus leader) {

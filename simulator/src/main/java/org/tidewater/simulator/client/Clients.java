@@ -17,12 +17,15 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.Balances;
+import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.LookUp;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Dice;
@@ -33,6 +36,7 @@ import org.tidewater.simulator.world.Violation.Promise;
 /** Every ledger's client. Calls return at once; answers go to the {@link History}. */
 public final class Clients {
   private static final long PATIENCE_MILLIS = 1_000;
+  private static final int PAGE_SIZE = 1_000;
 
   private final Cluster cluster;
   private final History history;
@@ -187,6 +191,7 @@ public final class Clients {
   /** One try at looking up a party that has been accepted. */
   public void lookUp(Party party, Machine at) {
     Instruction before = party.known().orElseThrow();
+    long beganMicros = timeline.micros();
     ClientId client = History.client(party.ledger());
     at.call(
         party.ledger(),
@@ -195,8 +200,50 @@ public final class Clients {
                 Set.of(),
                 books -> Optional.ofNullable(books.lookUp(client, party.reference())),
                 answer -> {
-                  if (answer instanceof Answer.Ok<Optional<Instruction>>(var found)) {
-                    at.reply(() -> history.lookedUp(party, before, found));
+                  if (!(answer instanceof Answer.Ok<Optional<Instruction>>(var own))) {
+                    return;
+                  }
+                  Consumer<Optional<Instruction>> tell =
+                      found -> at.reply(() -> history.lookedUp(party, before, beganMicros, found));
+                  if (own.isEmpty()) {
+                    tell.accept(own);
+                    return;
+                  }
+                  LookUp.freshen(
+                      replica,
+                      client,
+                      own.get(),
+                      fresh -> {
+                        if (fresh instanceof Answer.Ok<Instruction>(var found)) {
+                          tell.accept(Optional.of(found));
+                        }
+                      });
+                }));
+  }
+
+  /** One try at a fresh listing of a ledger's open instructions. */
+  public void list(LedgerName ledger, Machine at) {
+    long beganMicros = timeline.micros();
+    var query =
+        new OpenInstructions.Query(
+            Subtree.WHOLE,
+            EnumSet.allOf(OpenInstructions.Stage.class),
+            null,
+            null,
+            null,
+            null,
+            null,
+            PAGE_SIZE);
+    at.call(
+        ledger,
+        replica ->
+            replica.readFresh(
+                EnumSet.allOf(Tree.class),
+                books -> books.openInstructions(query, books.nowMillis()).finish(),
+                answer -> {
+                  if (answer instanceof Answer.Ok<OpenInstructions>(var page)) {
+                    at.reply(() ->
+                        page.rows().forEach(row -> history.shown(row.instruction(), beganMicros)));
                   }
                 }));
   }

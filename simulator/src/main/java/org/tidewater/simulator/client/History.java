@@ -34,6 +34,9 @@ public final class History {
     /** A linearizable look-up that began when the party knew {@code before}. */
     default void lookedUp(Party party, Instruction before, Optional<Instruction> found) {}
 
+    /** A fresh look-up or listing, which began at that time, showed the party's instruction so. */
+    default void shown(Party party, Instruction instruction, long beganMicros) {}
+
     default void read(Reading reading) {}
   }
 
@@ -105,11 +108,16 @@ public final class History {
     return deals.getLast();
   }
 
-  void tell(Instruction instruction) {
+  private Party party(Instruction instruction) {
     Party party = parties.get(instruction.reference());
     if (party == null) {
       throw Promise.SAVED_ON_A_MAJORITY.broken("nobody sent " + instruction);
     }
+    return party;
+  }
+
+  void tell(Instruction instruction) {
+    Party party = party(instruction);
     if (party.outcome().isEmpty()) {
       world.trace().note(() -> party + " is " + instruction.status() + brief(instruction.hash()));
     }
@@ -121,8 +129,14 @@ public final class History {
     }
   }
 
-  void lookedUp(Party party, Instruction before, Optional<Instruction> found) {
+  void shown(Instruction instruction, long beganMicros) {
+    Party party = party(instruction);
+    listeners.forEach(listener -> listener.shown(party, instruction, beganMicros));
+  }
+
+  void lookedUp(Party party, Instruction before, long beganMicros, Optional<Instruction> found) {
     listeners.forEach(listener -> listener.lookedUp(party, before, found));
+    found.ifPresent(instruction -> shown(instruction, beganMicros));
     found.ifPresent(this::tell);
   }
 

@@ -37,6 +37,7 @@ public final class Oracle {
     cluster.watch(new RecoveryJudge());
     history.listen(durability);
     history.listen(outcomes);
+    history.listen(new LookUpJudge(trust));
     history.listen(new ControlJudge(trust));
     history.listen(new ConservationJudge(topology, trust, omnibuses));
   }

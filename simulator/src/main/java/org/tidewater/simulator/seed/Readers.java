@@ -47,6 +47,12 @@ final class Readers implements History.Listener {
     if (party.isSettled() && other.toldMicros() >= party.toldMicros()) {
       List<LedgerName> route = cluster.topology().route(other.ledger(), tree());
       read(route.isEmpty() || dice.percent(70) ? other.ledger() : dice.pick(route));
+      Machine machine = dice.pick(cluster.group(other.ledger()));
+      if (dice.percent(30)) {
+        simulation.clients().list(other.ledger(), machine);
+      } else if (other.isAccepted()) {
+        simulation.clients().lookUp(other, machine);
+      }
     }
   }
 

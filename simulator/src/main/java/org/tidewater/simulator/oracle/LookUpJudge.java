@@ -1,0 +1,34 @@
+package org.tidewater.simulator.oracle;
+
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.simulator.client.History;
+import org.tidewater.simulator.client.Party;
+import org.tidewater.simulator.world.Violation.Promise;
+
+/**
+ * Promise 5, on look-ups and listings: none shows a trade as undecided once a party knows better.
+ */
+final class LookUpJudge implements History.Listener {
+  private final Trust trust;
+
+  LookUpJudge(Trust trust) {
+    this.trust = trust;
+  }
+
+  @Override
+  public void shown(Party party, Instruction instruction, long beganMicros) {
+    if (instruction.status().isFinal() || !trust.isBeyondCheaters(party)) {
+      return;
+    }
+    Party other = party.counterparty().orElse(party);
+    if (knewSettled(party, beganMicros)
+        || (knewSettled(other, beganMicros) && !instruction.isDecided())) {
+      throw Promise.FRESH_READS.broken(
+          party + " was shown as " + instruction.status() + " after it had settled");
+    }
+  }
+
+  private static boolean knewSettled(Party party, long micros) {
+    return party.isSettled() && party.toldMicros() < micros;
+  }
+}
