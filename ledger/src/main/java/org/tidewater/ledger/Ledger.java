@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
@@ -244,6 +245,12 @@ public final class Ledger {
         .read(trees.parentPositions());
   }
 
+  /** Every row that a query with no limit gives, as of now. Any thread may take the answer. */
+  public Supplier<Balances> allBalances(BalanceQuery query) {
+    Balances all = balances(query);
+    return () -> all;
+  }
+
   /** The locks on accounts in those of the given trees that this ledger is in. */
   public Scan<Locks> locks(Locks.Query query, Set<Tree> inTrees) {
     return new Blotter(parties)
@@ -253,6 +260,12 @@ public final class Ledger {
   /** Looks at every open instruction. {@code wallMillis} judges what is overdue. */
   public Scan<OpenInstructions> openInstructions(OpenInstructions.Query query, long wallMillis) {
     return new Blotter(parties).open(query, wallMillis);
+  }
+
+  /** All that the query matches, as of now. Any thread may take the answer, once. */
+  public Supplier<OpenInstructions> allOpenInstructions(
+      OpenInstructions.Query query, long wallMillis) {
+    return new Blotter(parties).allOpen(query, wallMillis);
   }
 
   /** For reading only. */

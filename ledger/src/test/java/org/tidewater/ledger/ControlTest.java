@@ -249,7 +249,7 @@ class ControlTest {
 
   private List<Instruction> list(int limit, long laterMillis) {
     List<Instruction> listed = new ArrayList<>();
-    OpenInstructions.Place cursor = null;
+    OpenInstructions.Cursor cursor = null;
     do {
       OpenInstructions page =
           net.ledgers

@@ -60,12 +60,14 @@ public record BalanceRequest(
   }
 
   Query query(String path) {
+    return unpaged(path).with("cursor", cursor).with("limit", limit);
+  }
+
+  Query unpaged(String path) {
     return new Query(path)
         .with("account", account)
         .with("asset", asset)
         .with("tree", tree)
-        .with("cursor", cursor)
-        .with("limit", limit)
         .with("consistency", consistency);
   }
 

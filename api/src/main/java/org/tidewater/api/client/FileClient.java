@@ -43,7 +43,7 @@ public final class FileClient {
       return headers.getInt(Wire.REFUSED_HEADER, 0);
     }
 
-    /** Where to go on from: the last event in advices, or the cursor of further holdings. */
+    /** Where to go on from: the last event in advices. */
     public @Nullable String next() {
       return headers.get(Wire.NEXT_HEADER);
     }
@@ -75,7 +75,10 @@ public final class FileClient {
     return get(new Query("advices").with("after", after).with("limit", limit).toString());
   }
 
-  /** One page of a semt.002. {@code options} are the endpoint's parameters. */
+  /**
+   * A semt.002. {@code options} are the endpoint's parameters. {@link SnapshotClient#holdings}
+   * streams one of any size.
+   */
   public CompletableFuture<Answer> holdings(Map<String, String> options) {
     return get(path("holdings", options));
   }

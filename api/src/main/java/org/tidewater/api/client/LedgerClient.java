@@ -118,6 +118,10 @@ public final class LedgerClient implements AutoCloseable {
     return new HistoryClient(session);
   }
 
+  public SnapshotClient snapshots() {
+    return new SnapshotClient(session);
+  }
+
   public CredentialClient credentials() {
     return new CredentialClient(this);
   }

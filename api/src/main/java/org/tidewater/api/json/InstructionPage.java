@@ -5,7 +5,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Open instructions: overdue, short, held, pending, locked, then scheduled, each by deadline.
+ * Open instructions: overdue, short, held, pending, locked, then scheduled, each by deadline. A
+ * listing's first 100 rows are its most urgent, and the others fall on pages by deadline.
  *
  * @param counts by status, of all that match the other filters
  * @param next the cursor of the next page, absent on the last

@@ -35,7 +35,7 @@ public final class Wire {
   /** Likewise, how many have an error. */
   public static final String REFUSED_HEADER = "tidewater-refused";
 
-  /** With a page of ISO 20022: what to send as {@code after} or {@code cursor} for the next. */
+  /** With a page of advices: what to send as {@code after} for the next. */
   public static final String NEXT_HEADER = "tidewater-next";
 
   private Wire() {}

@@ -1,8 +1,8 @@
 package org.tidewater.cli.client;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.tidewater.api.client.BalanceRequest;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.BalancePage;
 import picocli.CommandLine.Command;
@@ -21,17 +21,9 @@ public final class BalancesCommand extends BookCommand {
   private int levels = 5;
 
   @Override
-  protected boolean run(LedgerClient client) {
-    BalanceRequest request = request().withLevels(levels);
-    String cursor = null;
-    do {
-      BalancePage page = client.balances(request.withCursor(cursor)).join();
-      print(page, table(page));
-      if (cursor != null && page.next() == null) {
-        note("Each table is a snapshot of its own, so rows from different tables need not add up.");
-      }
-      cursor = page.next();
-    } while (cursor != null);
+  protected boolean run(LedgerClient client) throws IOException {
+    BalancePage all = client.snapshots().balances(request().withLevels(levels));
+    print(all, table(all));
     return true;
   }
 
@@ -39,9 +31,7 @@ public final class BalancesCommand extends BookCommand {
     List<List<String>> rows = new ArrayList<>();
     page.accounts()
         .forEach(row -> addRows(rows, row.account() + (row.leaf() ? "" : "/"), row.holdings()));
-    if (page.next() == null) {
-      addRows(rows, account == null ? "(total)" : "(total of " + account + ")", page.totals());
-    }
+    addRows(rows, account == null ? "(total)" : "(total of " + account + ")", page.totals());
     return Lines.table(HEADINGS, rows, TEXT_COLUMNS) + caveat();
   }
 

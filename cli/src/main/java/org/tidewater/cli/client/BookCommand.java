@@ -2,7 +2,6 @@ package org.tidewater.cli.client;
 
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.BalanceRequest;
-import org.tidewater.api.json.Wire;
 import org.tidewater.protocol.value.Tree;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,11 +28,7 @@ abstract class BookCommand extends LedgerCommand {
 
   final BalanceRequest request() {
     BalanceRequest fresh =
-        BalanceRequest.TOTALS
-            .withAccount(account)
-            .withAsset(asset)
-            .withTree(tree)
-            .withLimit(Wire.MAX_PAGE_SIZE);
+        BalanceRequest.TOTALS.withAccount(account).withAsset(asset).withTree(tree);
     return freshness.asItStands ? fresh.asItStands() : fresh;
   }
 

@@ -2,6 +2,7 @@ package org.tidewater.cli.client;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +17,6 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Json;
-import org.tidewater.api.json.Wire;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -51,19 +51,15 @@ public final class InstructionsCommand extends LedgerCommand {
   private @Nullable String owner;
 
   @Override
-  protected boolean run(LedgerClient client) {
+  protected boolean run(LedgerClient client) throws IOException {
     InstructionFilter filter = new InstructionFilter(statuses, account, asset, side, owner);
-    String cursor = null;
-    do {
-      InstructionPage page = client.desk().open(filter, cursor, Wire.DEFAULT_PAGE_SIZE).join();
-      print(
-          page,
-          Lines.table(
-              HEADINGS,
-              page.instructions().stream().map(InstructionsCommand::row).toList(),
-              HEADINGS.size()));
-      cursor = page.next();
-    } while (cursor != null);
+    InstructionPage all = client.snapshots().instructions(filter);
+    print(
+        all,
+        Lines.table(
+            HEADINGS,
+            all.instructions().stream().map(InstructionsCommand::row).toList(),
+            HEADINGS.size()));
     return true;
   }
 

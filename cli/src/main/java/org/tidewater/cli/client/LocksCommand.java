@@ -2,6 +2,7 @@ package org.tidewater.cli.client;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.io.IOException;
 import java.util.List;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.LockPage;
@@ -13,19 +14,13 @@ public final class LocksCommand extends BookCommand {
       List.of("ACCOUNT", "ASSET", "CLIENT", "REFERENCE", "DUE", "AMOUNT");
 
   @Override
-  protected boolean run(LedgerClient client) {
-    String cursor = null;
-    do {
-      LockPage page = client.desk().locks(request().withCursor(cursor)).join();
-      print(
-          page,
-          Lines.table(
-                  HEADINGS,
-                  page.locks().stream().map(LocksCommand::row).toList(),
-                  HEADINGS.size() - 1)
-              + caveat());
-      cursor = page.next();
-    } while (cursor != null);
+  protected boolean run(LedgerClient client) throws IOException {
+    LockPage all = client.snapshots().locks(request());
+    print(
+        all,
+        Lines.table(
+                HEADINGS, all.locks().stream().map(LocksCommand::row).toList(), HEADINGS.size() - 1)
+            + caveat());
     return true;
   }
 

@@ -10,6 +10,7 @@ import static org.tidewater.cli.live.LiveNetwork.SHARES;
 import com.prowidesoftware.swift.model.mx.MxSemt00200111;
 import com.prowidesoftware.swift.model.mx.MxSese02400113;
 import com.prowidesoftware.swift.model.mx.MxSese02500112;
+import com.prowidesoftware.swift.model.mx.dic.SecuritiesSettlementTransactionStatusAdviceV13;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -117,11 +118,13 @@ class FilesTest {
                     .getQty()
                     .getUnit())
         .containsExactly("block/a=60", "block/b=40");
-    FileClient.Answer page = live.client(BIRCH).files().holdings(Map.of("limit", "2")).join();
-    assertThat(MxSemt00200111.parse(page.text()).getSctiesBalCtdyRpt().getPgntn().isLastPgInd())
-        .isFalse();
-    var rest = MxSemt00200111.parse(live.succeed("holdings --ledger birch --cursor", page.next()));
-    assertThat(rest.getSctiesBalCtdyRpt().getPgntn().getPgNb()).isEqualTo("2");
+    FileClient.Answer whole = live.client(BIRCH).files().holdings(Map.of("limit", "2")).join();
+    var all = MxSemt00200111.parse(whole.text()).getSctiesBalCtdyRpt();
+    assertThat(all.getPgntn().isLastPgInd()).isTrue();
+    assertThat(all.getSubAcctDtls())
+        .map(sub -> sub.getSfkpgAcct().getId())
+        .contains("block/a", "block/b", FUNDED);
+    assertThat(whole.next()).isNull();
   }
 
   @Test
@@ -134,7 +137,7 @@ class FilesTest {
         write("sale.xml", sese023("iso-sale", today, FUNDED, null)));
     var advice = MxSese02400113.parse(Files.readString(answer)).getSctiesSttlmTxStsAdvc();
     assertThat(advice.getPrcgSts().getAckdAccptd()).isNotNull();
-    assertThat(advice.getMtchgSts().getUmtchd()).isNotNull();
+    assertThat(advice.getMtchgSts().getPrtry().getPrtrySts().getId()).isEqualTo("UNKN");
     String ticket = advice.getTxDtls().getSttlmInstrPrcgAddtlDtls();
     assertThat(live.fail("advice --ledger alder --confirmation iso-sale")).contains("have settled");
 
@@ -154,6 +157,9 @@ class FilesTest {
     var confirmation = MxSese02500112.parse(xml).getSctiesSttlmTxConf();
     assertThat(confirmation.getQtyAndAcctDtls().getSfkpgAcct().getId()).isEqualTo(alias);
     assertThat(confirmation.getQtyAndAcctDtls().getSttldQty().getQty().getUnit()).isEqualTo("7");
+    assertThat(confirmation.getSttlmParams().getSctiesTxTp().getCd()).isNull();
+    assertThat(confirmation.getSttlmParams().getSctiesTxTp().getPrtry().getId()).isEqualTo("UNKN");
+    assertThat(advice(live.client(BIRCH).files(), "iso-buy").getMtchgSts().getMtchd()).isNotNull();
     assertThat(confirmation.getSttldAmt().getAmt().getValue()).isEqualTo("70.50");
     assertThat(confirmation.getSttldAmt().getCdtDbtInd().value()).isEqualTo("DBIT");
     assertThat(live.succeed("advice --ledger birch --after 0"))
@@ -190,6 +196,12 @@ class FilesTest {
     assertThat(reason(seller, "no-cash")).isEqualTo("OTHR");
     assertThat(reason(seller, "held")).isEqualTo("PREA");
     assertThat(reason(seller, "later")).isEqualTo("FUTU");
+    // The buyer is not told that its seller has gone, so it was never told that they match.
+    live.succeed("cancel --ledger alder no-shares");
+    var forsaken = advice(buyer, "no-shares");
+    assertThat(forsaken.getMtchgSts().getPrtry().getPrtrySts().getId()).isEqualTo("TCKT");
+    assertThat(advice(seller, "no-cash").getMtchgSts().getPrtry().getPrtrySts().getId())
+        .isEqualTo("UNKN");
     live.succeed("cancel --ledger alder held");
     var cancelled =
         MxSese02400113.parse(live.succeed("advice --ledger alder held")).getSctiesSttlmTxStsAdvc();
@@ -275,9 +287,19 @@ class FilesTest {
   }
 
   private static String reason(FileClient files, String reference) {
-    var advice =
-        MxSese02400113.parse(files.advice(reference).join().text()).getSctiesSttlmTxStsAdvc();
-    return advice.getSttlmSts().getPdg().getRsn().getFirst().getCd().getCd().value();
+    return advice(files, reference)
+        .getSttlmSts()
+        .getPdg()
+        .getRsn()
+        .getFirst()
+        .getCd()
+        .getCd()
+        .value();
+  }
+
+  private static SecuritiesSettlementTransactionStatusAdviceV13 advice(
+      FileClient files, String reference) {
+    return MxSese02400113.parse(files.advice(reference).join().text()).getSctiesSttlmTxStsAdvc();
   }
 
   private static FileReport upload(FileClient files, String text) {
@@ -313,7 +335,7 @@ class FilesTest {
         <SttlmQty><Qty><Unit>7</Unit></Qty></SttlmQty>
         <SfkpgAcct><Id>%s</Id></SfkpgAcct><CshAcct><Prtry>%s</Prtry></CshAcct>
       </QtyAndAcctDtls>
-      <SttlmParams><SctiesTxTp><Cd>TRAD</Cd></SctiesTxTp></SttlmParams>
+      <SttlmParams><SctiesTxTp><Cd>REPU</Cd></SctiesTxTp></SttlmParams>
       <SttlmAmt><Amt Ccy="USD">70.5</Amt></SttlmAmt>
     </SctiesSttlmTxInstr></Document></Envelope>
     """

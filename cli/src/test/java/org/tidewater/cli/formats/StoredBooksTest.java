@@ -22,7 +22,6 @@ import org.junit.jupiter.params.provider.FieldSource;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionPage;
 import org.tidewater.api.json.InstructionRequest;
-import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.IssuedCredential;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Outcome;
@@ -113,11 +112,10 @@ class StoredBooksTest {
   }
 
   @Test
-  void aCursorStillLeadsToTheNextPage() throws IOException {
+  void aCursorThatCouldMissRowsIsRefused() throws IOException {
     String cursor = Files.readString(Samples.file("cursor.txt")).strip();
-    assertThat(open(recover("alder"), Listings.instructionCursor(cursor)).instructions())
-        .extracting(InstructionState::reference)
-        .containsExactly("held", "locked", "dated");
+    assertThatThrownBy(() -> Listings.instructionCursor(cursor))
+        .hasRootCauseMessage("the cursor has version 1, not 2");
   }
 
   @Test
@@ -164,7 +162,7 @@ class StoredBooksTest {
     assertStillSays(name, "statement", Json.MAPPER.readTree(statement.toByteArray()));
   }
 
-  private static InstructionPage open(Ledger ledger, OpenInstructions.@Nullable Place after) {
+  private static InstructionPage open(Ledger ledger, OpenInstructions.@Nullable Cursor after) {
     var stages = EnumSet.allOf(OpenInstructions.Stage.class);
     var query =
         new OpenInstructions.Query(Subtree.WHOLE, stages, null, null, null, null, after, PAGE);

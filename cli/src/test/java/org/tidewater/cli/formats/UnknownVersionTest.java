@@ -120,7 +120,7 @@ class UnknownVersionTest {
     cursor[0] = LATER;
     String text = Base64.getUrlEncoder().withoutPadding().encodeToString(cursor);
     assertThatThrownBy(() -> Listings.instructionCursor(text))
-        .hasRootCauseMessage("the cursor has version 99, not 1");
+        .hasRootCauseMessage("the cursor has version 99, not 2");
   }
 
   @Test

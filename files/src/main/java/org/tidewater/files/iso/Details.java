@@ -1,13 +1,21 @@
 package org.tidewater.files.iso;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Instant;
 import java.time.LocalDate;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Side;
+import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.text.SettlementDay;
 
 /** An instruction's terms as both a status advice and a confirmation spell them. */
-record Details(InstructionRequest instruction) {
+record Details(InstructionRequest instruction, Instant instructedAt) {
+  /** Only for a trade or a transfer. */
+  Details(InstructionState state) {
+    this(requireNonNull(state.instruction()), requireNonNull(state.timeline()).instructedAt());
+  }
+
   String reference() {
     return Aliases.id(instruction.reference(), Aliases.MAX_ID_LENGTH);
   }
@@ -20,15 +28,15 @@ record Details(InstructionRequest instruction) {
     return instruction.currency() == null ? "FREE" : "APMT";
   }
 
-  String transactionType() {
-    return instruction.currency() == null ? "PORT" : "TRAD";
+  /** The element is required, but a ledger keeps only terms: a repo's leg looks like any sale. */
+  static void writeTransactionType(Writer out) {
+    out.proprietary("SttlmParams/SctiesTxTp/Prtry", "UNKN");
   }
 
-  /** With none stated, the last day on which it can settle. */
+  /** With none stated, it was due from the day on which it was instructed. */
   LocalDate settlementDate() {
     String stated = instruction.settlementDate();
-    return SettlementDay.of(
-        stated == null ? Instant.parse(instruction.deadline()) : SettlementDay.parse(stated));
+    return SettlementDay.of(stated == null ? instructedAt : SettlementDay.parse(stated));
   }
 
   void writeCash(Writer out, String path) {

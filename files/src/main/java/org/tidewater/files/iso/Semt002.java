@@ -6,7 +6,7 @@ import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.BalancePage.Account;
 import org.tidewater.api.json.BalancePage.Holding;
 
-/** Writes a page of securities balances as a statement of holdings. */
+/** Writes one snapshot of securities balances as a statement of holdings, on one page. */
 public final class Semt002 {
   private static final String VERSION = "semt.002.001.11";
 
@@ -16,33 +16,31 @@ public final class Semt002 {
    * A leaf's holdings stand in the statement itself, and a group's under each of its leaves.
    *
    * @param account a leaf, a group, or the ledger's name for all its accounts
-   * @param number of this page, from 1
+   * @param page with every account, at every level
    */
-  public static void write(
-      Writer out, String account, BalancePage page, int number, Instant readAt) {
+  public static void write(Writer out, String account, BalancePage page, Instant readAt) {
     // A page lists what lies below the account, so a leaf has only its totals.
-    boolean isLeaf = number == 1 && page.accounts().isEmpty();
-    List<Account> holders =
-        page.accounts().stream()
-            .filter(row -> row.leaf() && !held(row.holdings()).isEmpty())
-            .toList();
+    boolean isLeaf = page.accounts().isEmpty();
+    boolean holdsAny = !held(page.totals()).isEmpty();
     out.document(
         VERSION,
         "SctiesBalCtdyRpt",
         () -> {
-          out.put("Pgntn/PgNb", number);
-          out.put("Pgntn/LastPgInd", page.next() == null);
+          out.put("Pgntn/PgNb", 1);
+          out.put("Pgntn/LastPgInd", true);
           out.put("StmtGnlDtls/StmtDtTm/DtTm", readAt);
           out.put("StmtGnlDtls/Frqcy/Cd", "ADHO");
           out.put("StmtGnlDtls/UpdTp/Cd", "COMP");
           out.put("StmtGnlDtls/StmtBsis/Cd", "SETT");
-          out.put("StmtGnlDtls/ActvtyInd", !held(page.totals()).isEmpty());
-          out.put("StmtGnlDtls/SubAcctInd", !holders.isEmpty());
+          out.put("StmtGnlDtls/ActvtyInd", holdsAny);
+          out.put("StmtGnlDtls/SubAcctInd", !isLeaf && holdsAny);
           out.account("SfkpgAcct", account);
           if (isLeaf) {
             balances(out, "BalForAcct", page.totals());
           } else {
-            holders.forEach(leaf -> subAccount(out, leaf));
+            page.accounts().stream()
+                .filter(row -> row.leaf() && !held(row.holdings()).isEmpty())
+                .forEach(leaf -> subAccount(out, leaf));
           }
         });
   }

@@ -18,7 +18,6 @@ import org.tidewater.api.json.Waiting;
 public final class Sese024 {
   private static final String VERSION = "sese.024.001.13";
   private static final String ROOT = "SctiesSttlmTxStsAdvc";
-  private static final String ISSUER = "Tidewater";
   private static final String OTHER = "OTHR";
   private static final int MAX_REASON_LENGTH = 210;
 
@@ -34,14 +33,10 @@ public final class Sese024 {
         () -> {
           // A cash payment has no TxDtls in which its ticket could travel.
           processing(out, state, instruction.isin() == null ? ticket : null);
-          if (isMatched(state, instruction)) {
-            out.put("MtchgSts/Mtchd", "");
-          } else {
-            status(out, "MtchgSts/Umtchd", null, null);
-          }
+          matching(out, state, instruction);
           settlement(out, state);
           if (instruction.isin() != null) {
-            out.group("TxDtls", () -> details(out, instruction, ticket));
+            out.group("TxDtls", () -> details(out, new Details(state), ticket));
           }
         });
   }
@@ -88,11 +83,16 @@ public final class Sese024 {
     }
   }
 
-  /** One side's terms were matched against the ticket. The other knows once an attempt starts. */
-  private static boolean isMatched(InstructionState state, InstructionRequest instruction) {
-    return instruction.ticket() != null
-        || state.status() == InstructionStatus.SETTLED
-        || (state.timeline() != null && state.timeline().attempts() > 0);
+  /**
+   * Only a settlement proves that both sides stood at once. Until then the other side may not have
+   * instructed, or may have cancelled even as this one locked, and no message says which.
+   */
+  private static void matching(Writer out, InstructionState state, InstructionRequest instruction) {
+    if (state.status() == InstructionStatus.SETTLED) {
+      out.put("MtchgSts/Mtchd", "");
+    } else {
+      out.proprietary("MtchgSts/Prtry/PrtrySts", instruction.ticket() == null ? "UNKN" : "TCKT");
+    }
   }
 
   private static void settlement(Writer out, InstructionState state) {
@@ -112,8 +112,8 @@ public final class Sese024 {
     }
   }
 
-  private static void details(Writer out, InstructionRequest instruction, @Nullable String ticket) {
-    Details details = new Details(instruction);
+  private static void details(Writer out, Details details, @Nullable String ticket) {
+    InstructionRequest instruction = details.instruction();
     out.account("SfkpgAcct", instruction.securitiesAccount());
     out.put("FinInstrmId/ISIN", instruction.isin());
     out.put("SttlmQty/Qty/Unit", instruction.quantity());
@@ -121,7 +121,7 @@ public final class Sese024 {
     out.put("SttlmDt/Dt/Dt", details.settlementDate());
     out.put("SctiesMvmntTp", details.movement());
     out.put("Pmt", details.payment());
-    out.put("SttlmParams/SctiesTxTp/Cd", details.transactionType());
+    Details.writeTransactionType(out);
     out.put("SttlmInstrPrcgAddtlDtls", ticket);
   }
 
@@ -153,11 +153,11 @@ public final class Sese024 {
   }
 
   private static void ownStatus(Writer out, String code) {
-    out.put("PrcgSts/Prtry/PrtrySts/Id", code);
-    out.put("PrcgSts/Prtry/PrtrySts/Issr", ISSUER);
+    out.proprietary("PrcgSts/Prtry/PrtrySts", code);
   }
 
   private static String shortened(String text) {
-    return text.substring(0, Math.min(text.length(), MAX_REASON_LENGTH));
+    int kept = Math.min(text.codePointCount(0, text.length()), MAX_REASON_LENGTH);
+    return text.substring(0, text.offsetByCodePoints(0, kept));
   }
 }

@@ -21,7 +21,7 @@ public final class Sese025 {
   /** Only for what it {@link #confirms}. */
   public static void write(Writer out, InstructionState state) {
     InstructionRequest instruction = requireNonNull(state.instruction());
-    Details details = new Details(instruction);
+    Details details = new Details(state);
     String cashAccount = instruction.cashAccount();
     out.document(
         VERSION,
@@ -38,7 +38,7 @@ public final class Sese025 {
           out.put(
               "QtyAndAcctDtls/CshAcct/Prtry",
               cashAccount == null ? null : Aliases.id(cashAccount, Aliases.MAX_CASH_ID_LENGTH));
-          out.put("SttlmParams/SctiesTxTp/Cd", details.transactionType());
+          Details.writeTransactionType(out);
           details.writeCash(out, "SttldAmt");
         });
   }

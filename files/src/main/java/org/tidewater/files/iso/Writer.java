@@ -40,6 +40,10 @@ public final class Writer {
     return bytes.toByteArray();
   }
 
+  public static void one(OutputStream bytes, Consumer<Writer> message) {
+    file(bytes, message);
+  }
+
   /** A file that is any number of Documents, one a line, inside {@code Messages}. */
   public static void many(OutputStream bytes, Consumer<Writer> messages) {
     file(
@@ -107,6 +111,12 @@ public final class Writer {
     });
   }
 
+  /** A code of this network's own, where the standard has none that would be true. */
+  void proprietary(String path, String code) {
+    put(path + "/Id", code);
+    put(path + "/Issr", "Tidewater");
+  }
+
   /** A securities account. An alias has the path beside it as its name, where that fits. */
   void account(String path, @Nullable String account) {
     if (account != null) {
@@ -142,7 +152,7 @@ public final class Writer {
     try {
       step.run();
     } catch (XMLStreamException e) {
-      throw new IllegalStateException("writing to memory failed", e);
+      throw new IllegalStateException("the message could not be written", e);
     }
   }
 }

@@ -5,19 +5,20 @@ import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Stake;
 import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.view.Locks;
 import org.tidewater.ledger.view.OpenInstructions;
+import org.tidewater.ledger.view.OpenInstructions.Cursor;
 import org.tidewater.ledger.view.OpenInstructions.Stage;
 import org.tidewater.ledger.view.Scan;
 import org.tidewater.protocol.value.Amount;
@@ -42,27 +43,51 @@ public final class Blotter {
    * {@code wallMillis} judges what is overdue.
    */
   public Scan<OpenInstructions> open(OpenInstructions.Query query, long wallMillis) {
-    Shortlist<OpenInstructions.Place, Instruction> shortlist =
-        new Shortlist<>(query.after(), query.limit());
+    PagePicker picker =
+        new PagePicker(Objects.requireNonNullElse(query.after(), Cursor.START), query.limit());
     Map<Stage, Integer> counts = new EnumMap<>(Stage.class);
     return scan(
         new ArrayList<>(parties.unfinished()),
         party -> {
-          Brief brief = party.brief();
-          if (!party.isFinished() && matches(query, brief)) {
-            Stage stage = stage(party, wallMillis);
-            counts.merge(stage, 1, Integer::sum);
-            if (query.stages().contains(stage)) {
-              long deadlineMillis = brief.order().deadline().epochMillis();
-              shortlist.offer(
-                  new OpenInstructions.Place(
-                      stage, deadlineMillis, brief.client(), brief.reference()),
-                  party::view);
-            }
+          Stage stage = count(party, query, wallMillis, counts);
+          if (stage != null) {
+            picker.offer(stage, place(party.brief()), party::view);
           }
-          return brief.order().weight();
+          return party.brief().order().weight();
         },
-        () -> page(shortlist, counts, query.limit()));
+        () -> picker.page(counts));
+  }
+
+  /** All that the query matches, as they are now. Any thread may take the answer, once. */
+  public Supplier<OpenInstructions> allOpen(OpenInstructions.Query query, long wallMillis) {
+    List<OpenInstructions.Row> rows = new ArrayList<>();
+    Map<Stage, Integer> counts = new EnumMap<>(Stage.class);
+    for (Party party : parties.unfinished()) {
+      Stage stage = count(party, query, wallMillis, counts);
+      if (stage != null) {
+        rows.add(new OpenInstructions.Row(stage, place(party.brief()), party.view()));
+      }
+    }
+    return () -> {
+      rows.sort(OpenInstructions.Row.ORDER);
+      return new OpenInstructions(rows, counts, null);
+    };
+  }
+
+  /** Counts a party that the query matches, and gives its stage if it is to be listed too. */
+  private static @Nullable Stage count(
+      Party party, OpenInstructions.Query query, long wallMillis, Map<Stage, Integer> counts) {
+    if (party.isFinished() || !matches(query, party.brief())) {
+      return null;
+    }
+    Stage stage = stage(party, wallMillis);
+    counts.merge(stage, 1, Integer::sum);
+    return query.stages().contains(stage) ? stage : null;
+  }
+
+  private static OpenInstructions.Place place(Brief brief) {
+    return new OpenInstructions.Place(
+        brief.order().deadline().epochMillis(), brief.client(), brief.reference());
   }
 
   /** {@code visit} returns the weight of the item that it was given. */
@@ -74,22 +99,6 @@ public final class Blotter {
       }
       return rest.hasNext() ? Optional.empty() : Optional.of(answer.get());
     };
-  }
-
-  private static OpenInstructions page(
-      Shortlist<OpenInstructions.Place, Instruction> shortlist,
-      Map<Stage, Integer> counts,
-      int limit) {
-    List<OpenInstructions.Row> rows = new ArrayList<>();
-    int weight = 0;
-    for (Map.Entry<OpenInstructions.Place, Instruction> entry : shortlist.page().entrySet()) {
-      if (weight >= Math.max(1, limit)) {
-        return new OpenInstructions(rows, counts, shortlist.page().lowerKey(entry.getKey()));
-      }
-      rows.add(new OpenInstructions.Row(entry.getKey().client(), entry.getValue()));
-      weight += entry.getValue().order().weight();
-    }
-    return new OpenInstructions(rows, counts, shortlist.next());
   }
 
   private static Stage stage(Party party, long wallMillis) {

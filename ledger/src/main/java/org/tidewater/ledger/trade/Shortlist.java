@@ -17,18 +17,23 @@ final class Shortlist<K extends Comparable<K>, V> {
     this.limit = Math.max(1, limit);
   }
 
+  /** Whether an item with this key would be on the page, were it offered now. */
+  boolean wants(K key) {
+    return !isPassed(key) && (first.size() < limit || key.compareTo(first.lastKey()) < 0);
+  }
+
   void offer(K key, Supplier<V> value) {
-    if (after != null && key.compareTo(after) <= 0) {
-      return;
-    }
-    if (first.size() == limit) {
-      overflowed = true;
-      if (key.compareTo(first.lastKey()) > 0) {
-        return;
+    overflowed |= first.size() == limit && !isPassed(key);
+    if (wants(key)) {
+      first.put(key, value.get());
+      if (first.size() > limit) {
+        first.pollLastEntry();
       }
-      first.pollLastEntry();
     }
-    first.put(key, value.get());
+  }
+
+  private boolean isPassed(K key) {
+    return after != null && key.compareTo(after) <= 0;
   }
 
   NavigableMap<K, V> page() {

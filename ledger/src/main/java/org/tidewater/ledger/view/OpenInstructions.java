@@ -12,6 +12,9 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.Sha256;
 
 /**
  * One page of the instructions that have no outcome yet, exceptions first.
@@ -19,8 +22,8 @@ import org.tidewater.protocol.value.Asset;
  * @param counts of all that the query matches, whichever stages it asks for
  * @param next the cursor of the next page, or null on the last
  */
-public record OpenInstructions(List<Row> rows, Map<Stage, Integer> counts, @Nullable Place next) {
-  /** In the order of the listing. */
+public record OpenInstructions(List<Row> rows, Map<Stage, Integer> counts, @Nullable Cursor next) {
+  /** Most urgent first. */
   public enum Stage {
     OVERDUE,
     SHORT,
@@ -30,20 +33,59 @@ public record OpenInstructions(List<Row> rows, Map<Stage, Integer> counts, @Null
     SCHEDULED
   }
 
-  public record Row(ClientId client, Instruction instruction) {}
+  /** An instruction, with its stage when it was read. */
+  public record Row(Stage stage, Place place, Instruction instruction) {
+    /** The order within a page. */
+    public static final Comparator<Row> ORDER =
+        Comparator.comparing(Row::stage).thenComparing(Row::place);
 
-  /** A place in the listing. It is made of the instruction's own terms, so it counts no others. */
-  public record Place(Stage stage, long deadlineMillis, ClientId client, Reference reference)
+    public ClientId client() {
+      return place.client();
+    }
+  }
+
+  /**
+   * An instruction's place, which never changes. It is made of the instruction's own terms, so it
+   * counts no others.
+   */
+  public record Place(long deadlineMillis, ClientId client, Reference reference)
       implements Comparable<Place> {
     private static final Comparator<Place> ORDER =
-        Comparator.comparing(Place::stage)
-            .thenComparingLong(Place::deadlineMillis)
+        Comparator.comparingLong(Place::deadlineMillis)
             .thenComparing(Place::client)
             .thenComparing(Place::reference);
 
     @Override
     public int compareTo(Place other) {
       return ORDER.compare(this, other);
+    }
+
+    /** A short name for it. It is a digest, so no client can choose a reference that shares it. */
+    public long mark() {
+      ByteWriter name = new ByteWriter();
+      client.write(name);
+      reference.write(name);
+      return new ByteReader(Sha256.newDigest().digest(name.toArray())).readLong();
+    }
+  }
+
+  /**
+   * Which instructions have been listed, in terms that no change of stage can alter. A listing
+   * starts with its most urgent rows, which the cursor names one by one, and then goes by place.
+   *
+   * @param urgent the {@link Place#mark} of each row that was listed out of its place
+   * @param after the last place that was reached, or null while the urgent rows are being listed
+   */
+  public record Cursor(List<Long> urgent, @Nullable Place after) {
+    /** Each takes 11 characters of a URL. */
+    public static final int MAX_URGENT = 100;
+
+    public static final Cursor START = new Cursor(List.of(), null);
+
+    public Cursor {
+      if (urgent.size() > MAX_URGENT) {
+        throw new IllegalArgumentException("a cursor names at most " + MAX_URGENT + " rows");
+      }
     }
   }
 
@@ -61,6 +103,6 @@ public record OpenInstructions(List<Row> rows, Map<Stage, Integer> counts, @Null
       @Nullable Asset asset,
       @Nullable Side side,
       @Nullable ClientId client,
-      @Nullable Place after,
+      @Nullable Cursor after,
       int limit) {}
 }

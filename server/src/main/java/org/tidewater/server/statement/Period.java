@@ -1,12 +1,12 @@
 package org.tidewater.server.statement;
 
+import com.ethlo.time.ITU;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
-import org.tidewater.api.text.SettlementDay;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.posting.StatementQuery;
 import org.tidewater.protocol.value.Asset;
@@ -27,7 +27,9 @@ public record Period(@Nullable Instant from, @Nullable Instant to) {
   /** A date stands for the start of that settlement day. */
   public static Instant start(String text) {
     try {
-      return SettlementDay.parse(text);
+      // Not read as a deadline, whose years are few: "all time" is often 0001-01-01 to 9999-12-31.
+      String moment = text.contains(":") ? text : text + "T00:00:00Z";
+      return ITU.parseLenient(moment).toOffsetDatetime().toInstant();
     } catch (IllegalArgumentException | DateTimeException e) {
       throw new IllegalArgumentException(
           "must be a date, such as 2030-01-31, or a date and time with an offset, such as 2030-01-31T17:00:00Z",
@@ -43,7 +45,7 @@ public record Period(@Nullable Instant from, @Nullable Instant to) {
   /** Closes the open ends, and cuts off the future. Throws unless all the rest is kept. */
   public StatementQuery within(
       long keptFromMillis, long nowMillis, @Nullable AccountPath account, @Nullable Asset asset) {
-    long fromMillis = from == null ? keptFromMillis : from.toEpochMilli();
+    long fromMillis = from == null ? keptFromMillis : Math.max(0, from.toEpochMilli());
     long toMillis = to == null ? nowMillis : Math.min(nowMillis, to.toEpochMilli());
     if (fromMillis > nowMillis) {
       throw Fields.invalid("from", "the period has not begun");

@@ -26,7 +26,8 @@ import org.tidewater.protocol.wire.MalformedException;
 
 /** Pages of open instructions and of locks as the API shows them, and their cursors. */
 public final class Listings {
-  private static final int CURSOR_VERSION = 1;
+  private static final int INSTRUCTION_CURSOR_VERSION = 2;
+  private static final int LOCK_CURSOR_VERSION = 1;
   private static final Stage[] STAGES = Stage.values();
 
   private Listings() {}
@@ -37,31 +38,40 @@ public final class Listings {
       counts.put(Json.name(stage), page.counts().getOrDefault(stage, 0));
     }
     return new InstructionPage(
-        page.rows().stream()
-            .map(row -> InstructionViews.state(row.client(), row.instruction(), nowMillis))
-            .toList(),
+        new Converted<>(
+            page.rows(), row -> InstructionViews.state(row.client(), row.instruction(), nowMillis)),
         counts,
-        cursor(
-            page.next(),
-            (place, out) -> {
-              place.client().write(out.writeEnum(place.stage()).writeLong(place.deadlineMillis()));
-              place.reference().write(out);
-            }));
+        cursor(INSTRUCTION_CURSOR_VERSION, page.next(), Listings::write));
   }
 
-  public static OpenInstructions.Place instructionCursor(String text) {
+  private static void write(OpenInstructions.Cursor cursor, ByteWriter out) {
+    out.writeList(cursor.urgent(), (mark, _) -> out.writeLong(mark));
+    out.writeNullable(
+        cursor.after(),
+        (place, _) -> {
+          place.client().write(out.writeLong(place.deadlineMillis()));
+          place.reference().write(out);
+        });
+  }
+
+  public static OpenInstructions.Cursor instructionCursor(String text) {
     return place(
+        INSTRUCTION_CURSOR_VERSION,
         text,
         in ->
-            new OpenInstructions.Place(
-                in.readEnum(STAGES), in.readLong(), ClientId.read(in), Reference.read(in)));
+            new OpenInstructions.Cursor(
+                in.readList(ByteReader::readLong),
+                in.readNullable(_ ->
+                    new OpenInstructions.Place(
+                        in.readLong(), ClientId.read(in), Reference.read(in)))));
   }
 
   public static LockPage locks(Locks page, Consistency consistency) {
     return new LockPage(
         consistency,
-        page.rows().stream().map(Listings::lock).toList(),
+        new Converted<>(page.rows(), Listings::lock),
         cursor(
+            LOCK_CURSOR_VERSION,
             page.next(),
             (place, out) -> {
               place.account().write(out);
@@ -72,7 +82,9 @@ public final class Listings {
 
   public static Locks.Place lockCursor(String text) {
     return place(
-        text, in -> new Locks.Place(AccountPath.read(in), Asset.read(in), Attempt.read(in)));
+        LOCK_CURSOR_VERSION,
+        text,
+        in -> new Locks.Place(AccountPath.read(in), Asset.read(in), Attempt.read(in)));
   }
 
   private static LockPage.Lock lock(Locks.Row row) {
@@ -89,19 +101,20 @@ public final class Listings {
         row.reference() == null ? null : row.reference().value());
   }
 
-  private static <P> @Nullable String cursor(@Nullable P place, BiConsumer<P, ByteWriter> encoder) {
+  private static <P> @Nullable String cursor(
+      int version, @Nullable P place, BiConsumer<P, ByteWriter> encoder) {
     if (place == null) {
       return null;
     }
-    ByteWriter out = new ByteWriter().writeByte(CURSOR_VERSION);
+    ByteWriter out = new ByteWriter().writeByte(version);
     encoder.accept(place, out);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toArray());
   }
 
-  private static <P> P place(String cursor, Function<ByteReader, P> decoder) {
+  private static <P> P place(int version, String cursor, Function<ByteReader, P> decoder) {
     try {
       ByteReader in = new ByteReader(Base64.getUrlDecoder().decode(cursor));
-      in.expectVersion(CURSOR_VERSION, "the cursor");
+      in.expectVersion(version, "the cursor");
       P place = in.read(decoder);
       in.expectEnd();
       return place;

@@ -95,6 +95,24 @@ class StatementApiTest {
   }
 
   @Test
+  void theWidestPeriodIsCutToWhatHasHappened() throws Exception {
+    instruct("2026-03-01T09:00:00Z", "in", new Order.Issue(new AccountPath("fund/a"), leg(100)));
+
+    for (String period :
+        List.of(
+            "to=9999-12-31",
+            "to=9999-12-31T23:59:59Z",
+            "to=9999-12-31T23:59:59.999999-12:00",
+            "from=0001-01-01&to=9999-12-31",
+            "from=1900-01-01T00:00:00Z")) {
+      Statement all = json(ApiRig.DESK, period);
+      assertThat(all.movements()).as(period).hasSize(1);
+      assertThat(all.heading().provisional()).isTrue();
+      assertThat(Instant.parse(all.heading().to())).isBefore(Instant.now().plusSeconds(60));
+    }
+  }
+
+  @Test
   void aFastClockHereCallsNoOpenPeriodFinal() throws Exception {
     rig.replicas.getFirst().clockErrorMillis = 600_000;
     Statement.Heading heading =

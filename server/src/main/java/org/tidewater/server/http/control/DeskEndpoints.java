@@ -1,6 +1,10 @@
 package org.tidewater.server.http.control;
 
 import io.netty.buffer.ByteBuf;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.tidewater.api.json.InstructionPage;
 import org.tidewater.api.json.PriorityChange;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.ledger.command.AccountPath;
@@ -14,11 +18,13 @@ import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.Locks;
 import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.OpenInstructions.Stage;
+import org.tidewater.ledger.view.Scan;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.read.BookRead;
 import org.tidewater.server.http.read.Lister;
 import org.tidewater.server.http.read.Reads;
+import org.tidewater.server.http.read.Whole;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.http.write.Write;
 import org.tidewater.server.translate.Documents;
@@ -68,29 +74,50 @@ public final class DeskEndpoints {
             request.parameter("client", ClientId::new),
             request.parameter("cursor", Listings::instructionCursor),
             request.pageSize());
+    boolean all = Whole.isAskedFor(request);
     Lister lister = new Lister(caller);
     Reads.fresh(
         caller,
         ledger -> {
           long nowMillis = caller.replica().agreedMillis();
-          return lister.begin(() ->
-              ledger
-                  .openInstructions(query, nowMillis)
-                  .map(page -> Listings.instructions(page, nowMillis)));
+          Function<OpenInstructions, InstructionPage> view =
+              found -> Listings.instructions(found, nowMillis);
+          return lister.<Runnable>begin(() ->
+              all
+                  ? sendAll(request, reply, ledger.allOpenInstructions(query, nowMillis), view)
+                  : ledger
+                      .openInstructions(query, nowMillis)
+                      .map(page -> () -> reply.ok(view.apply(page))));
         },
         reply,
-        scan -> lister.finish(scan, reply));
+        scan -> lister.finish(scan, reply, Runnable::run));
+  }
+
+  private static Scan<Runnable> sendAll(
+      Request request,
+      Reply reply,
+      Supplier<OpenInstructions> snapshot,
+      Function<OpenInstructions, InstructionPage> view) {
+    Supplier<Whole> whole =
+        () -> {
+          OpenInstructions all = snapshot.get();
+          long rows =
+              all.rows().stream().mapToLong(row -> row.instruction().order().weight()).sum();
+          return Whole.json(rows, "instructions", view.apply(all));
+        };
+    return () -> Optional.of(() -> Whole.send(request, reply, whole));
   }
 
   public static void locks(Request request, Reply reply) {
     BookRead read = new BookRead(request);
+    boolean all = Whole.isAskedFor(request);
     Locks.Query query =
         new Locks.Query(
             request.caller().subtree(),
             new Subtree(read.account()),
             read.asset(),
             request.parameter("cursor", Listings::lockCursor),
-            request.pageSize());
+            all ? Integer.MAX_VALUE : request.pageSize());
     Lister lister = new Lister(read.caller());
     read.run(
         ledger ->
@@ -99,6 +126,12 @@ public final class DeskEndpoints {
                     .locks(query, read.trees())
                     .map(page -> Listings.locks(page, read.consistency()))),
         reply,
-        scan -> lister.finish(scan, reply));
+        scan ->
+            lister.finish(
+                scan,
+                reply,
+                found ->
+                    Whole.send(
+                        request, reply, () -> Whole.json(found.locks().size(), "locks", found))));
   }
 }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.BalancePage;
@@ -81,6 +82,15 @@ public record BookRead(
       case Balances.Refused(Refusal reason) ->
           throw new ApiException(Refusals.of(reason, Field.ACCOUNT));
     };
+  }
+
+  /** Takes one snapshot of all that is asked for. Any thread may then turn it into the answer. */
+  void all(int levels, Reply reply, Consumer<Supplier<BalancePage>> next) {
+    BalanceQuery query = new BalanceQuery(account, tree, asset, levels, null, Integer.MAX_VALUE);
+    run(
+        ledger -> ledger.allBalances(query),
+        reply,
+        snapshot -> next.accept(() -> page(query, snapshot.get())));
   }
 
   public <T> void run(Function<Ledger, T> query, Reply reply, Consumer<T> next) {

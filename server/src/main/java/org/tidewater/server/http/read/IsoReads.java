@@ -4,10 +4,9 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionState;
@@ -20,7 +19,6 @@ import org.tidewater.files.iso.Writer;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
-import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
@@ -32,25 +30,9 @@ import org.tidewater.server.translate.InstructionViews;
 
 /** The endpoints that say in ISO 20022 what {@link Reads} says in JSON. */
 public final class IsoReads {
-  private static final int MAX_PAGE_NUMBER = 99_999;
   private static final int MESSAGE_BYTES = 1_000;
 
   record Alias(String account, String alias) {}
-
-  /** A statement's pages are numbered, so its cursor has the number as well as the place. */
-  private record Cursor(int page, @Nullable AccountPath place) {
-    static final Cursor FIRST = new Cursor(1, null);
-
-    static Cursor parse(String text) {
-      int colon = text.indexOf(':');
-      if (colon < 0) {
-        throw new IllegalArgumentException("must be the last page's Tidewater-Next header");
-      }
-      return new Cursor(
-          (int) Request.parseNumber(text.substring(0, colon), 2, MAX_PAGE_NUMBER),
-          new AccountPath(text.substring(colon + 1)));
-    }
-  }
 
   private IsoReads() {}
 
@@ -96,32 +78,27 @@ public final class IsoReads {
         });
   }
 
+  /** One message from one snapshot: pages from different moments would not add up. */
   public static void holdings(Request request, Reply reply) {
     Caller caller = request.caller();
     AccountPath account = caller.confine("account", request.parameter("account", AccountPath::new));
-    Cursor cursor =
-        Objects.requireNonNullElse(request.parameter("cursor", Cursor::parse), Cursor.FIRST);
     String name = account == null ? caller.replica().name().value() : account.value();
-    Reads.readBalances(
-        new BookRead(caller, account, Tree.SECURITIES, null, Consistency.FRESH),
-        new BalanceQuery(
-            account,
-            Tree.SECURITIES,
-            null,
-            AccountPath.MAX_SEGMENTS,
-            cursor.place,
-            request.pageSize()),
+    BookRead read = new BookRead(caller, account, Tree.SECURITIES, null, Consistency.FRESH);
+    read.all(
+        AccountPath.MAX_SEGMENTS,
         reply,
-        page -> {
-          if (page.next() != null) {
-            reply.headers().set(Wire.NEXT_HEADER, (cursor.page + 1) + ":" + page.next());
-          }
+        snapshot -> {
           Instant now = Instant.ofEpochMilli(caller.replica().agreedMillis());
-          sendLong(
-              request,
-              reply,
-              () -> Writer.one(out -> Semt002.write(out, name, page, cursor.page, now)));
+          Whole.send(request, reply, () -> statement(name, snapshot.get(), now));
         });
+  }
+
+  private static Whole statement(String account, BalancePage balances, Instant readAt) {
+    return new Whole(
+        Whole.rowsOf(balances),
+        HttpHeaderValues.APPLICATION_XML.toString(),
+        "holdings.xml",
+        bytes -> Writer.one(bytes, out -> Semt002.write(out, account, balances, readAt)));
   }
 
   public static void alias(Request request, Reply reply) {

@@ -1,5 +1,7 @@
 package org.tidewater.server.http.read;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -28,7 +30,7 @@ public final class Lister {
     return room.admit(scan);
   }
 
-  public <T> void finish(Optional<Scan<T>> begun, Reply reply) {
+  public <T> void finish(Optional<Scan<T>> begun, Reply reply, Consumer<T> next) {
     Scan<T> scan =
         begun.orElseThrow(() ->
             new ApiException(
@@ -36,13 +38,19 @@ public final class Lister {
                 null,
                 "this replica is busy with other listings; try again shortly"));
     // The credential may be revoked before the last step.
-    Consumer<Answer<T>> done = reply.onAnswer(reply::ok);
-    carryOn(() -> scan.step().ifPresent(page -> done.accept(new Answer.Ok<>(page))), reply);
+    Consumer<Answer<T>> done = reply.onAnswer(next);
+    carryOn(scan, done, reply);
   }
 
-  private void carryOn(Runnable step, Reply reply) {
+  private <T> void carryOn(Scan<T> scan, Consumer<Answer<T>> done, Reply reply) {
+    List<T> answer = new ArrayList<>(1);
+    Runnable step =
+        () -> {
+          scan.step().ifPresent(answer::add);
+          answer.forEach(page -> done.accept(new Answer.Ok<>(page)));
+        };
     boolean ran = room.allow(() -> reply.guard(step));
-    if (!reply.isOver()) {
+    if (answer.isEmpty() && !reply.isOver()) {
       room.enter();
       var _ =
           reply
@@ -50,7 +58,7 @@ public final class Lister {
               .schedule(
                   () -> {
                     room.leave();
-                    carryOn(step, reply);
+                    carryOn(scan, done, reply);
                   },
                   ran ? NEXT_TURN_MILLIS : SHARE_PAUSE_MILLIS,
                   TimeUnit.MILLISECONDS);

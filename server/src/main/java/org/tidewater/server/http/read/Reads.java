@@ -107,21 +107,24 @@ public final class Reads {
 
   public static void balances(Request request, Reply reply) {
     BookRead read = new BookRead(request);
+    int levels = (int) request.number("levels", 0, AccountPath.MAX_SEGMENTS, 1);
+    if (Whole.isAskedFor(request)) {
+      read.all(levels, reply, all -> Whole.send(request, reply, () -> whole(all.get())));
+      return;
+    }
     BalanceQuery query =
         new BalanceQuery(
             read.account(),
             read.tree(),
             read.asset(),
-            (int) request.number("levels", 0, AccountPath.MAX_SEGMENTS, 1),
+            levels,
             request.parameter("cursor", AccountPath::new),
             request.pageSize());
-    readBalances(read, query, reply, reply::ok);
+    read.run(ledger -> ledger.balances(query), reply, found -> reply.ok(read.page(query, found)));
   }
 
-  static void readBalances(
-      BookRead read, BalanceQuery query, Reply reply, Consumer<BalancePage> next) {
-    read.run(
-        ledger -> ledger.balances(query), reply, found -> next.accept(read.page(query, found)));
+  private static Whole whole(BalancePage balances) {
+    return Whole.json(Whole.rowsOf(balances), "balances", balances);
   }
 
   /** Answered even while rejoining, which is when an operator needs it most. */

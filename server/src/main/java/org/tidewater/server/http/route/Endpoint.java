@@ -170,17 +170,17 @@ public enum Endpoint {
       case CLEAR_ALARMS -> List.of("alarm_revision");
       case HOLD, RELEASE -> List.of("client", "hold_revision");
       case OPEN_INSTRUCTIONS ->
-          List.of("status", "account", "asset", "side", "client", "cursor", "limit");
-      case LOCKS -> List.of("account", "asset", "tree", "cursor", "limit", "consistency");
+          List.of("status", "account", "asset", "side", "client", "cursor", "limit", "all");
+      case LOCKS -> List.of("account", "asset", "tree", "cursor", "limit", "all", "consistency");
       case EVENTS -> List.of("after", "limit", "client");
       case EVENT_STREAM -> List.of("after", "client");
       case BALANCE_TREE -> List.of("account", "asset", "open", "cursor", "limit", "consistency");
       case BALANCES ->
-          List.of("account", "asset", "tree", "levels", "cursor", "limit", "consistency");
+          List.of("account", "asset", "tree", "levels", "cursor", "limit", "all", "consistency");
       case UPLOAD -> List.of("dry_run", "format", "decimal_mark", "date_order", "zone");
       case ADVICE, CONFIRMATION -> List.of("client");
       case ADVICES -> List.of("after", "limit", "client");
-      case HOLDINGS -> List.of("account", "cursor", "limit");
+      case HOLDINGS -> List.of("account", "limit");
       case ALIAS -> List.of("account");
       case STATEMENT -> List.of("account", "asset", "from", "to", "format", "consistency");
       case AUDIT, CONDITION -> List.of("consistency");

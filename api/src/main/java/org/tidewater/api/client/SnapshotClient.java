@@ -1,0 +1,49 @@
+package org.tidewater.api.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.BalancePage;
+import org.tidewater.api.json.InstructionPage;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.json.LockPage;
+import tools.jackson.core.exc.JacksonIOException;
+
+/**
+ * Whole listings, each from one moment however long it is. A request's cursor and limit play no
+ * part. These calls block, so make them on a thread of your own. An answer that is cut short throws
+ * an {@link IOException}.
+ */
+public final class SnapshotClient {
+  private final Session session;
+
+  SnapshotClient(Session session) {
+    this.session = session;
+  }
+
+  public BalancePage balances(BalanceRequest request) throws IOException {
+    return all(request.unpaged("balances").with("levels", request.levels()), BalancePage.class);
+  }
+
+  public LockPage locks(BalanceRequest request) throws IOException {
+    return all(request.unpaged("locks"), LockPage.class);
+  }
+
+  public InstructionPage instructions(InstructionFilter filter) throws IOException {
+    return all(filter.query(), InstructionPage.class);
+  }
+
+  /** A semt.002, as a stream to be closed. */
+  public CompletableFuture<InputStream> holdings(@Nullable String account) {
+    return Download.start(session, new Query("holdings").with("account", account).toString());
+  }
+
+  private <T> T all(Query query, Class<T> type) throws IOException {
+    try (InputStream body = Download.start(session, query.with("all", true).toString()).join()) {
+      return Json.MAPPER.readValue(body, type);
+    } catch (JacksonIOException e) {
+      throw e.getCause();
+    }
+  }
+}
