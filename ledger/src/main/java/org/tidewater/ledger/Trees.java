@@ -86,6 +86,8 @@ final class Trees implements Recovery.Children {
           relay(up.tree()).fromChild(sender, up);
       case Message.Down down when relays.containsKey(down.tree()) ->
           relay(down.tree()).fromParent(sender, down);
+      case Message.Allowance allowance when relays.containsKey(allowance.tree()) ->
+          relay(allowance.tree()).fromParent(sender, allowance);
       case Message.Across across when sender.equals(config.otherRoot()) ->
           venue(config.role() == Role.DEPOSITORY ? Tree.SECURITIES : Tree.CASH)
               .fromOtherVenue(across);
@@ -178,6 +180,9 @@ final class Trees implements Recovery.Children {
   }
 
   void runTimers() {
+    for (Relay relay : relays.values()) {
+      relay.runTimers();
+    }
     for (Venue venue : venues.values()) {
       venue.runTimers();
     }
@@ -185,6 +190,9 @@ final class Trees implements Recovery.Children {
 
   long nextTimerMillis() {
     long nextMillis = Agenda.NEVER;
+    for (Relay relay : relays.values()) {
+      nextMillis = Math.min(nextMillis, relay.nextTimerMillis());
+    }
     for (Venue venue : venues.values()) {
       nextMillis = Math.min(nextMillis, venue.nextTimerMillis());
     }

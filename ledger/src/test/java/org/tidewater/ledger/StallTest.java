@@ -21,7 +21,7 @@ import org.tidewater.protocol.value.Leg;
 
 /** What one neighbour may hold, and what happens around a ledger that has stopped. */
 class StallTest {
-  private static final int EXPECTS = 60;
+  private static final int EXPECTS = 600;
   private static final int LOCKS = 40;
 
   private final TestNetwork net =
@@ -142,10 +142,11 @@ class StallTest {
 
   @Test
   void aChildsExpectsPastItsLimitWaitAtHome() {
+    // No advice gets through until they have all left, so only the bank's own bound holds.
     List<Handle> sellers =
         Stream.generate(() -> net.sell("beta", 1, 1)).limit(EXPECTS + 5).toList();
     net.run();
-    assertThat(net.health("bank2").expects()).isEqualTo(EXPECTS);
+    assertThat(net.health("bank2").expects()).isEqualTo(EXPECTS * 4 / 5);
 
     for (Handle seller : sellers) {
       net.buy("alpha", seller);

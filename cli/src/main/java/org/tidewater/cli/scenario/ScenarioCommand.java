@@ -8,5 +8,11 @@ import picocli.CommandLine.Command;
     name = "scenario",
     description = "Stages one failure on real processes, and checks that the network rides it out.",
     synopsisSubcommandLabel = "NAME",
-    subcommands = {Squeeze.class, Margins.class, LostSecrets.class, StalledCustodian.class})
+    subcommands = {
+      Squeeze.class,
+      Margins.class,
+      LostSecrets.class,
+      StalledCustodian.class,
+      Unmatched.class
+    })
 public final class ScenarioCommand {}

@@ -7,7 +7,7 @@ package org.tidewater.ledger.config;
  * @param openInstructions instructions that have no outcome yet
  * @param keptInstructions finished instructions kept for look-up and idempotency
  * @param keepMillis how long one is kept, after its outcome or its deadline if that is later
- * @param expectsPerChild open EXPECTs of one child in one tree
+ * @param expectsPerChild the room for open EXPECTs in one tree, most of which one child may take
  * @param locksPerChild open locks of one child in one tree
  * @param unacknowledged messages waiting on one link, past which no new work goes there
  * @param openAttempts the widest that the cash root's window of attempts may be
@@ -34,7 +34,7 @@ public record Limits(
           200_000,
           500_000_000,
           DAY_MILLIS,
-          500_000,
+          2_000_000,
           200_000,
           200_000,
           100_000,

@@ -115,7 +115,7 @@ public final class CashVenue implements Venue {
     long leastMillis = turn.late() ? context.ladder().patienceMillis() : 0;
     long earliestMillis =
         Math.max(context.nowMillis() + leastMillis, latestMillis - MAX_SIBLING_CUTOFFS);
-    for (long millis = latestMillis; millis > earliestMillis; millis--) {
+    for (long millis = latestMillis; matcher.isLive(offer) && millis > earliestMillis; millis--) {
       Attempt attempt = new Attempt(hash, new Cutoff(millis));
       if (matcher.use(attempt)) {
         matcher.bind(offer, attempt.cutoff());

@@ -6,6 +6,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.Trickle;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.table.Row;
 import org.tidewater.ledger.table.Table;
@@ -70,6 +71,8 @@ final class Matcher {
   private final BiConsumer<HashLock, Offer> onOfferEnded;
   private final Table<Offer> offers = new Table<>();
   private final Agenda<Offer> expiries = new Agenda<>();
+  private final Agenda<Offer> lapses = new Agenda<>();
+  private final Trickle expiring = new Trickle();
   private final Table<Match> matches = new Table<>();
   private final Agenda<Match> cutoffs = new Agenda<>();
   private final UsedAttempts used = new UsedAttempts();
@@ -97,7 +100,8 @@ final class Matcher {
   /** Rule 3: only a lock with this cut-off matches the offer, which now ends then. */
   void bind(Offer offer, Cutoff cutoff) {
     offer.bound = cutoff;
-    expiries.set(offer.expiry, cutoff.epochMillis());
+    expiries.set(offer.expiry, Agenda.NEVER);
+    lapses.set(offer.expiry, cutoff.epochMillis());
     boundOffers++;
   }
 
@@ -117,7 +121,7 @@ final class Matcher {
   private void remove(HashLock hash) {
     Offer offer = requireNonNull(offer(hash));
     offers.remove(offer);
-    expiries.set(offer.expiry, Agenda.NEVER);
+    (offer.bound == null ? expiries : lapses).set(offer.expiry, Agenda.NEVER);
     boundOffers -= offer.bound() == null ? 0 : 1;
     onOfferEnded.accept(hash, offer);
   }
@@ -130,7 +134,12 @@ final class Matcher {
   /** Rule 5: the EXPECT for this lock's hash, if every term is the same. */
   @Nullable Offer offerFor(Message.Lock lock) {
     Offer offer = offer(lock.attempt().hash());
-    return offer != null && offer.terms().equals(lock.terms()) ? offer : null;
+    return offer != null && isLive(offer) && offer.terms().equals(lock.terms()) ? offer : null;
+  }
+
+  /** One of a crowd may still be here after its time, waiting for its GONE. */
+  boolean isLive(Offer offer) {
+    return context.nowMillis() < offer.expiry.dueMillis();
   }
 
   /** Consumes the EXPECT if the lock is accepted, and otherwise refunds the lock at once. */
@@ -193,7 +202,8 @@ final class Matcher {
 
   /** An EXPECT holds nothing, so any clock may end it. */
   void expireOffers() {
-    expiries.fire(context.nowMillis(), offer -> withdraw(offer.hash()));
+    lapses.fire(context.nowMillis(), offer -> withdraw(offer.hash()));
+    expiries.fire(context.nowMillis(), expiring, offer -> withdraw(offer.hash()));
   }
 
   long nextCutoffMillis() {
@@ -201,7 +211,7 @@ final class Matcher {
   }
 
   long nextExpiryMillis() {
-    return expiries.nextMillis();
+    return Math.min(lapses.nextMillis(), expiring.nextMillis(expiries.nextMillis()));
   }
 
   /** Trades between READY and their outcome. */
@@ -226,6 +236,7 @@ final class Matcher {
       out.writeEnum(match.kind);
     }
     used.write(out);
+    expiring.write(out);
   }
 
   void restore(ByteReader in) {
@@ -240,5 +251,6 @@ final class Matcher {
       addMatch(Attempt.read(in), Kind.read(in));
     }
     used.restore(in);
+    expiring.restore(in);
   }
 }

@@ -13,6 +13,9 @@ final class Child implements Holder {
   final Expects expects = new Expects();
   int locks;
 
+  /** How many EXPECTs it was last advised to keep to. */
+  int allowance = Message.Allowance.UNLIMITED;
+
   /** How many of its records were passed on to this ledger's parent. */
   int withParent;
 

@@ -36,7 +36,7 @@ final class Expects {
     size--;
   }
 
-  /** Those that are not withdrawn yet, by hash, because a snapshot does not keep their ages. */
+  /** Those that are not withdrawn yet, in an order that differs between replicas. */
   List<Passed> unanswered() {
     List<Passed> records = new ArrayList<>();
     for (Passed record = newest; record != null; record = record.older) {
@@ -44,7 +44,7 @@ final class Expects {
         records.add(record);
       }
     }
-    records.sort(null);
+
     return records;
   }
 }

@@ -31,9 +31,7 @@ final class Gate {
 
   boolean admitsExpect(Holder holder, Terms terms) {
     return admitsWork(holder, terms)
-        && context.ladder().admits(context.nowMillis(), terms.deadline())
-        && !(holder instanceof Child child
-            && child.expects.size() >= context.limits().expectsPerChild());
+        && context.ladder().admits(context.nowMillis(), terms.deadline());
   }
 
   boolean admitsLock(Holder holder, Attempt attempt, Terms terms) {

@@ -2,6 +2,7 @@ package org.tidewater.ledger.relay;
 
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Stake;
+import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.table.Row;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
@@ -33,6 +34,9 @@ final class Passed extends Row {
 
   /** Whether its one WITHDRAW, CLAIM or DECLINE has gone up. Repeats would only fill links. */
   boolean answered;
+
+  /** Set while this EXPECT waits its turn to be withdrawn for a child that cannot take it up. */
+  Agenda.@Nullable Timer<Passed> withdrawal;
 
   /** Its neighbours among its child's open EXPECTs. */
   @Nullable Passed older;

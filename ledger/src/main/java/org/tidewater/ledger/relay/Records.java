@@ -7,6 +7,7 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.table.Table;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
@@ -26,7 +27,9 @@ final class Records {
   private final Table<Passed> table = new Table<>();
   private final Predicate<Scope> goesToParent;
   private int expects;
+  private int ownExpects;
   private int withParent;
+  private final Agenda<Passed> withdrawals = new Agenda<>();
 
   private final CutoffCounts cutoffs = new CutoffCounts();
 
@@ -61,6 +64,7 @@ final class Records {
   /** Turns an EXPECT into the lock that answers it. */
   void lockIn(Passed expect, Cutoff cutoff) {
     count(expect, -1);
+    unqueue(expect);
     expect.cutoffMillis = cutoff.epochMillis();
     expect.answered = false;
     count(expect, 1);
@@ -68,6 +72,7 @@ final class Records {
 
   void markAnswered(Passed record) {
     record.answered = true;
+    unqueue(record);
     if (record.isLock()) {
       cutoffs.add(record.cutoffMillis, 0, 1);
     }
@@ -75,7 +80,31 @@ final class Records {
 
   void remove(Passed record) {
     table.remove(record);
+    unqueue(record);
     count(record, -1);
+  }
+
+  void queueWithdrawal(Passed expect) {
+    if (expect.withdrawal == null) {
+      expect.withdrawal = new Agenda.Timer<>(expect);
+      withdrawals.set(expect.withdrawal, 0);
+    }
+  }
+
+  private void unqueue(Passed record) {
+    if (record.withdrawal != null) {
+      withdrawals.set(record.withdrawal, Agenda.NEVER);
+      record.withdrawal = null;
+    }
+  }
+
+  Agenda<Passed> withdrawals() {
+    return withdrawals;
+  }
+
+  /** Those of this ledger's own instructions that went to the parent. */
+  int ownExpects() {
+    return ownExpects;
   }
 
   private void count(Passed record, int change) {
@@ -85,6 +114,7 @@ final class Records {
       cutoffs.add(record.cutoffMillis, change, record.answered ? change : 0);
     } else {
       expects += change;
+      ownExpects += record.holder instanceof Child ? 0 : changeAbove;
     }
     if (record.holder instanceof Child child) {
       child.withParent += changeAbove;
@@ -131,7 +161,9 @@ final class Records {
     record.hash().write(out);
     record.terms().write(out);
     out.writeNullable(record.cutoff(), Cutoff::write);
-    out.writeEnum(record.direction()).writeBoolean(record.answered);
+    out.writeEnum(record.direction())
+        .writeBoolean(record.answered)
+        .writeBoolean(record.withdrawal != null);
   }
 
   void restore(ByteReader in, Function<LedgerName, Holder> children, LongFunction<Holder> owners) {
@@ -148,6 +180,9 @@ final class Records {
       record.cutoffMillis = cutoff == null ? Passed.NO_CUTOFF : cutoff.epochMillis();
       record.answered = in.readBoolean();
       add(record);
+      if (!in.isVersionOne() && in.readBoolean()) {
+        queueWithdrawal(record);
+      }
     }
   }
 }

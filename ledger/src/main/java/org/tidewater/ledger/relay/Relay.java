@@ -12,10 +12,12 @@ import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.Stake;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.Trickle;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Exposure;
+import org.tidewater.ledger.view.Health;
 import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
@@ -48,6 +50,8 @@ public final class Relay {
   private final Consumer<Message.Up> venue;
   private final Gate gate;
   private final Records records;
+  private final Allowances allowances;
+  private final Trickle withdrawing = new Trickle();
   private final RecentPeak claimLateness = new RecentPeak();
   private long settled;
   private long refunded;
@@ -67,6 +71,7 @@ public final class Relay {
     this.venue = venue;
     this.gate = new Gate(context, parent, depth);
     this.records = new Records(gate::goesToParent);
+    this.allowances = new Allowances(context, tree, depth, children.values(), records);
     branch.children().forEach(child -> addChild(links.get(child)));
   }
 
@@ -100,12 +105,15 @@ public final class Relay {
 
   private void expect(Holder holder, Message.Expect expect) {
     Passed first = records.receiver(expect.hash());
-    if (first != null || !gate.admitsExpect(holder, expect.terms())) {
+    if (first != null
+        || !gate.admitsExpect(holder, expect.terms())
+        || (holder instanceof Child child && !allowances.admits(child))) {
       refuse(holder, first, new Message.Gone(tree, expect.hash()));
       return;
     }
     Passed record = Passed.expect(holder, expect.hash(), expect.terms());
     records.add(record);
+    allowances.changed(holder);
     passUp(record, new Message.Expect(expect.hash(), termsAbove(expect.terms())));
   }
 
@@ -142,6 +150,14 @@ public final class Relay {
         claimLateness.note(context.nowMillis() - record.cutoffMillis, context.nowMillis());
       }
       passUp(record, message);
+    }
+  }
+
+  public void fromParent(LedgerName sender, Message.Allowance allowance) {
+    if (parent == null || !parent.neighbour().equals(sender)) {
+      context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+    } else {
+      allowances.heard(allowance);
     }
   }
 
@@ -190,15 +206,18 @@ public final class Relay {
 
   private void fromAbove(Message.Down message, Passed record) {
     switch (message) {
+      case Message.Ready _ when record.withdrawal != null -> withdraw(record);
       case Message.Ready ready -> tell(record.holder, ready);
       case Message.Gone gone -> {
         records.remove(record);
         tell(record.holder, gone);
+        allowances.changed(record.holder);
       }
       case Message.Locked locked -> {
         records.lockIn(record, locked.attempt().cutoff());
         stopIfFull(record.holder);
         tell(record.holder, locked);
+        allowances.changed(record.holder);
       }
       case Message.Settled posting -> settle(posting, record);
       case Message.Refunded refund -> {
@@ -251,10 +270,26 @@ public final class Relay {
   public void withdrawAll(LedgerName neighbour) {
     Child child = children.get(neighbour);
     if (child != null) {
-      for (Passed expect : child.expects.unanswered()) {
-        answer(child, expect, new Message.Withdraw(tree, expect.hash()));
-      }
+      child.expects.unanswered().forEach(records::queueWithdrawal);
+      runTimers();
     }
+  }
+
+  private void withdraw(Passed expect) {
+    answer(expect.holder, expect, new Message.Withdraw(tree, expect.hash()));
+  }
+
+  public void runTimers() {
+    records.withdrawals().fire(context.nowMillis(), withdrawing, this::withdraw);
+  }
+
+  public long nextTimerMillis() {
+    return withdrawing.nextMillis(records.withdrawals().nextMillis());
+  }
+
+  /** Whether the parent has room for an EXPECT of one of this ledger's own instructions. */
+  public boolean hasRoomToExpect() {
+    return allowances.hasRoomForOwn();
   }
 
   /** A child's open EXPECTs and locks. */
@@ -353,11 +388,15 @@ public final class Relay {
 
   public void write(ByteWriter out) {
     records.write(out.writeLong(settled).writeLong(refunded));
+    allowances.write(out);
+    withdrawing.write(out);
   }
 
   public void restore(ByteReader in, LongFunction<Holder> owners) {
     settled = in.readLong();
     refunded = in.readLong();
     records.restore(in, name -> requireNonNull(children.get(name), "not a child"), owners);
+    allowances.restore(in);
+    withdrawing.restore(in);
   }
 }

@@ -15,6 +15,7 @@ import org.tidewater.ledger.book.Stake;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Timeline;
@@ -60,6 +61,10 @@ public final class Parties {
   private final Function<Tree, Relay> relays;
   private final WaitingRoom room;
   private final Stranded stranded;
+
+  /** Those whose EXPECT the parent has no room for. */
+  private final Stranded crowdedOut;
+
   private final Pacer pacer;
   private final Agenda<Long> timers = new Agenda<>();
 
@@ -83,6 +88,8 @@ public final class Parties {
     this.room = new WaitingRoom(context, this::advance);
     this.pacer = new Pacer(context);
     this.stranded = new Stranded(tree -> relay(tree).isParentCongested());
+    this.crowdedOut =
+        new Stranded(tree -> !relay(tree).hasRoomToExpect() || relay(tree).isParentCongested());
   }
 
   void start(
@@ -171,13 +178,29 @@ public final class Parties {
               : Standing.Cause.OWN_SECURITIES;
       case LOCKED -> Standing.Cause.NETWORK;
       default ->
-          stranded.contains(brief.number()) ? Standing.Cause.NETWORK : Standing.Cause.OTHER_SIDE;
+          stranded.contains(brief.number()) || crowdedOut.contains(brief.number())
+              ? Standing.Cause.NETWORK
+              : Standing.Cause.OTHER_SIDE;
     };
   }
 
   /** Sets a party aside if either leg needs a parent that is taking no work. */
   boolean waitIfStranded(Brief brief) {
-    return waitIfStranded(brief, brief.gives()) || waitIfStranded(brief, brief.gets());
+    if (waitIfStranded(brief, brief.gives()) || waitIfStranded(brief, brief.gets())) {
+      return true;
+    } else if (hasRoomToExpect(brief.order())) {
+      return false;
+    }
+    room.leave(brief.number());
+    crowdedOut.add(brief.receivingTree(), brief.number());
+    return true;
+  }
+
+  boolean hasRoomToExpect(Order.Settle order) {
+    Split gets = order.gets();
+    return gets == null
+        || order.scope().stepsUp() == 0
+        || relay(gets.asset().tree()).hasRoomToExpect();
   }
 
   private boolean waitIfStranded(Brief brief, @Nullable Stake stake) {
@@ -215,6 +238,7 @@ public final class Parties {
   void stopWaiting(long number) {
     room.leave(number);
     stranded.remove(number);
+    crowdedOut.remove(number);
   }
 
   void forget(Brief brief) {
@@ -269,10 +293,11 @@ public final class Parties {
     turnstile.fire(context.nowMillis(), this::advance);
     room.runTimers();
     stranded.resume(this::advance);
+    crowdedOut.resume(this::advance);
   }
 
   public long nextTimerMillis() {
-    return stranded.canResume()
+    return stranded.canResume() || crowdedOut.canResume()
         ? context.nowMillis()
         : Math.min(turnstile.nextMillis(), room.nextTimerMillis());
   }
@@ -287,6 +312,7 @@ public final class Parties {
     stranded.write(out);
     pacer.write(out);
     turnstile.write(out);
+    crowdedOut.write(out);
   }
 
   public void restore(ByteReader in) {
@@ -300,5 +326,8 @@ public final class Parties {
     stranded.restore(in);
     pacer.restore(in);
     turnstile.restore(in);
+    if (!in.isVersionOne()) {
+      crowdedOut.restore(in);
+    }
   }
 }

@@ -259,7 +259,10 @@ final class Party implements Holder.Owner {
   }
 
   private void end() {
-    withdraw();
+    // At expiry the root ends the EXPECT by itself, at a pace that leaves room for other trades.
+    if (paid || context.nowMillis() < expiryMillis()) {
+      withdraw();
+    }
     // A party that has paid hears its EXPECT out, since the other leg may be on its way.
     if (!finished && !(paid && expecting)) {
       countDue(Direction.IN, -1);

@@ -118,7 +118,9 @@ final class Vetting {
 
   private Optional<Refused> checkRoom(Order.Settle order) {
     return unless(
-        parties.weight() < context.limits().openInstructions() && parties.pacer().admits(order),
+        parties.weight() < context.limits().openInstructions()
+            && parties.pacer().admits(order)
+            && parties.hasRoomToExpect(order),
         Refusal.OVERLOADED,
         Field.NONE);
   }

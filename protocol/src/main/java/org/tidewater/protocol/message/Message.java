@@ -83,6 +83,20 @@ public sealed interface Message {
   /** The receiver asks for a matched lock to be refunded. */
   record Decline(Tree tree, Attempt attempt) implements Up {}
 
+  /**
+   * From a parent to a child that has many EXPECTs open in this tree: how many it should keep to.
+   * It is only advice, and ends no record.
+   */
+  record Allowance(Tree tree, int expects) implements Message {
+    public static final int UNLIMITED = Integer.MAX_VALUE;
+
+    public Allowance {
+      if (expects < 0) {
+        throw new IllegalArgumentException("an allowance is not negative");
+      }
+    }
+  }
+
   /** The cash root's clock has reached this time, and every earlier decision has been sent. */
   record Watermark(Cutoff reached) implements Across {}
 }

@@ -68,6 +68,7 @@ public final class MessageCodec {
       case Gone m -> m.hash().write(out.writeByte(12).writeEnum(m.tree()));
       case Decline m -> m.attempt().write(out.writeByte(13).writeEnum(m.tree()));
       case Watermark m -> m.reached().write(out.writeByte(14));
+      case Message.Allowance m -> out.writeByte(15).writeEnum(m.tree()).writeInt(m.expects());
     }
   }
 
@@ -99,6 +100,7 @@ public final class MessageCodec {
       case 12 -> new Gone(Tree.read(in), HashLock.read(in));
       case 13 -> new Decline(Tree.read(in), Attempt.read(in));
       case 14 -> new Watermark(Cutoff.read(in));
+      case 15 -> new Message.Allowance(Tree.read(in), in.readInt());
       default -> throw new MalformedException("no such message: " + tag);
     };
   }

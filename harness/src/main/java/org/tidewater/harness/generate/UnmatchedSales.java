@@ -1,0 +1,58 @@
+package org.tidewater.harness.generate;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.tidewater.harness.generate.Draft.Lot;
+import org.tidewater.harness.generate.Draft.Timing;
+import org.tidewater.harness.topology.LedgerKind;
+import org.tidewater.harness.topology.Member;
+import org.tidewater.harness.topology.Topology;
+import org.tidewater.harness.workload.Account;
+import org.tidewater.harness.workload.Position;
+import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Workload;
+import org.tidewater.protocol.value.LedgerName;
+
+/**
+ * Nine ledgers, with one custodian and one bank. Some institutions leave many sales that nobody
+ * buys, all with one deadline, while two others trade with each other before and after it.
+ */
+public final class UnmatchedSales {
+  public static final int MOST_SELLERS = 3;
+
+  private static final int UPLOAD_MILLIS = 20_000;
+  private static final long DEADLINE_MILLIS = 40_000;
+  private static final int SECONDS = 60;
+  private static final Lot LOT = new Lot(Instruments.first(1).getFirst(), 100, 250_000);
+  private static final List<String> NAMES = List.of("alder", "birch", "cedar", "elm", "fir");
+
+  private UnmatchedSales() {}
+
+  public static Workload generate(long seed, int sellers, int salesEach, int rate) {
+    RandomGenerator random = new SplittableRandom(seed);
+    Topology tiny = Networks.tiny();
+    List<Member> members = new ArrayList<>(tiny.members());
+    LedgerName custodian = tiny.names(LedgerKind.CUSTODIAN).getFirst();
+    LedgerName bank = tiny.names(LedgerKind.BANK).getFirst();
+    List<Account> desks =
+        NAMES.stream().map(name -> new Account(new LedgerName(name), "desk")).toList();
+    for (Account desk : desks.subList(2, desks.size())) {
+      members.add(new Member(desk.ledger(), LedgerKind.INSTITUTION, custodian, bank));
+    }
+    Draft draft = new Draft(new Topology(members));
+    for (Account seller : desks.subList(2, 2 + sellers)) {
+      draft.hold(new Position(seller, LOT.isin()), salesEach * LOT.quantity());
+      for (int sale = 0; sale < salesEach; sale++) {
+        long at = random.nextInt(UPLOAD_MILLIS);
+        draft.trade(seller, desks.getFirst(), LOT, new Timing(at, Trade.ABSENT, DEADLINE_MILLIS));
+      }
+    }
+    for (long at : Pace.STEADY.arrivals(rate * SECONDS, SECONDS, random)) {
+      int side = random.nextInt(2);
+      draft.fundedTrade(desks.get(side), desks.get(1 - side), LOT, new Timing(at, at, at + 25_000));
+    }
+    return draft.build();
+  }
+}
