@@ -46,6 +46,11 @@ public final class Tidewater {
   private Tidewater() {}
 
   public static void main(String[] arguments) {
+    if (!"UTF-8".equals(System.getProperty("native.encoding"))
+        && String.join("", arguments).indexOf('\ufffd') >= 0) {
+      System.err.println("tidewater: this locale cannot decode an argument; set LC_ALL=C.UTF-8");
+      System.exit(CommandLine.ExitCode.USAGE);
+    }
     CommandLine cli = commandLine();
     int exitCode = cli.execute(arguments);
     cli.getOut().flush();

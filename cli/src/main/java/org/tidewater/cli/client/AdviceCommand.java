@@ -28,6 +28,11 @@ public final class AdviceCommand extends LedgerCommand {
   private @Nullable Long after;
 
   @Override
+  protected void checkOptions() {
+    refuseIdle("on ISO 20022 messages", "--json");
+  }
+
+  @Override
   protected boolean run(LedgerClient client) {
     FileClient files = client.files();
     if (reference != null && after == null) {

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.FileReport.Format;
 import org.tidewater.api.json.Json;
@@ -22,15 +21,8 @@ import picocli.CommandLine.Option;
 
 /** How {@code instruct} is to read a file, and what it is to do with it. */
 final class FileOptions {
-  static final Set<String> NAMES =
-      Set.of(
-          "--check",
-          "--dry-run",
-          "--out",
-          "--decimal-mark",
-          "--date-order",
-          "--zone",
-          "--ignore-columns");
+  static final List<String> NAMES =
+      List.of("--check", "--dry-run", "--out", "--decimal-mark", "--date-order", "--zone", "--ignore-columns");
 
   private static final int AFTER_ONE_INSTRUCTION = 70;
 

@@ -1,5 +1,7 @@
 package org.tidewater.cli.client;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -95,10 +97,8 @@ public final class InstructCommand extends SettlingCommand {
     if (!options.check) {
       return super.call();
     }
-    if (options.dryRun || options.out != null) {
-      throw misuse("--check asks no ledger, so it does not go with --dry-run or --out");
-    }
-    Path path = requireFile();
+    checkOptions();
+    Path path = requireNonNull(file);
     for (Row row : options.read(path, InstructionFile.load(path))) {
       out().append(Json.MAPPER.writeValueAsString(row.columns())).append('\n');
     }
@@ -107,9 +107,30 @@ public final class InstructCommand extends SettlingCommand {
   }
 
   @Override
+  protected void checkOptions() {
+    if (file == null) {
+      refuseIdle("without a FILE", FileOptions.NAMES.toArray(String[]::new));
+      return;
+    }
+    for (var option : commandLine().getParseResult().matchedOptions()) {
+      String name = option.longestName();
+      if (!LEDGER_OPTIONS.contains(name) && !FileOptions.NAMES.contains(name)) {
+        refuseIdle("on a FILE, whose rows have their own terms", name);
+      }
+    }
+    if (options.check) {
+      refuseIdle(
+          "with --check, which asks no ledger",
+          "--ledger", "--dir", "--profile", "--replica", "--timeout", "--dry-run", "--out");
+    } else if (options.format() != FileReport.Format.JSON) {
+      refuseIdle("with --out, whose name picks the format", "--json");
+    }
+  }
+
+  @Override
   protected boolean run(LedgerClient client) throws IOException {
-    if (file != null || options.dryRun || options.out != null) {
-      return upload(client, requireFile());
+    if (file != null) {
+      return upload(client, file);
     }
     if (side == null) {
       throw misuse("give a FILE, or --side and the terms");
@@ -135,19 +156,6 @@ public final class InstructCommand extends SettlingCommand {
                 ticket,
                 settlementDate,
                 hold ? true : null));
-  }
-
-  private Path requireFile() {
-    if (file == null) {
-      throw misuse("--check, --dry-run and --out need a FILE");
-    }
-    for (var option : commandLine().getParseResult().matchedOptions()) {
-      String name = option.longestName();
-      if (!LEDGER_OPTIONS.contains(name) && !FileOptions.NAMES.contains(name)) {
-        throw misuse(name + " is for one instruction, and does not go with a FILE");
-      }
-    }
-    return file;
   }
 
   private boolean upload(LedgerClient client, Path path) throws IOException {

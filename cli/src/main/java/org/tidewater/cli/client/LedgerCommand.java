@@ -65,8 +65,15 @@ public abstract class LedgerCommand extends Subcommand {
   /** Whether all that was asked for was done. */
   protected abstract boolean run(LedgerClient client) throws IOException;
 
+  /** Refuses options that do not go together, before the ledger is looked for. */
+  protected void checkOptions() {}
+
   @Override
   public Integer call() throws IOException {
+    if (profile != null) {
+      refuseIdle("with --profile", "--dir");
+    }
+    checkOptions();
     ClientOptions options = ClientOptions.DEFAULT.withTimeout(timeout());
     try (Connector connector = new Connector(1)) {
       boolean done =

@@ -1,16 +1,15 @@
 package org.tidewater.cli.client;
 
-import java.time.Duration;
+import static java.util.Objects.requireNonNull;
+
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
@@ -23,9 +22,6 @@ import picocli.CommandLine.Option;
 
 /** A command that starts one side of a trade or a transfer. */
 abstract class SettlingCommand extends InstructingCommand {
-  private static final Duration DEFAULT_TERM = Duration.ofHours(1);
-  private static final Pattern TERM = Pattern.compile("(\\d{1,6})([smhd])");
-
   @Option(
       names = "--deadline",
       order = AFTER_TERMS,
@@ -93,28 +89,39 @@ abstract class SettlingCommand extends InstructingCommand {
     }
     if (deadline == null) {
       return ticket == null
-          ? fromNow(client, DEFAULT_TERM)
+          ? fromNow(client, Term.DEFAULT)
           : Times.format(Ticket.parse(ticket).deadline());
     }
-    Matcher term = TERM.matcher(deadline);
-    return term.matches()
-        ? fromNow(client, Duration.parse((term.group(2).equals("d") ? "P" : "PT") + deadline))
-        : deadline;
+    Term term = Term.parse(deadline);
+    return term == null ? deadline : fromNow(client, term);
   }
 
   /** A command that is run again keeps its first deadline, or it would conflict with itself. */
-  private String fromNow(LedgerClient client, Duration term) {
-    String counted =
-        Instant.now().plus(term).plusMillis(999).truncatedTo(ChronoUnit.SECONDS).toString();
+  private String fromNow(LedgerClient client, Term term) {
+    InstructionState earlier = earlier(client);
+    if (earlier != null && earlier.instruction() != null && earlier.timeline() != null) {
+      String first = requireNonNull(earlier.instruction().deadline());
+      if (term.gave(Instant.parse(first), earlier.timeline().instructedAt(), timeout())) {
+        return first;
+      }
+      throw new ApiException(
+          ErrorCode.REFERENCE_CONFLICT,
+          "deadline",
+          "this reference was first sent with another term; to send it unchanged, give --deadline "
+              + first);
+    }
+    return term.from(Instant.now()).toString();
+  }
+
+  private @Nullable InstructionState earlier(LedgerClient client) {
     try {
-      InstructionRequest earlier = client.lookUp(reference()).join().instruction();
-      return earlier == null ? counted : earlier.deadline();
+      return client.lookUp(reference()).join();
     } catch (CompletionException e) {
       ApiError error = ApiException.errorOf(e);
       if (error == null || error.retry()) {
         throw e;
       }
-      return counted;
+      return null;
     }
   }
 }

@@ -41,6 +41,13 @@ public abstract class Subcommand implements Callable<Integer> {
         option + " is from " + least + " to " + most + ", not " + value);
   }
 
+  /** Whoever gives an option expects it to count. {@code when} ends the message. */
+  protected final void refuseIdle(String when, String... options) {
+    for (String option : options) {
+      require(!isGiven(option), option + " has no effect " + when);
+    }
+  }
+
   protected final boolean isGiven(String option) {
     return commandLine().getParseResult().hasMatchedOption(option);
   }

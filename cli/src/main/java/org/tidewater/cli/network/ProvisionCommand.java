@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.JvmOptions;
 import org.tidewater.cli.layout.LoopPlan;
 import org.tidewater.cli.layout.Machine;
@@ -34,7 +34,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "provision",
     description = "Writes keys and a folder for each process of a network on separate machines.")
-public final class ProvisionCommand implements Callable<Integer> {
+public final class ProvisionCommand extends Subcommand {
   private static final String PLACEMENT = "placement.csv";
 
   @Option(names = "--network", required = true, paramLabel = "FILE", description = "A ledgers.csv.")
@@ -102,6 +102,9 @@ public final class ProvisionCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (hostsFile != null) {
+      refuseIdle("with --hosts-file, which says it of each host", "--host-cores", "--host-memory");
+    }
     Topology topology = TopologyFile.read(network);
     List<Machine> machines = machines();
     if (listen != null) {

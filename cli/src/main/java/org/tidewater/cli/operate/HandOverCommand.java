@@ -20,6 +20,11 @@ public final class HandOverCommand extends LedgerCommand {
   private @Nullable Integer successor;
 
   @Override
+  protected void checkOptions() {
+    refuseIdle("here; --to names the new leader", "--replica");
+  }
+
+  @Override
   protected boolean run(LedgerClient client) throws IOException {
     client.operator().condition().join(); // Says so at once if the credential is not enough.
     try (ReplicaGroup group = new ReplicaGroup(readProfile(), new Patience(timeout()))) {

@@ -46,6 +46,14 @@ public final class RestartCommand extends LedgerCommand {
   private int waitSeconds = 300;
 
   @Override
+  protected void checkOptions() {
+    refuseIdle("here, since every replica is restarted", "--replica");
+    if (command == null) {
+      refuseIdle("without --with", "--also");
+    }
+  }
+
+  @Override
   protected boolean run(LedgerClient client) throws IOException {
     Patience patience = new Patience(Duration.ofSeconds(waitSeconds));
     if (command != null) {

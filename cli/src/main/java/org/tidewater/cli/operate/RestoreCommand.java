@@ -56,6 +56,9 @@ public final class RestoreCommand extends Subcommand {
     }
     require(
         export == null || config != null, "--export needs --config, and does not go with --check");
+    if (check || export != null) {
+      refuseIdle("when nothing is restored", "--accept-local-loss");
+    }
     try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
       BackupReader backup = new BackupReader(in);
       String what = describe(backup.heading());

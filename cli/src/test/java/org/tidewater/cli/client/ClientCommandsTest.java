@@ -252,6 +252,52 @@ class ClientCommandsTest {
   }
 
   @Test
+  void aCommandSentAgainWithAnotherTermIsAConflict() {
+    String sell =
+        "instruct --ledger alder --reference term --side sell --hold --account income/equities"
+            + TERMS;
+    String ticket = ticket(sell + " --deadline 10m");
+
+    assertThat(fail(sell + " --deadline 2d")).contains("reference_conflict", "deadline");
+    assertThat(fail(sell)).contains("reference_conflict");
+    assertThat(ticket(sell + " --deadline 600s")).isEqualTo(ticket);
+  }
+
+  @Test
+  void aDateAtLocalMidnightHasThatDaysCutOff() {
+    LocalDate day = LocalDate.now(ZoneOffset.UTC).plusDays(3);
+    succeed(
+        "instruct --ledger alder --reference midnight --side sell --account income/equities"
+            + TERMS
+            + " --settlement-date",
+        day + "T00:00:00+01:00");
+
+    assertThat(succeed("lookup --ledger alder midnight")).contains(day + "T23:59:59Z");
+  }
+
+  @Test
+  void aReferenceIsTheSameInJsonAndInAFile() throws IOException {
+    String deadline = Instant.now().plusSeconds(3_600).toString();
+    String sell = "instruct --ledger alder --side sell --account income/equities" + TERMS;
+    succeed(sell + " --deadline " + deadline + " --reference", "kept\u00a01");
+    // What 0.1.0 stored for the file's second row.
+    succeed(sell + " --deadline " + deadline + " --reference", "old 1");
+    String row = ",sell,XS0000000017,100,2500.00,USD," + deadline + ",income/equities,New\n";
+    Path file =
+        Files.writeString(
+            folder.resolve("spaces.csv"),
+            "reference,side,isin,quantity,amount,currency,deadline,securities_account,Status\n"
+                + String.join(row, "kept\u00a01", "old\u00a01", "new\u00a01", ""));
+    assertThat(fail("instruct --ledger alder", file.toString())).contains("--ignore-columns");
+
+    assertThat(succeed("instruct --ledger alder --ignore-columns status", file.toString()).lines())
+        .satisfiesExactly(
+            line -> assertThat(line).contains("kept\u00a01", "sent before"),
+            line -> assertThat(line).contains("old 1", "sent before"),
+            line -> assertThat(line).contains("new\u00a01").doesNotContain("sent before"));
+  }
+
+  @Test
   void aProfileReachesItsOwnLedgerOnly() throws IOException {
     NetworkFolder network = new NetworkFolder(folder.resolve("network"));
     ClientProfile alder = network.readProfile(new LedgerName("alder"));
@@ -287,11 +333,12 @@ class ClientCommandsTest {
   }
 
   private static CommandRun run(String command, String... more) {
+    String[] network =
+        command.contains("--profile") || command.contains("--check")
+            ? new String[0]
+            : new String[] {"--dir", folder.resolve("network").toString()};
     return CommandRun.of(
-        Stream.of(
-                command.split(" ", -1),
-                more,
-                new String[] {"--dir", folder.resolve("network").toString()})
+        Stream.of(command.split(" ", -1), more, network)
             .flatMap(Arrays::stream)
             .toList());
   }
