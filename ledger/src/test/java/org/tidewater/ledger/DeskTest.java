@@ -172,6 +172,22 @@ class DeskTest {
   }
 
   @Test
+  void aNewReferenceThatAnotherInterfaceWouldSpellOtherwiseIsRefused() {
+    net.fund("alpha", EURO, 10);
+    net.apply("alpha", new Command.Open(OTHER));
+    Order move = new Order.Move(MAIN, OTHER, leg(EURO, 1));
+
+    for (String text : List.of("m ", " m", "m\u00a0", "\ufeffm", "m\u200b", "m\ufffd-1")) {
+      assertThat(net.apply("alpha", new Command.Instruct(CLIENT, new Reference(text), move, null)))
+          .isEqualTo(new Result.Refused(Refusal.UNCLEAR_REFERENCE, Field.REFERENCE));
+    }
+    for (String text : List.of("m 1", "m\u00a01", "売り-1", "買い-1")) {
+      net.apply("alpha", new Command.Instruct(CLIENT, new Reference(text), move, null));
+    }
+    assertThat(net.balance("alpha", EURO)).isEqualTo(6);
+  }
+
+  @Test
   void eventsHaveNoGapsAndExpireOnlyAfterTheKeepingTime() {
     Ledger root = net.ledgers.get("C");
     Order issue = new Order.Issue(MAIN, leg(EURO, 1));

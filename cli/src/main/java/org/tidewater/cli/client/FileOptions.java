@@ -22,7 +22,14 @@ import picocli.CommandLine.Option;
 /** How {@code instruct} is to read a file, and what it is to do with it. */
 final class FileOptions {
   static final List<String> NAMES =
-      List.of("--check", "--dry-run", "--out", "--decimal-mark", "--date-order", "--zone", "--ignore-columns");
+      List.of(
+          "--check",
+          "--dry-run",
+          "--out",
+          "--decimal-mark",
+          "--date-order",
+          "--zone",
+          "--ignore-columns");
 
   private static final int AFTER_ONE_INSTRUCTION = 70;
 

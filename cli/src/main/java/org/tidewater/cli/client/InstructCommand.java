@@ -121,7 +121,13 @@ public final class InstructCommand extends SettlingCommand {
     if (options.check) {
       refuseIdle(
           "with --check, which asks no ledger",
-          "--ledger", "--dir", "--profile", "--replica", "--timeout", "--dry-run", "--out");
+          "--ledger",
+          "--dir",
+          "--profile",
+          "--replica",
+          "--timeout",
+          "--dry-run",
+          "--out");
     } else if (options.format() != FileReport.Format.JSON) {
       refuseIdle("with --out, whose name picks the format", "--json");
     }

@@ -338,8 +338,6 @@ class ClientCommandsTest {
             ? new String[0]
             : new String[] {"--dir", folder.resolve("network").toString()};
     return CommandRun.of(
-        Stream.of(command.split(" ", -1), more, network)
-            .flatMap(Arrays::stream)
-            .toList());
+        Stream.of(command.split(" ", -1), more, network).flatMap(Arrays::stream).toList());
   }
 }

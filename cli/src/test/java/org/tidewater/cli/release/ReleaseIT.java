@@ -43,6 +43,12 @@ class ReleaseIT {
           .contains("could not write", "exit 1");
       assertThat(terminal.type("./tidewater package again || echo \"exit $?\""))
           .contains("in a checkout", "exit 1");
+      for (String locale : List.of("LC_ALL=C", "LC_ALL=xx_XX.UTF-8", "LC_ALL= LC_TIME=xx_XX")) {
+        assertThat(terminal.type(locale + " bin/tidewater instruct --check 売り-1 || true"))
+            .contains("売り-1: no such file");
+      }
+      assertThat(terminal.type("LC_ALL=C ./tidewater lookup 売り-1 || echo \"exit $?\""))
+          .contains("cannot decode", "exit 2");
     }
   }
 

@@ -23,6 +23,24 @@ public record Reference(String value) implements Comparable<Reference> {
     }
   }
 
+  /**
+   * Whether it is fit for a new instruction. Files and forms trim their cells, and a wrong encoding
+   * makes U+FFFD of many characters, so either would let two references stand for one trade, or one
+   * for two. One that is already stored may be unclear.
+   */
+  public boolean isClear() {
+    return !isUnseen(value.charAt(0))
+        && !isUnseen(value.charAt(value.length() - 1))
+        && value.indexOf('\ufffd') < 0;
+  }
+
+  /** Listed here, because the JDK's tables change with its version and replicas must agree. */
+  private static boolean isUnseen(char c) {
+    return " \u00a0\u00ad\u1680\u205f\u2060\u3000\ufeff".indexOf(c) >= 0
+        || (c >= 0x2000 && c <= 0x200f)
+        || (c >= 0x2028 && c <= 0x202f);
+  }
+
   public void write(ByteWriter out) {
     out.writeString(value);
   }

@@ -52,7 +52,9 @@ public enum Refusal {
   TOKEN_USED("this token belongs or once belonged to another credential; draw a new one"),
   NOT_WAITING("only a restored ledger that is waiting for its neighbours can go on without one"),
   CHILD_NEEDED(
-      "only that child's own answer can show that the backup is right about what it holds or has open");
+      "only that child's own answer can show that the backup is right about what it holds or has open"),
+  UNCLEAR_REFERENCE(
+      "a new reference has no space or invisible character at either end, and no U+FFFD, which is what a wrong encoding leaves");
 
   private final String explanation;
 

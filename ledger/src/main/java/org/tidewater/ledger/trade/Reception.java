@@ -158,6 +158,9 @@ public final class Reception {
           ? new Result.Accepted(earlier, false)
           : new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
     }
+    if (!request.reference().isClear()) {
+      return new Result.Refused(Refusal.UNCLEAR_REFERENCE, Field.REFERENCE);
+    }
     if (context.isFrozen()) {
       return new Result.Refused(Refusal.FROZEN, Field.NONE);
     }

@@ -73,6 +73,7 @@ public final class Refusals {
       case INSUFFICIENT_BALANCE -> ErrorCode.INSUFFICIENT_BALANCE;
       case TOO_LARGE -> ErrorCode.AMOUNT_TOO_LARGE;
       case REFERENCE_CONFLICT -> ErrorCode.REFERENCE_CONFLICT;
+      case UNCLEAR_REFERENCE -> ErrorCode.INVALID_VALUE;
       case UNKNOWN_REFERENCE -> ErrorCode.UNKNOWN_REFERENCE;
       case DEADLINE_TOO_NEAR -> ErrorCode.DEADLINE_TOO_NEAR;
       case DEADLINE_TOO_FAR -> ErrorCode.DEADLINE_TOO_FAR;
