@@ -31,6 +31,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Desks on one ledger](desks.md) | Where is a credential checked, and what does a desk learn from a ticket that another has used? |
 | [Roll-ups](roll-ups.md) | Which totals are kept running, and what do they cost a trade? |
 | [Files](files.md) | Who reads a file, what becomes of its good rows, and how is a long account named? |
+| [A truthful console](console-truth.md) | How does a page add up, and know that its figures are old? |
 | [History on disk](history-on-disk.md) | Where do outcomes and postings live, and how is a reference found without reading the disk? |
 | [First settlement](first-settlement.md) | Which commit is the baseline, and what did it do? |
 | **The checks** | |

@@ -367,6 +367,23 @@ class ConsoleTest {
     browser.sees("#accounts", "Fresh");
   }
 
+  @Test
+  void aReplicaWithNoLeaderCallsNothingFresh() throws IOException, InterruptedException {
+    signIn(BIRCH, live.network().profile(BIRCH).token());
+    browser.sees("#accounts", "Fresh");
+    List<NodeProcess> others = live.network().processesOf(BIRCH).subList(1, 3);
+    try {
+      for (NodeProcess process : others) {
+        process.pause();
+      }
+      browser.sees("#health", "no leader");
+      assertThat(browser.text("#accounts")).doesNotContain("Fresh");
+    } finally {
+      resume(others);
+      live.awaitWhole();
+    }
+  }
+
   private static void seesEveryPartOutOfDate() {
     for (String part : List.of("#instructions", "#accounts", "#detail", "#finished")) {
       assertThat(browser.text(part)).contains("Out of date: as at").doesNotContain("Fresh");

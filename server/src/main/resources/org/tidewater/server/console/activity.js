@@ -79,13 +79,13 @@ export class Activity {
 
   #drawFigures() {
     const recent = this.#rounds.slice(-ROUNDS_AVERAGED);
-    const { hasChildren } = this.#session;
+    const { me, hasChildren } = this.#session;
     const counted = hasChildren ? 'locks' : 'settled';
     const rate = sum(recent, counted) / sum(recent, 'seconds');
     drawFigure('rate', {
       label: hasChildren ? 'Locks settled a second' : 'Settled a second',
       value: recent.length ? grouped(rate.toFixed(rate < 10 ? 1 : 0)) : '–',
-      note: recent.length > 0 && `${grouped(Math.round(sum(this.#rounds, counted)))} in the last ${duration(1_000 * sum(this.#rounds, 'seconds'))}`,
+      note: recent.length > 0 && `${grouped(Math.round(sum(this.#rounds, counted)))} in the last ${duration(1_000 * sum(this.#rounds, 'seconds'))}${me.account ? ', by this desk’s own clients' : ''}`,
       past: this.#rounds.map((round) => round[counted] / round.seconds),
     });
     const waits = this.#waits.map(({ millis }) => millis);

@@ -13,12 +13,15 @@ export function watchHealth(session) {
   const { ledger } = session;
   /** For how many rounds running each neighbour has been out of reach. */
   let missed = new Map();
+  let wasReady = true;
   const load = async () => ({
     unready: await ledger.get('health').then(() => undefined, ifUnready),
     status: !session.me.account && await ledger.get('status'),
     links: !session.me.account && await ledger.get('neighbours'),
   });
   const draw = ({ unready, status, links }) => {
+    if (unready && wasReady) Panel.outdateAll();
+    wasReady = !unready;
     panel.complain(unready);
     if (!links) return;
     session.hasChildren = links.neighbours.some(({ child }) => child);
