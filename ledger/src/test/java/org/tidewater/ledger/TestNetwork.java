@@ -65,6 +65,7 @@ final class TestNetwork {
   private final Map<String, Ledger> twins = new LinkedHashMap<>();
 
   private final Random secrets = new Random(1);
+  Random entropy = new Random(2);
   private Predicate<Hop> held = _ -> false;
   private int references;
 
@@ -252,7 +253,7 @@ final class TestNetwork {
   Result submit(String ledger, Order order) {
     return apply(
         ledger,
-        new Command.Instruct(CLIENT, new Reference("r" + references++), order, drawSecret()));
+        new Command.Instruct(CLIENT, new Reference("r" + references++), order, drawSecret(), entropy.nextLong()));
   }
 
   /** An accepted instruction. */

@@ -26,6 +26,9 @@ import org.tidewater.protocol.value.Scope;
 
 /** Alpha starts with no shares and sells to beta. Which sales does each credit pay for? */
 class WaitingTest {
+  /** A quarter of the time that these instructions have. */
+  private static final long LONGEST_PAUSE_MILLIS = 12_500;
+
   private final TestNetwork net = TestNetwork.standard();
 
   @BeforeEach
@@ -76,7 +79,7 @@ class WaitingTest {
     net.instruct("M", new Order.Issue(TestNetwork.MAIN, new Leg(SHARE, new Amount(200))));
 
     net.release();
-    net.pass(1_000);
+    net.pass(1_000 + LONGEST_PAUSE_MILLIS);
     assertThat(statuses(List.of(smaller, larger))).containsExactlyInAnyOrder(SETTLED, SHORT);
   }
 
@@ -180,6 +183,8 @@ class WaitingTest {
     List<Handle> small = stream(24, 20, 0);
     assertThat(statuses(small)).contains(SHORT);
     pass(500);
+    assertThat(statuses(small)).doesNotContain(SHORT);
+    pass(LONGEST_PAUSE_MILLIS);
     assertThat(statuses(small)).containsOnly(SETTLED);
     assertThat(large.status()).isEqualTo(SHORT);
   }
@@ -191,6 +196,8 @@ class WaitingTest {
     assertThat(large.status()).isEqualTo(PENDING);
     assertThat(statuses(small)).contains(SHORT);
     pass(500);
+    assertThat(statuses(small)).doesNotContain(SHORT);
+    pass(LONGEST_PAUSE_MILLIS);
     assertThat(statuses(small)).containsOnly(SETTLED);
   }
 

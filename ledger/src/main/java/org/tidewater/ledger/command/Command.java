@@ -28,9 +28,16 @@ public sealed interface Command {
    * Starts an instruction.
    *
    * @param secret freshly drawn; needed only if the order {@link Order.Settle#holdsSecret}
+   * @param entropy freshly drawn for a trade or a transfer, and unlike the secret never revealed
    */
-  record Instruct(ClientId client, Reference reference, Order order, @Nullable Secret secret)
-      implements Request {}
+  record Instruct(
+      ClientId client, Reference reference, Order order, @Nullable Secret secret, long entropy)
+      implements Request {
+    /** One that brings no entropy, as a move need not. */
+    public Instruct(ClientId client, Reference reference, Order order, @Nullable Secret secret) {
+      this(client, reference, order, secret, 0);
+    }
+  }
 
   /** Ends an instruction now if it holds no lock, and otherwise if its attempt fails. */
   record Cancel(ClientId client, Reference reference) implements Control {}

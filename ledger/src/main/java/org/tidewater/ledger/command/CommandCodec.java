@@ -18,10 +18,13 @@ public final class CommandCodec {
     switch (command) {
       case Command.Open open -> open.account().write(out.writeByte(1));
       case Command.Instruct instruct -> {
-        instruct.client().write(out.writeByte(2));
+        instruct.client().write(out.writeByte(instruct.entropy() == 0 ? 2 : 8));
         instruct.reference().write(out);
         OrderCodec.write(instruct.order(), out);
         out.writeNullable(instruct.secret(), Secret::write);
+        if (instruct.entropy() != 0) {
+          out.writeLong(instruct.entropy());
+        }
       }
       case Control control -> ControlCodec.write(control, out.writeByte(3));
       case Access access -> AccessCodec.write(access, out.writeByte(ACCESS));
@@ -62,12 +65,13 @@ public final class CommandCodec {
   private static Command decode(int tag, ByteReader in) {
     return switch (tag) {
       case 1 -> new Command.Open(AccountPath.read(in));
-      case 2 ->
+      case 2, 8 ->
           new Command.Instruct(
               ClientId.read(in),
               Reference.read(in),
               OrderCodec.read(in),
-              in.readNullable(Secret::read));
+              in.readNullable(Secret::read),
+ tag == 8 ? in.readLong() : 0);
       case 3 -> ControlCodec.read(in);
       case ACCESS -> AccessCodec.read(in);
       case 4 -> new Command.ClearAlarms(Revision.read(in));

@@ -22,6 +22,7 @@ public final class Context {
   private final Map<Alarm, Long> alarms = new EnumMap<>(Alarm.class);
   private final Queue<Runnable> errands = new ArrayDeque<>();
   private final Closures closures = new Closures();
+  private final Inflow inflow = new Inflow();
   private Revision alarmRevision = Revision.FIRST;
   private long nowMillis;
   private long messagePosition;
@@ -47,6 +48,10 @@ public final class Context {
 
   public Closures closures() {
     return closures;
+  }
+
+  public Inflow inflow() {
+    return inflow;
   }
 
   public long nowMillis() {
@@ -121,6 +126,7 @@ public final class Context {
     alarmRevision.write(out);
     out.writeList(
         alarms.entrySet(), (alarm, to) -> to.writeEnum(alarm.getKey()).writeLong(alarm.getValue()));
+    inflow.write(out);
   }
 
   public void restore(ByteReader in) {
@@ -129,6 +135,9 @@ public final class Context {
     alarmRevision = Revision.read(in);
     for (int left = in.readCount(); left > 0; left--) {
       alarms.put(in.readEnum(ALARMS), in.readLong());
+    }
+    if (!in.isVersionOne()) {
+      inflow.restore(in);
     }
   }
 }

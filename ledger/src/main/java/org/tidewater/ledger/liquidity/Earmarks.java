@@ -38,6 +38,15 @@ final class Earmarks {
     total += waiter.need();
   }
 
+  /** Sets aside the need of one that is paused, and whose earmark has yet to start. */
+  void reserve(Waiter waiter) {
+    total += waiter.need();
+  }
+
+  void unreserve(Waiter waiter) {
+    total -= waiter.need();
+  }
+
   boolean remove(Waiter waiter) {
     boolean present = lapseMillis.remove(waiter) != null;
     total -= present ? waiter.need() : 0;
@@ -51,7 +60,7 @@ final class Earmarks {
 
   /** With nobody woken, what the last absentees taught is out of date. */
   void forgetIfIdle() {
-    slack = lapseMillis.isEmpty() ? 0 : slack;
+    slack = total == 0 ? 0 : slack;
   }
 
   /** Those whose time is up, oldest first. The caller removes them. */

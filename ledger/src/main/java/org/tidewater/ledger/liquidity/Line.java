@@ -15,20 +15,29 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
-/** The instructions that wait on one spot. Each is asleep, earmarked, or has the {@link Turn}. */
+/**
+ * The instructions that wait on one spot. Each is asleep, earmarked, or has the {@link Turn}. The
+ * only way from asleep to an attempt is through a pause, which keeps its earmark or its turn.
+ */
 final class Line {
+  /** How many of those next in line are looked at for a deadline that a pause would cost them. */
+  private static final int RIVALS = 64;
+
   final Spot spot;
   final Agenda.Timer<Spot> timer;
 
   private final Account account;
   private final Context context;
   private final Tempo tempo;
+  private final Blur blur;
+  private final Pauses pauses = new Pauses();
   private final NavigableSet<Waiter> asleep = new TreeSet<>();
   private final Earmarks earmarks = new Earmarks();
   private final Seniority seniority = new Seniority();
   private @Nullable Turn turn;
 
-  Line(Spot spot, Account account, Context context, Tempo tempo) {
+  Line(Spot spot, Account account, Context context, Tempo tempo, Blur blur) {
+    this.blur = blur;
     this.spot = spot;
     this.timer = new Agenda.Timer<>(spot);
     this.account = account;
@@ -42,8 +51,11 @@ final class Line {
   }
 
   void leave(Waiter waiter) {
+    boolean paused = pauses.remove(waiter);
     if (hasTurn(waiter)) {
       turn = null;
+    } else if (paused) {
+      earmarks.unreserve(waiter);
     } else if (!earmarks.remove(waiter)) {
       asleep.remove(waiter);
       seniority.remove(waiter);
@@ -57,7 +69,7 @@ final class Line {
 
   /** An attempt that has both parties goes ahead of an earmark, which may have only one. */
   boolean letsLock(Waiter waiter) {
-    return waiter.need() <= (isWoken(waiter) ? available() : usableBy(waiter));
+    return waiter.need() <= (isWoken(waiter) || isPaused(waiter) ? available() : usableBy(waiter));
   }
 
   /** It has locked its need, ahead of all who still wait. */
@@ -77,14 +89,14 @@ final class Line {
     }
   }
 
-  /** Wakes those whom the balance can fund, and returns them. */
-  List<Waiter> wake() {
+  /** Starts the pauses of those whom the balance can fund, and returns them. */
+  List<Waiter> fund() {
     List<Waiter> chosen = new ArrayList<>();
     Waiter next = asleep.isEmpty() ? null : asleep.first();
     while (next != null) {
       if (letsStart(next)) {
         leave(next);
-        earmarks.add(next, context.nowMillis() + tempo.earmarkMillis());
+        earmarks.reserve(next);
         chosen.add(next);
         next = asleep.higher(next);
       } else {
@@ -92,11 +104,47 @@ final class Line {
       }
     }
     if (turn != null && !turn.isWoken() && turn.waiter().need() <= free()) {
-      turn = turn.until(context.nowMillis() + 2 * tempo.earmarkMillis(), 0);
+      turn = turn.until(Agenda.NEVER, 0);
       chosen.add(turn.waiter());
     }
     earmarks.forgetIfIdle();
+    chosen.forEach(waiter -> pauses.add(waiter, context.nowMillis() + blur.pauseMillis(waiter)));
+    if (hasPauses()) {
+      hurryForRivals();
+    }
     return chosen;
+  }
+
+  /**
+   * One that is paused may turn out to have no counterparty, and must then leave time for those
+   * that its earmark holds back. One that is about to expire would leave no pause worth the name.
+   */
+  private void hurryForRivals() {
+    long nowMillis = context.nowMillis();
+    asleep.stream()
+        .limit(RIVALS)
+        .filter(rival -> rival.need() <= available())
+        .mapToLong(blur::patienceMillis)
+        .filter(millis -> millis >= context.ladder().hopMillis())
+        .min()
+        .ifPresent(
+            millis -> pauses.shorten(nowMillis + millis, () -> nowMillis + blur.draw(millis)));
+  }
+
+  /** Wakes those whose pause is over, and returns them. */
+  List<Waiter> endPauses() {
+    long nowMillis = context.nowMillis();
+    List<Waiter> woken = pauses.ended(nowMillis);
+    for (Waiter waiter : woken) {
+      pauses.remove(waiter);
+      if (turn != null && hasTurn(waiter)) {
+        turn = turn.until(nowMillis + 2 * tempo.earmarkMillis(), 0);
+      } else {
+        earmarks.unreserve(waiter);
+        earmarks.add(waiter, nowMillis + tempo.earmarkMillis());
+      }
+    }
+    return woken;
   }
 
   /**
@@ -123,7 +171,7 @@ final class Line {
   }
 
   long nextTimerMillis() {
-    return Math.min(earmarks.nextLapseMillis(), turn == null ? Agenda.NEVER : turn.checkMillis());
+    return Math.min(Math.min(pauses.nextEndMillis(), earmarks.nextLapseMillis()), turn == null ? Agenda.NEVER : turn.checkMillis());
   }
 
   private long available() {
@@ -147,16 +195,24 @@ final class Line {
 
   boolean isWoken(Waiter waiter) {
     return earmarks.waiters().contains(waiter)
-        || (turn != null && turn.isWoken() && hasTurn(waiter));
+        || (turn != null && turn.isWoken() && hasTurn(waiter) && !isPaused(waiter));
+  }
+
+  boolean isPaused(Waiter waiter) {
+    return pauses.waiters().contains(waiter);
+  }
+
+  boolean hasPauses() {
+    return !pauses.waiters().isEmpty();
   }
 
   boolean isEmpty() {
-    return asleep.isEmpty() && earmarks.waiters().isEmpty() && turn == null;
+    return asleep.isEmpty() && earmarks.waiters().isEmpty() && turn == null && !hasPauses();
   }
 
   Stream<Waiter> members() {
     return Stream.of(
-            asleep.stream(), earmarks.waiters().stream(), Stream.ofNullable(turn).map(Turn::waiter))
+            asleep.stream(), pauses.waiters().stream(), earmarks.waiters().stream(), Stream.ofNullable(turn).map(Turn::waiter))
         .flatMap(part -> part);
   }
 
@@ -166,15 +222,22 @@ final class Line {
     out.writeList(asleep, Waiter::write).writeNullable(turn, Turn::write);
     earmarks.write(out);
     seniority.write(out);
+    pauses.write(out);
   }
 
-  static Line read(ByteReader in, Book book, Context context, Tempo tempo) {
+  static Line read(ByteReader in, Book book, Context context, Tempo tempo, Blur blur) {
     Spot spot = new Spot(AccountPath.read(in), Asset.read(in));
-    Line line = new Line(spot, book.get(spot.account()), context, tempo);
+    Line line = new Line(spot, book.get(spot.account()), context, tempo, blur);
     line.asleep.addAll(in.readList(Waiter::read));
     line.turn = in.readNullable(Turn::read);
     line.earmarks.restore(in);
     line.seniority.restore(in);
+    if (!in.isVersionOne()) {
+      line.pauses.restore(in);
+      line.pauses.waiters().stream()
+          .filter(waiter -> !line.hasTurn(waiter))
+          .forEach(line.earmarks::reserve);
+    }
     return line;
   }
 }

@@ -3,7 +3,10 @@ package org.tidewater.ledger.liquidity;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
+import org.tidewater.ledger.command.Order;
 import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -25,27 +28,46 @@ public final class WaitingRoom {
 
   private final Context context;
   private final Tempo tempo;
+  private final Blur blur;
   private final LongConsumer onWoken;
   private final Map<Spot, Line> lines = new LinkedHashMap<>();
   private final Map<Long, Place> places = new LinkedHashMap<>();
   private final Agenda<Spot> timers = new Agenda<>();
 
-  public WaitingRoom(Context context, LongConsumer onWoken) {
+  public WaitingRoom(Context context, LongFunction<Order.Settle> orders, LongConsumer onWoken) {
+    this.blur = new Blur(context, orders);
     this.context = context;
     this.tempo = new Tempo(context);
     this.onWoken = onWoken;
   }
 
-  /** Whether an instruction may lock its stake now: it is funded, and it is nobody else's turn. */
-  public boolean letsLock(long number, int priority, Stake stake) {
-    return obstacle(number, priority, stake, Line::letsLock) == null;
+  /** Takes random bits that no outsider will ever see, from which pauses are drawn. */
+  public void stir(long entropy) {
+    blur.stir(entropy);
+  }
+
+  /**
+   * Puts an instruction in line unless it may lock its stake now: it is funded, and it is nobody
+   * else's turn. It joins at once, or a parent could time the attempt's end to skip the pause.
+   */
+  public boolean waitIfCannotLock(long number, int priority, Stake stake) {
+    return isWaiting(number) || joinIfBlocked(number, priority, stake, Line::letsLock);
   }
 
   /** Puts an instruction in line for the first share that it must wait for, if there is one. */
   public boolean waitIfShort(long number, int priority, Stake stake) {
-    // A woken block ignores earmarks on its other accounts, or blocks could chase each other round.
-    boolean woken = places.containsKey(number) && !isWaiting(number);
-    Stake.Share share = obstacle(number, priority, stake, woken ? Line::letsLock : Line::letsStart);
+    if (!places.containsKey(number)) {
+      return joinIfBlocked(number, priority, stake, Line::letsStart);
+    }
+    // A funded block ignores earmarks on its other accounts, or blocks could chase each other round.
+    return isShort(number)
+        || joinIfBlocked(number, priority, stake, Line::letsLock)
+        || isPaused(number);
+  }
+
+  private boolean joinIfBlocked(
+      long number, int priority, Stake stake, BiPredicate<Line, Waiter> lets) {
+    Stake.Share share = obstacle(number, priority, stake, lets);
     if (share == null) {
       return false;
     }
@@ -53,11 +75,26 @@ public final class WaitingRoom {
     Line line =
         lines.computeIfAbsent(
             new Spot(share.account().path(), stake.asset()),
-            spot -> new Line(spot, share.account(), context, tempo));
-    Waiter waiter = new Waiter(priority, share.units(), number);
-    line.join(waiter);
-    places.put(number, new Place(line, waiter));
+            spot -> new Line(spot, share.account(), context, tempo, blur));
+    join(line, new Waiter(priority, share.units(), number));
     return true;
+  }
+
+  private void join(Line line, Waiter waiter) {
+    line.join(waiter);
+    places.put(waiter.number(), new Place(line, waiter));
+    if (line.hasPauses()) {
+      reviewLater(line);
+    }
+  }
+
+  /** One that still waits takes its new place in the same line, and so still owes a pause. */
+  public void prioritise(long number, int priority) {
+    Place place = isWaiting(number) ? places.get(number) : null;
+    leave(number);
+    if (place != null) {
+      join(place.line(), new Waiter(priority, place.waiter().need(), number));
+    }
   }
 
   private Stake.@Nullable Share obstacle(
@@ -102,7 +139,18 @@ public final class WaitingRoom {
     }
   }
 
-  public boolean isWaiting(long number) {
+  /** Whether it waits for a credit, or for those ahead of it. */
+  public boolean isShort(long number) {
+    return isWaiting(number) && !isPaused(number);
+  }
+
+  /** Whether it is funded, and waits only so that nobody can tell by which credit. */
+  public boolean isPaused(long number) {
+    Place place = places.get(number);
+    return place != null && place.line().isPaused(place.waiter());
+  }
+
+  private boolean isWaiting(long number) {
     Place place = places.get(number);
     return place != null && !place.line().isWoken(place.waiter());
   }
@@ -124,12 +172,18 @@ public final class WaitingRoom {
   }
 
   private void review(Line line) {
-    for (Waiter waiter : line.wake()) {
-      context.later(() -> onWoken.accept(waiter.number()));
-    }
+    // A block looks at its other accounts before its pause too, lest it hold this one in vain.
+    tell(line.fund());
+    tell(line.endPauses());
     timers.set(line.timer, line.nextTimerMillis());
     if (line.isEmpty()) {
       lines.remove(line.spot, line);
+    }
+  }
+
+  private void tell(List<Waiter> waiters) {
+    for (Waiter waiter : waiters) {
+      context.later(() -> onWoken.accept(waiter.number()));
     }
   }
 
@@ -153,14 +207,18 @@ public final class WaitingRoom {
   public void write(ByteWriter out) {
     tempo.write(out);
     out.writeList(lines.values(), Line::write);
+    blur.write(out);
   }
 
   public void restore(ByteReader in, Book book) {
     tempo.restore(in);
-    for (Line line : in.readList(from -> Line.read(from, book, context, tempo))) {
+    for (Line line : in.readList(from -> Line.read(from, book, context, tempo, blur))) {
       lines.put(line.spot, line);
       timers.set(line.timer, line.nextTimerMillis());
       line.members().forEach(waiter -> places.put(waiter.number(), new Place(line, waiter)));
+    }
+    if (!in.isVersionOne()) {
+      blur.restore(in);
     }
   }
 }

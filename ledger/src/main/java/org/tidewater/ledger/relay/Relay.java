@@ -28,6 +28,7 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
@@ -225,6 +226,7 @@ public final class Relay {
         refunded++;
         tell(record.holder, refund);
         if (refund.direction() == Direction.OUT) {
+          noteReturn(record);
           book.release(record.stake());
         }
       }
@@ -237,6 +239,7 @@ public final class Relay {
     if (posting.direction() == Direction.OUT) {
       book.debitLocked(record.stake(), cause(posting, record));
     } else {
+      noteCredit(record);
       book.credit(record.stake(), cause(posting, record));
     }
     if (record.holder instanceof Child child) {
@@ -248,6 +251,22 @@ public final class Relay {
       child.omnibus.markPosted(asset, child.link.sent());
     } else {
       tell(record.holder, posting);
+    }
+  }
+
+  private void noteCredit(Passed record) {
+    if (parent == null || gate.goesToParent(record.scope())) {
+      Leg leg = record.leg();
+      boolean own = record.holder instanceof Holder.Owner;
+      context.inflow().credited(leg, own, book.total(leg.asset()), context.nowMillis());
+    } else {
+      noteReturn(record);
+    }
+  }
+
+  private void noteReturn(Passed record) {
+    if (record.holder instanceof Holder.Owner) {
+      context.inflow().returned(record.leg().asset());
     }
   }
 

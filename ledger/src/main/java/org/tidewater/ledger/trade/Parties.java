@@ -85,7 +85,7 @@ public final class Parties {
     this.book = book;
     this.archive = archive;
     this.relays = relays;
-    this.room = new WaitingRoom(context, this::advance);
+    this.room = new WaitingRoom(context, this::orderOf, this::advance);
     this.pacer = new Pacer(context);
     this.stranded = new Stranded(tree -> relay(tree).isParentCongested());
     this.crowdedOut =
@@ -126,6 +126,10 @@ public final class Parties {
       party.countDue(Direction.OUT, 1);
       pacer.opened(brief.order());
     }
+  }
+
+  private Order.Settle orderOf(long number) {
+    return requireNonNull(byNumber.get(number)).brief().order();
   }
 
   private void advance(long number) {

@@ -216,11 +216,12 @@ final class Party implements Holder.Owner {
     return !finished && !cancelRequested && !hold.isHeld() && !paid && !received;
   }
 
+  /** One that is short takes its place in line. */
   private boolean canLock(Cutoff cutoff) {
     Stake gives = brief.gives();
     return isWilling()
         && gives != null
-        && parties.room().letsLock(number(), priority, gives)
+        && !parties.room().waitIfCannotLock(number(), priority, gives)
         && context.ladder().admits(context.nowMillis(), cutoff, brief.order().deadline());
   }
 
@@ -296,7 +297,7 @@ final class Party implements Holder.Owner {
   private void setPriority(int next) {
     priorityRevision = priorityRevision.next();
     if (next != priority) {
-      parties.room().leave(number());
+      parties.room().prioritise(number(), next);
       priority = next;
     }
     advance();
@@ -347,7 +348,7 @@ final class Party implements Holder.Owner {
     } else if (hold.isHeld() || isEarly()) {
       return hold.isHeld() ? Status.HELD : Status.SCHEDULED;
     }
-    return parties.room().isWaiting(number()) ? Status.SHORT : Status.PENDING;
+    return parties.room().isShort(number()) ? Status.SHORT : Status.PENDING;
   }
 
   long dueMillis() {

@@ -198,6 +198,7 @@ public final class Reception {
             settle.held()
                 ? HoldState.NEVER_HELD.heldBy(credentials.subtreeOf(request.client()))
                 : HoldState.NEVER_HELD;
+        parties.room().stir(request.entropy());
         parties.start(request.client(), request.reference(), settle, hash, secret, shadowed, hold);
         return;
       }

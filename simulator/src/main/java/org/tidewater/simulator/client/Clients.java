@@ -256,10 +256,12 @@ public final class Clients {
   private final class Instructing implements Call.Caller {
     private final Party party;
     private final Dice secrets;
+    private final Dice entropy;
 
     Instructing(Party party, Dice dice) {
       this.party = party;
       this.secrets = dice.fork("secrets");
+      this.entropy = dice.fork("entropy");
     }
 
     /** As a server does, each try draws a new secret, and the first to be logged wins. */
@@ -275,7 +277,7 @@ public final class Clients {
         party.drew(secret);
       }
       ClientId client = History.client(party.ledger());
-      return List.of(new Command.Instruct(client, party.reference(), party.order(), secret));
+      return List.of(new Command.Instruct(client, party.reference(), party.order(), secret, entropy.nextLong()));
     }
 
     @Override

@@ -1,0 +1,69 @@
+package org.tidewater.ledger.liquidity;
+
+import static java.util.Comparator.comparingLong;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import org.tidewater.ledger.context.Agenda;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/** The waiters of one line that are funded, and sit out the pause that {@link Blur} drew. */
+final class Pauses {
+  private record Pause(Waiter waiter, long endMillis) {}
+
+  private final Map<Waiter, Pause> byWaiter = new LinkedHashMap<>();
+  private final NavigableSet<Pause> byEnd =
+      new TreeSet<>(comparingLong(Pause::endMillis).thenComparing(Pause::waiter));
+
+  void add(Waiter waiter, long endMillis) {
+    remove(waiter);
+    Pause pause = new Pause(waiter, endMillis);
+    byWaiter.put(waiter, pause);
+    byEnd.add(pause);
+  }
+
+  boolean remove(Waiter waiter) {
+    Pause pause = byWaiter.remove(waiter);
+    return pause != null && byEnd.remove(pause);
+  }
+
+  /** Gives a new end to each that would last past the limit. */
+  void shorten(long limitMillis, LongSupplier endWithinLimit) {
+    while (!byEnd.isEmpty() && byEnd.getLast().endMillis() > limitMillis) {
+      add(byEnd.getLast().waiter(), endWithinLimit.getAsLong());
+    }
+  }
+
+  /** Those whose time is up. The caller removes them. */
+  List<Waiter> ended(long nowMillis) {
+    return byEnd.stream()
+        .takeWhile(pause -> pause.endMillis() <= nowMillis)
+        .map(Pause::waiter)
+        .toList();
+  }
+
+  long nextEndMillis() {
+    return byEnd.isEmpty() ? Agenda.NEVER : byEnd.getFirst().endMillis();
+  }
+
+  Set<Waiter> waiters() {
+    return byWaiter.keySet();
+  }
+
+  void write(ByteWriter out) {
+    out.writeList(byEnd, (pause, to) -> pause.waiter().write(to.writeLong(pause.endMillis())));
+  }
+
+  void restore(ByteReader in) {
+    for (int left = in.readCount(); left > 0; left--) {
+      long endMillis = in.readLong();
+      add(Waiter.read(in), endMillis);
+    }
+  }
+}

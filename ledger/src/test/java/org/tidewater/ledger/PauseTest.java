@@ -1,0 +1,224 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.CLIENT;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.MAIN;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+import static org.tidewater.ledger.TestNetwork.split;
+import static org.tidewater.ledger.command.Status.PENDING;
+import static org.tidewater.ledger.command.Status.SETTLED;
+import static org.tidewater.ledger.command.Status.SHORT;
+
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
+
+/** Alpha has plenty in reserve and nothing in its main account. When does a funded trade go? */
+class PauseTest {
+  private static final AccountPath RESERVE = new AccountPath("reserve");
+  private static final long PLENTY = 100_000;
+
+  /** A quarter of the time that these instructions have. */
+  private static final long LONGEST_MILLIS = 12_500;
+
+  private TestNetwork net = network();
+
+  private static TestNetwork network() {
+    TestNetwork net = TestNetwork.standard();
+    net.apply("alpha", new Command.Open(RESERVE));
+    for (Asset asset : List.of(SHARE, EURO)) {
+      net.fund("beta", asset, PLENTY);
+      net.fund("alpha", asset, PLENTY);
+      net.fund("alpha", asset, 1);
+      net.instruct("alpha", new Order.Move(MAIN, RESERVE, new Leg(asset, new Amount(PLENTY + 1))));
+    }
+    return net;
+  }
+
+  @Test
+  void aSaleFundedByAPurchasePauses() {
+    Handle sale = sale(100);
+    net.buy("alpha", net.sell("beta", 100, move(EURO, 1)));
+    assertPauses(sale);
+  }
+
+  @Test
+  void aPurchaseFundedByATransferPauses() {
+    Handle purchase = net.buy("alpha", net.sell("beta", 1, 100));
+    net.fund("alpha", EURO, 100);
+    assertPauses(purchase);
+  }
+
+  @Test
+  void aTransferFundedByAMovePauses() {
+    Handle payment = net.buy("alpha", net.expect("beta", EURO, 100));
+    move(EURO, 100);
+    assertPauses(payment);
+  }
+
+  @Test
+  void aSaleFundedByARefundPausesEvenIfTheLedgerNeededItsLastCredit() {
+    net = TestNetwork.standard();
+    net.fund("beta", EURO, PLENTY);
+    net.fund("alpha", SHARE, 100);
+    net.hold(hop -> hop.message() instanceof Message.Locked);
+    Handle firstBuyer = net.buy("beta", net.sell("alpha", 100, 1));
+    net.run();
+    Handle second = sale(100);
+    firstBuyer.cancel();
+    net.release();
+    assertPauses(second);
+  }
+
+  @Test
+  void aSaleThatTakesOverALapsedEarmarkPausesToo() {
+    net.sell("alpha", 100, 1);
+    Handle present = sale(100);
+    net.fund("alpha", SHARE, 100);
+    while (present.status() == SHORT) {
+      net.pass(1);
+    }
+    assertPauses(present);
+  }
+
+  @Test
+  void aBlockPausesAfterItsLastAccountIsFunded() {
+    AccountPath other = new AccountPath("other");
+    net.apply("alpha", new Command.Open(other));
+    Amount half = new Amount(50);
+    Split block = new Split(SHARE, List.of(new Allocation(MAIN, half), new Allocation(other, half)));
+    Handle sale = sale(block, 60_000);
+    net.fund("alpha", SHARE, 50);
+    assertThat(sale.status()).isEqualTo(SHORT);
+    net.instruct("alpha", new Order.Move(RESERVE, other, new Leg(SHARE, half)));
+    assertPauses(sale);
+  }
+
+  @Test
+  void aParentCannotSkipThePauseByTimingTheEndOfAnAttemptThatFoundTheSellerShort() {
+    Handle sale = net.sell("alpha", move(SHARE, 100), 1);
+    net.instruct("alpha", new Order.Move(MAIN, RESERVE, new Leg(SHARE, new Amount(100))));
+    net.hold(hop -> hop.toString().equals("bank1>alpha Gone"));
+    net.buy("beta", sale);
+    net.run();
+    net.fund("alpha", SHARE, 100);
+    net.release();
+    assertPauses(sale);
+  }
+
+  @Test
+  void norOfOneThatFoundTheBuyerShort() {
+    Handle sale = net.sell("beta", 1, move(EURO, 100));
+    net.hold(hop -> hop.toString().equals("cust1>alpha Locked"));
+    Handle purchase = net.buy("alpha", sale);
+    net.instruct("alpha", new Order.Move(MAIN, RESERVE, new Leg(EURO, new Amount(100))));
+    net.hold(hop -> hop.toString().equals("cust1>alpha Refunded"));
+    net.run();
+    net.fund("alpha", EURO, 100);
+    net.release();
+    assertPauses(purchase);
+  }
+
+  @Test
+  void aNewPriorityDoesNotEndAPause() {
+    Handle sale = sale(100);
+    net.fund("alpha", SHARE, 100);
+    net.apply("alpha", new Control.Prioritise(CLIENT, sale.first.reference(), 5, Revision.FIRST));
+    assertPauses(sale);
+  }
+
+  @Test
+  void aPauseKeepsItsCreditFromNewcomersAndDelaysNoneThatTheRestCanFund() {
+    Handle paused = sale(100);
+    net.fund("alpha", SHARE, 110);
+    assertThat(sale(50).status()).isEqualTo(SHORT);
+    assertThat(sale(10).status()).isEqualTo(SETTLED);
+    assertPauses(paused);
+  }
+
+  @Test
+  void aLongPauseWithNoBuyerLeavesTimeForAnUrgentSaleBehindIt() {
+    net.pass(60_000);
+    offer(split(SHARE, 100), 36_000_000);
+    net.fund("alpha", SHARE, 100);
+    Handle urgent = sale(split(SHARE, 100), 10_000);
+    net.pass(3_000);
+    assertThat(urgent.status()).isEqualTo(SETTLED);
+  }
+
+  @Test
+  void thereIsNoPauseIfTheWholeLedgerWasShort() {
+    Handle sale = sale(2 * PLENTY);
+    net.fund("alpha", SHARE, 2 * PLENTY);
+    assertThat(sale.status()).isEqualTo(SETTLED);
+  }
+
+  @Test
+  void thePauseFollowsFromEntropyAndNotFromAnythingThatIsRevealed() {
+    List<Long> pauses = LongStream.of(1, 1, 2, 3).map(this::pauseWithEntropy).boxed().toList();
+    assertThat(pauses.get(0)).isEqualTo(pauses.get(1));
+    assertThat(pauses.subList(1, 4)).doesNotHaveDuplicates();
+  }
+
+  private long pauseWithEntropy(long seed) {
+    net = network();
+    net.entropy = new Random(seed);
+    Handle sale = sale(100);
+    net.fund("alpha", SHARE, 100);
+    long fundedMillis = net.nowMillis;
+    net.pass(LONGEST_MILLIS);
+    return sale.now().timeline().lockedMillis() - fundedMillis;
+  }
+
+  /** It says why it waits, sends nothing for longer than any back-off, and then settles. */
+  private void assertPauses(Handle handle) {
+    net.run();
+    net.restoreTwin("alpha");
+    net.hops.clear();
+    net.pass(20);
+    assertThat(handle.status()).isEqualTo(PENDING);
+    assertThat(net.hops).noneMatch(hop -> hop.from().equals("alpha"));
+    net.pass(LONGEST_MILLIS);
+    assertThat(handle.status()).isEqualTo(SETTLED);
+    net.assertEverythingEnds();
+  }
+
+  private long move(Asset asset, long units) {
+    net.instruct("alpha", new Order.Move(RESERVE, MAIN, new Leg(asset, new Amount(units))));
+    return units;
+  }
+
+  private Handle sale(long shares) {
+    return sale(split(SHARE, shares), 60_000);
+  }
+
+  private Handle sale(Split shares, long termMillis) {
+    Handle sale = offer(shares, termMillis);
+    net.buy("beta", sale);
+    net.run();
+    return sale;
+  }
+
+  private Handle offer(Split shares, long termMillis) {
+    return net.instruct(
+        "alpha",
+        new Order.Settle(
+            Side.DELIVER, shares, split(EURO, 1), net.in(termMillis), Scope.NETWORK, 0, null));
+  }
+}
