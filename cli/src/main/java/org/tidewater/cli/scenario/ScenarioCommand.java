@@ -1,18 +1,19 @@
 package org.tidewater.cli.scenario;
 
 import org.tidewater.cli.scenario.secrets.LostSecrets;
+import org.tidewater.cli.scenario.timing.TimingLeak;
 import picocli.CommandLine.Command;
 
 /** Names the scenarios. Each is a subcommand with its own options. */
 @Command(
     name = "scenario",
-    description = "Stages one failure on real processes, and checks that the network rides it out.",
+    description = "Stages one failure or attack, and checks that the network rides it out.",
     synopsisSubcommandLabel = "NAME",
     subcommands = {
       Squeeze.class,
       Margins.class,
       LostSecrets.class,
-      StalledCustodian.class,
+      StalledCustodian.class, TimingLeak.class,
       Unmatched.class
     })
 public final class ScenarioCommand {}
