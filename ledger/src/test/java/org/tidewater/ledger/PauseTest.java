@@ -102,7 +102,8 @@ class PauseTest {
     AccountPath other = new AccountPath("other");
     net.apply("alpha", new Command.Open(other));
     Amount half = new Amount(50);
-    Split block = new Split(SHARE, List.of(new Allocation(MAIN, half), new Allocation(other, half)));
+    Split block =
+        new Split(SHARE, List.of(new Allocation(MAIN, half), new Allocation(other, half)));
     Handle sale = sale(block, 60_000);
     net.fund("alpha", SHARE, 50);
     assertThat(sale.status()).isEqualTo(SHORT);

@@ -253,7 +253,8 @@ final class TestNetwork {
   Result submit(String ledger, Order order) {
     return apply(
         ledger,
-        new Command.Instruct(CLIENT, new Reference("r" + references++), order, drawSecret(), entropy.nextLong()));
+        new Command.Instruct(
+            CLIENT, new Reference("r" + references++), order, drawSecret(), entropy.nextLong()));
   }
 
   /** An accepted instruction. */

@@ -13,7 +13,8 @@ import picocli.CommandLine.Command;
       Squeeze.class,
       Margins.class,
       LostSecrets.class,
-      StalledCustodian.class, TimingLeak.class,
+      StalledCustodian.class,
+      TimingLeak.class,
       Unmatched.class
     })
 public final class ScenarioCommand {}

@@ -71,7 +71,7 @@ public final class CommandCodec {
               Reference.read(in),
               OrderCodec.read(in),
               in.readNullable(Secret::read),
- tag == 8 ? in.readLong() : 0);
+              tag == 8 ? in.readLong() : 0);
       case 3 -> ControlCodec.read(in);
       case ACCESS -> AccessCodec.read(in);
       case 4 -> new Command.ClearAlarms(Revision.read(in));

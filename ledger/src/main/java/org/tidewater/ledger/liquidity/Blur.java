@@ -83,7 +83,8 @@ public final class Blur {
 
   /** From 0 to the window's end, evenly. */
   long draw(long windowMillis) {
-    byte[] input = new ByteWriter().writeLong(keyHigh).writeLong(keyLow).writeLong(++draws).toArray();
+    byte[] input =
+        new ByteWriter().writeLong(keyHigh).writeLong(keyLow).writeLong(++draws).toArray();
     long bits = new ByteReader(Sha256.newDigest().digest(input)).readLong();
     return Long.remainderUnsigned(bits, windowMillis + 1);
   }

@@ -171,7 +171,9 @@ final class Line {
   }
 
   long nextTimerMillis() {
-    return Math.min(Math.min(pauses.nextEndMillis(), earmarks.nextLapseMillis()), turn == null ? Agenda.NEVER : turn.checkMillis());
+    return Math.min(
+        Math.min(pauses.nextEndMillis(), earmarks.nextLapseMillis()),
+        turn == null ? Agenda.NEVER : turn.checkMillis());
   }
 
   private long available() {
@@ -212,7 +214,10 @@ final class Line {
 
   Stream<Waiter> members() {
     return Stream.of(
-            asleep.stream(), pauses.waiters().stream(), earmarks.waiters().stream(), Stream.ofNullable(turn).map(Turn::waiter))
+            asleep.stream(),
+            pauses.waiters().stream(),
+            earmarks.waiters().stream(),
+            Stream.ofNullable(turn).map(Turn::waiter))
         .flatMap(part -> part);
   }
 

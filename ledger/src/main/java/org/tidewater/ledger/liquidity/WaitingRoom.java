@@ -5,14 +5,14 @@ import static java.util.Objects.requireNonNull;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongFunction;
-import org.tidewater.ledger.command.Order;
 import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Stake;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.protocol.value.Asset;
@@ -59,7 +59,8 @@ public final class WaitingRoom {
     if (!places.containsKey(number)) {
       return joinIfBlocked(number, priority, stake, Line::letsStart);
     }
-    // A funded block ignores earmarks on its other accounts, or blocks could chase each other round.
+    // A funded block ignores earmarks on its other accounts, or blocks could chase each other
+    // round.
     return isShort(number)
         || joinIfBlocked(number, priority, stake, Line::letsLock)
         || isPaused(number);

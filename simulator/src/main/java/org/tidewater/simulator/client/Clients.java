@@ -277,7 +277,9 @@ public final class Clients {
         party.drew(secret);
       }
       ClientId client = History.client(party.ledger());
-      return List.of(new Command.Instruct(client, party.reference(), party.order(), secret, entropy.nextLong()));
+      return List.of(
+          new Command.Instruct(
+              client, party.reference(), party.order(), secret, entropy.nextLong()));
     }
 
     @Override

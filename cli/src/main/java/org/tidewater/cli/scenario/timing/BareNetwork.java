@@ -22,7 +22,9 @@ import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 
-/** Two institutions under one custodian and one bank: real ledgers, unreplicated, in virtual time. */
+/**
+ * Two institutions under one custodian and one bank: real ledgers, unreplicated, in virtual time.
+ */
 final class BareNetwork {
   static final LedgerName DEPOSITORY = new LedgerName("depository");
   static final LedgerName CENTRAL_BANK = new LedgerName("central-bank");

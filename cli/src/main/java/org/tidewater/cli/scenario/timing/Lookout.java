@@ -107,8 +107,7 @@ final class Lookout implements BareNetwork.Tap {
   /** Works out each pause's window as the ledger would, from what crossed the link. */
   private Sighting sighting(Payment payment) {
     Ladder ladder = Ladder.DEFAULT;
-    long lastMillis =
-        ladder.expiryMillis(payment.terms().deadline()) - ladder.allowanceMillis();
+    long lastMillis = ladder.expiryMillis(payment.terms().deadline()) - ladder.allowanceMillis();
     Inflow inflow = new Inflow();
     List<Sighting.Lag> lags = new ArrayList<>();
     List<HashLock> hashes = new ArrayList<>();

@@ -39,7 +39,9 @@ import org.tidewater.protocol.value.Tree;
 final class Round {
   static final int DESKS = 200;
 
-  /** Credits that fund nobody come before and after, so that the run's ends look like its middle. */
+  /**
+   * Credits that fund nobody come before and after, so that the run's ends look like its middle.
+   */
   private static final int MARGIN_CREDITS = 30;
 
   private static final long PLENTY = 1_000_000_000;
@@ -147,7 +149,8 @@ final class Round {
     long units = size() + random.nextLong(1, size() + 1);
     move(desk, units);
     network.at(
-        goMillis - leadMillis(), () -> lookout.follow(deal(desk, true, units, goMillis).hash(), null));
+        goMillis - leadMillis(),
+        () -> lookout.follow(deal(desk, true, units, goMillis).hash(), null));
   }
 
   private void planNoise(long untilMillis) {
@@ -184,7 +187,8 @@ final class Round {
     Split ours = Split.of(asset, new Amount(units), account);
     Split theirs = Split.of(asset, new Amount(units), MAIN);
     Instruction sale =
-        instruct(sells ? FIRM : MARKET, order(Side.DELIVER, sells ? ours : theirs, price, deadline));
+        instruct(
+            sells ? FIRM : MARKET, order(Side.DELIVER, sells ? ours : theirs, price, deadline));
     Order purchase =
         order(Side.RECEIVE, sells ? theirs : ours, price, deadline).withTicket(sale.ticket());
     Reference buyers = nextReference();
@@ -192,7 +196,8 @@ final class Round {
     return new Deal(requireNonNull(sale.hash()), sells ? sale.reference() : buyers);
   }
 
-  private static Order.Settle order(Side side, Split one, @Nullable Split other, Deadline deadline) {
+  private static Order.Settle order(
+      Side side, Split one, @Nullable Split other, Deadline deadline) {
     boolean cash = one.asset().tree() == Tree.CASH;
     return new Order.Settle(
         side, cash ? other : one, cash ? one : other, deadline, Scope.NETWORK, 0, null);

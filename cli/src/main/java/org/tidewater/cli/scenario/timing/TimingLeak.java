@@ -32,11 +32,21 @@ public final class TimingLeak extends Subcommand {
   @Override
   public Integer call() {
     requireWithin("--rounds", rounds, 1, 200);
-    out().printf(
-        "Seed %d, %d rounds of %d desks. Advantage is hits less false alarms.%n"
-            + "%-28s %-10s %11s %9s %5s %8s %6s %11s%n",
-        seed, rounds, Round.DESKS,
-        "attack", "tree", "last credit", "every lag", "rule", "delayed", "named", "median lag");
+    out()
+        .printf(
+            "Seed %d, %d rounds of %d desks. Advantage is hits less false alarms.%n"
+                + "%-28s %-10s %11s %9s %5s %8s %6s %11s%n",
+            seed,
+            rounds,
+            Round.DESKS,
+            "attack",
+            "tree",
+            "last credit",
+            "every lag",
+            "rule",
+            "delayed",
+            "named",
+            "median lag");
     List<String> failures = new ArrayList<>();
     double worst = 0;
     for (Attack attack : Attack.values()) {
@@ -50,19 +60,20 @@ public final class TimingLeak extends Subcommand {
         worst = Math.max(worst, attack.verdict == Attack.Verdict.MUST_FAIL ? score.best() : 0);
       }
     }
-    out().println(
-        failures.isEmpty()
-            ? String.format(
-                Locale.ROOT,
-                "PASSED: the best advantage, known limits aside, is %.2f, and may be %.2f",
-                worst,
-                MOST_ADVANTAGE)
-            : "FAILED: " + String.join("; ", failures));
+    out()
+        .println(
+            failures.isEmpty()
+                ? String.format(
+                    Locale.ROOT,
+                    "PASSED: the best advantage, known limits aside, is %.2f, and may be %.2f",
+                    worst,
+                    MOST_ADVANTAGE)
+                : "FAILED: " + String.join("; ", failures));
     return failures.isEmpty() ? 0 : 1;
   }
 
   private List<Sighting> play(Attack attack, Tree tree) {
-    return new SplittableRandom(seed + tree.ordinal())
+    return new SplittableRandom(tree == Tree.CASH ? ~seed : seed)
         .longs(rounds)
         .parallel()
         .mapToObj(each -> new Round(attack, tree, each).play())
@@ -81,18 +92,19 @@ public final class TimingLeak extends Subcommand {
   }
 
   private void print(Attack attack, Tree tree, Score score) {
-    out().printf(
-        Locale.ROOT,
-        "%-28s %-10s %11.2f %9.2f %5.2f %8.2f %5.0f%% %9.2f s%s%n",
-        attack.title,
-        name(tree),
-        score.lastCredit(),
-        score.everyLag(),
-        score.rule(),
-        score.delayed(),
-        100 * score.named(),
-        score.medianLagMillis() / 1e3,
-        attack.verdict == Attack.Verdict.KNOWN_LIMIT ? "  known limit" : "");
+    out()
+        .printf(
+            Locale.ROOT,
+            "%-28s %-10s %11.2f %9.2f %5.2f %8.2f %5.0f%% %9.2f s%s%n",
+            attack.title,
+            name(tree),
+            score.lastCredit(),
+            score.everyLag(),
+            score.rule(),
+            score.delayed(),
+            100 * score.named(),
+            score.medianLagMillis() / 1e3,
+            attack.verdict == Attack.Verdict.KNOWN_LIMIT ? "  known limit" : "");
     out().flush();
   }
 

@@ -47,7 +47,8 @@ public final class Writes {
           Reference reference = Orders.reference(references.apply(document));
           Order order = orders.apply(document);
           boolean needsSecret = order instanceof Order.Settle settle && settle.holdsSecret();
-          return new Command.Instruct(client, reference, order, needsSecret ? drawSecret() : null, random.nextLong());
+          return new Command.Instruct(
+              client, reference, order, needsSecret ? drawSecret() : null, random.nextLong());
         });
   }
 
