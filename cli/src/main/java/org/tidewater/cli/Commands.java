@@ -1,5 +1,6 @@
 package org.tidewater.cli;
 
+import org.tidewater.cli.operate.UpgradeCommand;
 import java.util.List;
 import org.tidewater.cli.audit.AuditCommand;
 import org.tidewater.cli.bench.BenchCommand;
@@ -127,6 +128,7 @@ final class Commands {
                   PackageCommand.class,
                   ProvisionCommand.class,
                   HostCommand.class,
+                  UpgradeCommand.class,
                   NodeCommand.class)),
           new Group(
               "Measure and check",

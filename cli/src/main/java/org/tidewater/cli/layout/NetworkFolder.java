@@ -1,5 +1,6 @@
 package org.tidewater.cli.layout;
 
+import org.tidewater.server.disk.Folders;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -140,11 +141,7 @@ public record NetworkFolder(Path path) {
 
   /** Deletes a file, or a folder and all that is in it. It follows no link. */
   public static void deleteTree(Path root) throws IOException {
-    try (Stream<Path> tree = Files.walk(root)) {
-      for (Path file : tree.toList().reversed()) {
-        Files.delete(file);
-      }
-    }
+    Folders.deleteIfExists(root);
   }
 
   /** The size of all its processes' data that is on this machine. They may be running. */
@@ -184,6 +181,10 @@ public record NetworkFolder(Path path) {
   /** The authorities' private keys, which no process needs. */
   public Path authorities() {
     return path.resolve("authorities");
+  }
+
+  public List<Path> configFiles(Plan plan) {
+    return plan.processes().stream().map(process -> node(process).resolve(CONFIG)).toList();
   }
 
   /** All that one process needs, and nothing else. */

@@ -1,5 +1,6 @@
 package org.tidewater.cli.network;
 
+import org.tidewater.server.upgrade.Upgrade;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,6 +65,7 @@ public final class UpCommand implements Callable<Integer> {
         throw new IOException(
             files.path() + " was stopped while it was being funded; delete it and start afresh");
       }
+      requireThisRelease(files);
       System.out.println("Starting " + network.plan().describe());
       network.startAndAwait(System.out::println);
       // An operator that has joined has its own folder, and does not know the network's shape.
@@ -80,6 +82,17 @@ public final class UpCommand implements Callable<Integer> {
         playground.suggestions(folder.asArgument()).forEach(System.out::println);
       }
       network.detach();
+    }
+  }
+
+  /** Before any start, which would overwrite the folder's copy of the jar that wrote its logs. */
+  private void requireThisRelease(NetworkFolder files) throws IOException {
+    for (Path config : files.configFiles(files.readPlan())) {
+      if (Upgrade.isNeeded(config)) {
+        throw new IOException(
+            "another release wrote this network; stop it, and run: tidewater upgrade%s --from %s"
+                .formatted(folder.asArgument(), files.path().resolve("tidewater.jar")));
+      }
     }
   }
 

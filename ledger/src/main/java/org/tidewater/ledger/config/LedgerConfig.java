@@ -22,7 +22,19 @@ public record LedgerConfig(
     @Nullable Branch cash,
     @Nullable LedgerName otherRoot,
     Ladder ladder,
-    Limits limits) {
+    Limits limits,
+    Rules rules) {
+  public LedgerConfig(
+      LedgerName name,
+      Role role,
+      @Nullable Branch securities,
+      @Nullable Branch cash,
+      @Nullable LedgerName otherRoot,
+      Ladder ladder,
+      Limits limits) {
+    this(name, role, securities, cash, otherRoot, ladder, limits, Rules.UNSTAMPED);
+  }
+
   public LedgerConfig {
     checkBranch(name, role, Tree.SECURITIES, securities);
     checkBranch(name, role, Tree.CASH, cash);

@@ -1,5 +1,6 @@
 package org.tidewater.replica.backup;
 
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -48,6 +49,18 @@ public final class BackupReader {
    * empty.
    */
   public Ledger restore(LedgerConfig config, Disk disk) throws IOException {
+    return seed(config, disk, ledger -> ledger.recovery().markFromBackup());
+  }
+
+  /**
+   * As {@link #restore}, for a backup of the very end of a stopped group's log. Nothing has been
+   * lost, so the ledger carries on as after any other stop.
+   */
+  public Ledger carryOver(LedgerConfig config, Disk disk) throws IOException {
+    return seed(config, disk, _ -> {});
+  }
+
+  private Ledger seed(LedgerConfig config, Disk disk, Consumer<Ledger> mark) throws IOException {
     if (!Store.isUnused(disk, config.name())) {
       throw new IOException(
           "this host already has data, which may be newer than the backup; move its data directory aside");
@@ -67,7 +80,7 @@ public final class BackupReader {
         });
     shelf.takeUnsynced().sync(Ledger.extents(state));
     Ledger ledger = Ledger.restore(config, state, shelf);
-    ledger.recovery().markFromBackup();
+    mark.accept(ledger);
     Store.seed(
         disk,
         config.name(),

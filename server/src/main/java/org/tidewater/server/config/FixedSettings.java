@@ -1,5 +1,6 @@
 package org.tidewater.server.config;
 
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -17,23 +18,48 @@ import org.tidewater.replica.port.HostId;
 /**
  * The settings that decide what a log entry does. Two replicas that differ in them would keep
  * different books from one log, and so would one replica that replayed its log after a change.
+ *
+ * @param rules of the program that wrote the data; release 0.1.0 recorded none
  */
-public record FixedSettings(int version, Ladder ladder, Limits limits, List<LedgerEntry> ledgers) {
+public record FixedSettings(int version, @Nullable String rules, Ladder ladder, Limits limits, List<LedgerEntry> ledgers) {
   private static final int VERSION = 1;
 
-  private record Shared(Ladder ladder, @Nullable Limits limits, List<LedgerEntry> ledgers) {}
+  /** Neighbours may run other rules. Raise this when what they tell each other changes meaning. */
+  private static final int LINKS_VERSION = 2;
+
+  private record Shared(
+      int links,
+      Ladder ladder,
+      @Nullable String rules,
+      @Nullable Limits limits,
+      List<LedgerEntry> ledgers) {}
 
   public FixedSettings {
     ledgers = ledgers.stream().sorted(Comparator.comparing(LedgerEntry::name)).toList();
   }
 
   public static FixedSettings of(NodeConfig node, LoopConfig loop) {
-    return new FixedSettings(VERSION, node.ladder(), node.limits(), loop.ledgers());
+    return new FixedSettings(VERSION, RunningRules.RULES.toString(), node.ladder(), node.limits(), loop.ledgers());
+  }
+
+  public static FixedSettings read(Path file) throws IOException {
+    return ConfigFiles.read(file, FixedSettings.class, VERSION);
+  }
+
+  public boolean hasRunningRules() {
+    return RunningRules.RULES.toString().equals(rules);
   }
 
   /** Throws unless these are the settings that {@code file} recorded. */
   public void checkAgainst(Path file) throws IOException {
-    FixedSettings first = ConfigFiles.read(file, FixedSettings.class, VERSION);
+    FixedSettings first = read(file);
+    if (!Objects.equals(rules, first.rules)) {
+      throw new ConfigException(
+          file,
+          "rules: another release wrote this data, and its log could mean something else to this"
+              + " one; stop every replica and run 'tidewater upgrade' (docs/runbooks/upgrade.md)",
+          null);
+    }
     if (!equals(first)) {
       String setting =
           !ladder.equals(first.ladder)
@@ -46,11 +72,15 @@ public record FixedSettings(int version, Ladder ladder, Limits limits, List<Ledg
     }
   }
 
-  /** A digest of what this host and a peer must agree on. With a neighbour, that is the ladder. */
+  /** A digest of what this host and a peer must agree on. A neighbour's rules are its own. */
   public String digestFor(HostId peer) {
     List<LedgerEntry> both =
         ledgers.stream().filter(ledger -> ledger.replicas().contains(peer)).toList();
-    String json = ConfigFiles.toJson(new Shared(ladder, both.isEmpty() ? null : limits, both));
+    Shared shared =
+        both.isEmpty()
+            ? new Shared(LINKS_VERSION, ladder, null, null, both)
+            : new Shared(LINKS_VERSION, ladder, rules, limits, both);
+    String json = ConfigFiles.toJson(shared);
     MessageDigest sha256 = Sha256.newDigest();
     return HexFormat.of().formatHex(sha256.digest(json.getBytes(UTF_8)));
   }

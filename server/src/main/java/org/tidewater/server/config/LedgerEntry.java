@@ -35,7 +35,7 @@ public record LedgerEntry(
   }
 
   ReplicaConfig toReplicaConfig(Ladder ladder, Limits limits) {
-    LedgerConfig ledger = new LedgerConfig(name, role, securities, cash, otherRoot, ladder, limits);
+    LedgerConfig ledger = new LedgerConfig(name, role, securities, cash, otherRoot, ladder, limits, RunningRules.RULES);
     return new ReplicaConfig(ledger, replicas, neighbours);
   }
 }

@@ -1,0 +1,64 @@
+package org.tidewater.cli.operate;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.tidewater.cli.command.Subcommand;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.server.upgrade.EarlierRelease;
+import org.tidewater.server.upgrade.Upgrade;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code tidewater upgrade}. */
+@Command(
+    name = "upgrade",
+    description = {
+      "Brings stopped replicas that an earlier release wrote up to this one.",
+      "That release replays their logs. The old data is kept, unchanged, beside the new."
+    })
+public final class UpgradeCommand extends Subcommand {
+  @Option(
+      names = "--from",
+      paramLabel = "RELEASE",
+      required = true,
+      description = "The folder where the release that wrote the data is unpacked, or its jar.")
+  private Path release = Path.of("");
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "A local network's folder (default: ${DEFAULT-VALUE}).")
+  private Path directory = Path.of(NetworkFolder.DEFAULT);
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "In place of --dir: a node.json. Repeat it for every replica of its ledgers.")
+  private List<Path> configs = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    require(configs.isEmpty() || !isGiven("--dir"), "give either --dir or --config");
+    if (configs.isEmpty()) {
+      NetworkFolder folder = new NetworkFolder(directory);
+      try (var _ = folder.lock()) {
+        upgrade(folder.configFiles(folder.readPlan()));
+      }
+    } else {
+      upgrade(configs);
+    }
+    return 0;
+  }
+
+  private void upgrade(List<Path> files) throws IOException, InterruptedException {
+    out()
+        .println(
+            Upgrade.run(files, new EarlierRelease(release, this::note))
+                ? "upgraded the data of %d processes; the old data is beside it, as *%s, for you to delete once they serve"
+                    .formatted(files.size(), Upgrade.KEPT)
+                : "nothing to upgrade: no other release wrote this data");
+    out().flush();
+  }
+}
