@@ -1,6 +1,5 @@
 package org.tidewater.cli;
 
-import org.tidewater.cli.operate.UpgradeCommand;
 import java.util.List;
 import org.tidewater.cli.audit.AuditCommand;
 import org.tidewater.cli.bench.BenchCommand;
@@ -50,6 +49,7 @@ import org.tidewater.cli.operate.RestartCommand;
 import org.tidewater.cli.operate.RestoreCommand;
 import org.tidewater.cli.operate.ResumeCommand;
 import org.tidewater.cli.operate.SuspendCommand;
+import org.tidewater.cli.operate.UpgradeCommand;
 import org.tidewater.cli.operate.VouchCommand;
 import org.tidewater.cli.release.PackageCommand;
 import org.tidewater.cli.scenario.ScenarioCommand;

@@ -1,6 +1,5 @@
 package org.tidewater.cli.layout;
 
-import org.tidewater.server.disk.Folders;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -21,6 +20,7 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.disk.Folders;
 import org.tidewater.server.disk.PrivateFiles;
 import org.tidewater.server.http.caller.Credential;
 import org.tidewater.server.pki.Authority;

@@ -1,6 +1,5 @@
 package org.tidewater.cli.network;
 
-import org.tidewater.server.upgrade.Upgrade;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +17,7 @@ import org.tidewater.cli.rig.LocalNetwork;
 import org.tidewater.harness.generate.Networks;
 import org.tidewater.harness.topology.Topology;
 import org.tidewater.harness.topology.TopologyFile;
+import org.tidewater.server.upgrade.Upgrade;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

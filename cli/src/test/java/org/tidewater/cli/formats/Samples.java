@@ -1,6 +1,7 @@
 package org.tidewater.cli.formats;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.replica.Host;
+import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.Observer;
@@ -20,7 +22,9 @@ import org.tidewater.server.disk.DataDirectory;
 final class Samples {
   static final Path FOLDER = Path.of("src/test/samples");
 
-  /** Each has a folder: one replica's files, a backup, and what its API said of them. */
+  /**
+   * Each has a folder: one replica's files, the end of its log, a backup, and its API's answers.
+   */
   static final List<String> LEDGERS = List.of("meridian", "caldera", "harbor", "alder", "birch");
 
   private static final Clock STOPPED =
@@ -37,7 +41,7 @@ final class Samples {
       };
 
   /** A host survives damage with a warning, and a sample has none. */
-  private static final Observer STRICT =
+  static final Observer STRICT =
       new Observer() {
         @Override
         public void notice(String text) {}
@@ -62,6 +66,17 @@ final class Samples {
   static HostConfig config(Path node) throws IOException {
     NodeConfig config = ConfigFiles.readNode(node.resolve("node.json"));
     return config.hostConfig(config.loops().getFirst());
+  }
+
+  /** Makes a node's folder as {@code upgrade} would, from what release 0.1.0 made of its log. */
+  static Path upgraded(String name, Path node) throws IOException {
+    Files.copy(file(name + "/node.json"), Files.createDirectories(node).resolve("node.json"));
+    HostConfig config = config(node);
+    try (InputStream in = Files.newInputStream(file(name + "/log-end.twb"));
+        DataDirectory data = DataDirectory.lock(node.resolve("data"))) {
+      new BackupReader(in).carryOver(config.replicas().getFirst().ledger(), data.disk(config.id()));
+    }
+    return node;
   }
 
   /** Recovers as a starting process does. That writes to the folder, so it must be a copy. */

@@ -55,7 +55,9 @@ class StoredFilesTest {
 
   @Test
   void settingsAreRead() throws IOException {
-    checkFixedSettings(Samples.file("alder"));
+    assertThat(FixedSettings.read(Samples.file("alder/data/alder-1.json")).ledgers())
+        .isEqualTo(
+            ConfigFiles.readNode(Samples.file("alder/node.json")).loops().getFirst().ledgers());
     assertThat(Samples.config(Samples.file("alder")).replicas().getFirst().neighbours())
         .containsOnlyKeys(LiveNetwork.HARBOR, LiveNetwork.CALDERA);
     assertThat(CredentialList.read(Samples.file("alder/credentials.json")).credentials())

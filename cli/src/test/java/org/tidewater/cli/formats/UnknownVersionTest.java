@@ -35,24 +35,29 @@ class UnknownVersionTest {
   @TempDir private Path copy;
   private Path alder;
 
+  /** Alder's data, as this release writes it. */
+  private Path today;
+
   @BeforeEach
   void copySamples() throws IOException {
     alder = Samples.copy(Samples.FOLDER, copy).resolve("alder");
+    today = Samples.upgraded("alder", copy.resolve("today"));
+    Samples.recover(today);
   }
 
   @Test
   void aLogSegment() throws IOException {
     int checksumAt = 21;
     edit(
-        dataFile("alder", "wal-"),
+        dataFile("wal-"),
         bytes -> bytes.put(MAGIC_BYTES, LATER).putInt(checksumAt, crc(bytes, 0, checksumAt)));
-    assertThatThrownBy(() -> Samples.recover(alder))
+    assertThatThrownBy(() -> Samples.recover(today))
         .hasMessageContaining("the write-ahead log has version 99");
   }
 
   @Test
   void aLogEntry() throws IOException {
-    Ledger ledger = Samples.recover(alder);
+    Ledger ledger = Samples.recover(today);
     assertThatThrownBy(() -> EntryBody.apply(new byte[] {LATER}, ledger, (_, _) -> {}))
         .hasMessageContaining("a log entry has version 99");
   }
@@ -60,18 +65,18 @@ class UnknownVersionTest {
   @Test
   void aSnapshotsFile() throws IOException {
     edit(
-        dataFile("birch", "snapshot-"),
+        dataFile("snapshot-"),
         bytes ->
             bytes
                 .put(BLOCK_PREFIX_BYTES + MAGIC_BYTES, LATER)
                 .putInt(Integer.BYTES, crc(bytes, BLOCK_PREFIX_BYTES, bytes.getInt(0))));
-    assertThatThrownBy(() -> Samples.recover(copy.resolve("birch")))
-        .hasMessageContaining("snapshot-birch has version 99");
+    assertThatThrownBy(() -> Samples.recover(today))
+        .hasMessageContaining("snapshot-alder has version 99");
   }
 
   @Test
   void theBooksInASnapshot() throws IOException {
-    Ledger ledger = Samples.recover(alder);
+    Ledger ledger = Samples.recover(today);
     List<byte[]> chunks = ledger.snapshot();
     chunks.getFirst()[0] = LATER;
     assertThatThrownBy(() -> Ledger.restore(ledger.config(), chunks, ledger.shelf()))
@@ -81,7 +86,7 @@ class UnknownVersionTest {
   @Test
   void aPageOfHistory() throws IOException {
     byte[] page = new byte[256];
-    ByteBuffer.wrap(Files.readAllBytes(dataFile("alder", "postings-"))).get(page);
+    ByteBuffer.wrap(Files.readAllBytes(dataFile("postings-"))).get(page);
     assertThat(Page.isSound(0, page, page.length)).isTrue();
     page[0] = LATER;
     Page.seal(page);
@@ -143,8 +148,8 @@ class UnknownVersionTest {
     assertThat(run.out() + run.err()).contains("has version 99");
   }
 
-  private Path dataFile(String ledger, String prefix) throws IOException {
-    try (Stream<Path> files = Files.walk(copy.resolve(ledger))) {
+  private Path dataFile(String prefix) throws IOException {
+    try (Stream<Path> files = Files.walk(today)) {
       return files
           .filter(file -> file.getFileName().toString().startsWith(prefix))
           .sorted()

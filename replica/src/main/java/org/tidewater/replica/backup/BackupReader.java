@@ -1,10 +1,10 @@
 package org.tidewater.replica.backup;
 
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.tape.Extent;

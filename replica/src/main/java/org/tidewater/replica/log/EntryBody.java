@@ -15,7 +15,7 @@ public final class EntryBody {
   /** A leader stops adding to a body of this size. */
   public static final int FULL_BYTES = 512 << 10;
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int COMMAND = 1;
   private static final int SUBMISSION = 2;
 

@@ -1,6 +1,5 @@
 package org.tidewater.server.config;
 
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.security.MessageDigest;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.ladder.Ladder;
@@ -21,7 +21,8 @@ import org.tidewater.replica.port.HostId;
  *
  * @param rules of the program that wrote the data; release 0.1.0 recorded none
  */
-public record FixedSettings(int version, @Nullable String rules, Ladder ladder, Limits limits, List<LedgerEntry> ledgers) {
+public record FixedSettings(
+    int version, @Nullable String rules, Ladder ladder, Limits limits, List<LedgerEntry> ledgers) {
   private static final int VERSION = 1;
 
   /** Neighbours may run other rules. Raise this when what they tell each other changes meaning. */
@@ -39,7 +40,8 @@ public record FixedSettings(int version, @Nullable String rules, Ladder ladder, 
   }
 
   public static FixedSettings of(NodeConfig node, LoopConfig loop) {
-    return new FixedSettings(VERSION, RunningRules.RULES.toString(), node.ladder(), node.limits(), loop.ledgers());
+    return new FixedSettings(
+        VERSION, RunningRules.RULES.toString(), node.ladder(), node.limits(), loop.ledgers());
   }
 
   public static FixedSettings read(Path file) throws IOException {

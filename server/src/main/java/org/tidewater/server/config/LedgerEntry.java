@@ -35,7 +35,9 @@ public record LedgerEntry(
   }
 
   ReplicaConfig toReplicaConfig(Ladder ladder, Limits limits) {
-    LedgerConfig ledger = new LedgerConfig(name, role, securities, cash, otherRoot, ladder, limits, RunningRules.RULES);
+    LedgerConfig ledger =
+        new LedgerConfig(
+            name, role, securities, cash, otherRoot, ladder, limits, RunningRules.RULES);
     return new ReplicaConfig(ledger, replicas, neighbours);
   }
 }

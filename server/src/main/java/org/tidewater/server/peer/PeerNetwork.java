@@ -201,7 +201,7 @@ public final class PeerNetwork implements Network {
     return hello.settingsDigest().equals(settingsDigest.apply(from))
         ? null
         : from
-            + " is configured with another ladder, other limits or other ledgers; make them agree";
+            + " runs another release, or is configured with another ladder, other limits or other ledgers; make them agree";
   }
 
   /** Takes an authenticated connection as the only one from its host. */

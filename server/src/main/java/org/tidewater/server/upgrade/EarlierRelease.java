@@ -56,7 +56,8 @@ public final class EarlierRelease implements Upgrade.Replayer {
       output.lines().forEach(progress);
       if (process.waitFor() != 0) {
         throw new IOException(
-            jar + " could not replay the logs, and nothing has changed; is it the release that"
+            jar
+                + " could not replay the logs, and nothing has changed; is it the release that"
                 + " wrote them?");
       }
     } finally {

@@ -159,11 +159,13 @@ public final class Upgrade implements Closeable {
         throw new IOException(host.folder(KEPT) + " is from an earlier upgrade; move it away");
       }
     }
-    Path logEnds = directories.getFirst().file(".log-ends");
+    Path scratch = directories.getFirst().file(".log-ends");
     try {
       discardDrafts();
-      Folders.deleteIfExists(logEnds);
-      earlier.saveLogEnds(configFiles, PrivateFiles.createDirectories(logEnds));
+      // Under a new name each time, in case a replayer has outlived an upgrade that was killed.
+      Folders.deleteIfExists(scratch);
+      Path logEnds = Files.createTempDirectory(PrivateFiles.createDirectories(scratch), null);
+      earlier.saveLogEnds(configFiles, logEnds);
       for (StoppedHost host : hosts) {
         host.draft(logEnds);
       }
@@ -171,7 +173,7 @@ public final class Upgrade implements Closeable {
       discardDrafts();
       throw e;
     } finally {
-      Folders.deleteIfExists(logEnds);
+      Folders.deleteIfExists(scratch);
     }
   }
 
