@@ -68,7 +68,7 @@ public final class EarlierRelease implements Upgrade.Replayer {
 
   private static Path unpackFirstLogEnds(Path folder) throws IOException {
     Path source = folder.resolve(FIRST_LOG_ENDS);
-    try (InputStream in = EarlierRelease.class.getResourceAsStream(FIRST_LOG_ENDS)) {
+    try (InputStream in = EarlierRelease.class.getResourceAsStream(FIRST_LOG_ENDS + ".txt")) {
       Files.copy(requireNonNull(in), source);
     }
     return source;
