@@ -18,6 +18,11 @@ public final class HoldingsCommand extends LedgerCommand {
   private @Nullable String account;
 
   @Override
+  protected void checkOptions() {
+    refuseIdle("on a semt.002; 'balances' prints JSON", "--json");
+  }
+
+  @Override
   protected boolean run(LedgerClient client) throws IOException {
     try (InputStream statement = client.snapshots().holdings(account).join()) {
       new InputStreamReader(statement, StandardCharsets.UTF_8).transferTo(out());

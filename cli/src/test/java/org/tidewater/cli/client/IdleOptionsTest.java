@@ -24,6 +24,7 @@ class IdleOptionsTest {
     "instruct --check f.csv --out t.csv, --out",
     "balances --profile p.json --dir d, --dir",
     "advice --ledger a T-1 --json, --json",
+    "holdings --ledger a --json, --json",
     "hand-over --ledger a --replica 1, --replica",
     "restart --ledger a --replica 1, --replica",
     "restart --ledger a --also p.json, --also",

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -38,9 +39,11 @@ final class Layout {
           Column.SETTLEMENT_DATE,
           Column.TICKET);
 
+  private static final Set<Column> TIMES = EnumSet.of(Column.DEADLINE, Column.SETTLEMENT_DATE);
   private static final Set<Column> NUMBERS = EnumSet.of(Column.QUANTITY, Column.AMOUNT);
   private static final Pattern WHOLE = Pattern.compile("\\d+");
   private static final Pattern TAIL_OF_A_NUMBER = Pattern.compile("\\d{1,3}|\\d+\\.\\d+");
+  private static final Pattern SPLIT_AMOUNT = Pattern.compile("[1-9]\\d{0,2},\\d{3}\\.\\d+");
 
   private enum Use {
     READ,
@@ -48,6 +51,8 @@ final class Layout {
     ECHO,
     REMARK,
     PASSED_OVER,
+    /** At the user's word. */
+    IGNORED,
     UNKNOWN
   }
 
@@ -57,6 +62,7 @@ final class Layout {
   private final List<@Nullable Column> columns = new ArrayList<>();
   private final List<Use> uses = new ArrayList<>();
   private final Set<Integer> reported = new HashSet<>();
+  private final int lastRead;
 
   Layout(CsvHeader header, List<String> ignored, Problems problems) {
     this.header = header;
@@ -65,7 +71,7 @@ final class Layout {
     for (int position = 0; position < header.width(); position++) {
       boolean skip = skipped.contains(Titles.key(name(position)));
       columns.add(skip ? null : Vocabulary.column(name(position)));
-      uses.add(skip ? Use.PASSED_OVER : Use.UNKNOWN);
+      uses.add(skip ? Use.IGNORED : Use.UNKNOWN);
     }
     for (Column column : Column.values()) {
       place(column);
@@ -78,6 +84,7 @@ final class Layout {
     if (!positions.containsKey(Column.DEADLINE) && !positions.containsKey(Column.SETTLEMENT_DATE)) {
       throw problems.stop(header.line(), "the header lacks deadline, or settlement_date");
     }
+    lastRead = Collections.max(positions.values());
   }
 
   static CsvScanner scanner(List<String> ignored) {
@@ -105,7 +112,7 @@ final class Layout {
       problems.add(new Problem(row.getStartingLineNumber(), "", CsvRow.TOO_WIDE));
       return false;
     }
-    for (int position = 0; position < header.width(); position++) {
+    for (int position = 0; position < width(row); position++) {
       String fault = fault(row, position);
       if (fault != null && reported.add(position)) {
         problems.add(
@@ -124,8 +131,7 @@ final class Layout {
 
   /** Whether a column that is read lies beyond the row's last cell, or is that cell. */
   boolean endsEarly(CsvRecord row) {
-    return row.getFieldCount() < header.width()
-        && uses.lastIndexOf(Use.READ) >= row.getFieldCount() - 1;
+    return row.getFieldCount() < header.width() && lastRead >= row.getFieldCount() - 1;
   }
 
   /** A column's own name goes before a synonym. */
@@ -169,7 +175,7 @@ final class Layout {
 
   private @Nullable String fault(CsvRecord row, int position) {
     Use use = uses.get(position);
-    String cell = use == Use.READ || use == Use.PASSED_OVER ? "" : CsvRow.text(row, position);
+    String cell = use == Use.IGNORED ? "" : CsvRow.text(row, position);
     if (cell.isEmpty()) {
       return null;
     }
@@ -177,7 +183,7 @@ final class Layout {
     if (use == Use.ECHO && meant != null && !cell.equals(text(row, meant))) {
       return "but another column also gives the %s, and differs; make them agree, or"
           .formatted(meant.title());
-    } else if (use == Use.REMARK && endsANumber(row, position)) {
+    } else if (endsANumber(row, position, cell)) {
       return "which may be the end of the number before it; quote that number, or";
     } else if (use == Use.UNKNOWN && !isRowNumber(cell, position)) {
       return "and is not known; rename it, or if it has no bearing on settlement,";
@@ -192,14 +198,19 @@ final class Layout {
         && WHOLE.matcher(cell).matches();
   }
 
-  /** An unquoted 2,500.00 fits a row that leaves its last cell out. */
-  private boolean endsANumber(CsvRecord row, int position) {
-    return header.separator() == ','
-        && position > lastAnchor(row)
-        && position > 0
-        && NUMBERS.contains(read(position - 1))
-        && WHOLE.matcher(CsvRow.text(row, position - 1)).matches()
-        && TAIL_OF_A_NUMBER.matcher(CsvRow.text(row, position)).matches();
+  /**
+   * An unquoted 2,500.00 fits a row that leaves its last cell out. Among remarks any number is
+   * suspect. Elsewhere, as under a price, only the plainest case is.
+   */
+  private boolean endsANumber(CsvRecord row, int position, String cell) {
+    Column before = position == 0 ? null : read(position - 1);
+    if (header.separator() != ',' || !NUMBERS.contains(before) || position <= lastAnchor(row)) {
+      return false;
+    }
+    String start = CsvRow.text(row, position - 1);
+    return uses.get(position) == Use.REMARK
+        ? WHOLE.matcher(start).matches() && TAIL_OF_A_NUMBER.matcher(cell).matches()
+        : before == Column.AMOUNT && SPLIT_AMOUNT.matcher(start + "," + cell).matches();
   }
 
   /**
@@ -214,7 +225,7 @@ final class Layout {
       Column column = read(position);
       boolean maySplit =
           column == null
-              ? position < uses.lastIndexOf(Use.READ)
+              ? position < lastRead
               : column == Column.REFERENCE || NUMBERS.contains(column);
       if (maySplit && !CsvRow.text(row, position + 1).isEmpty()) {
         return true;
@@ -224,12 +235,23 @@ final class Layout {
   }
 
   private int lastAnchor(CsvRecord row) {
-    int position = header.width() - 1;
-    while (position >= 0
-        && (!ANCHORS.contains(read(position)) || CsvRow.text(row, position).isEmpty())) {
+    int position = width(row) - 1;
+    while (position >= 0 && (!isAnchor(position) || CsvRow.text(row, position).isEmpty())) {
       position--;
     }
     return position;
+  }
+
+  /** Not if the cell before it could pass there, as a trade date would for a value date. */
+  private boolean isAnchor(int position) {
+    Column before = position == 0 ? null : read(position - 1);
+    return ANCHORS.contains(read(position))
+        && before != null
+        && !(TIMES.contains(before) && TIMES.contains(read(position)));
+  }
+
+  private int width(CsvRecord row) {
+    return Math.min(header.width(), row.getFieldCount());
   }
 
   private @Nullable Column read(int position) {

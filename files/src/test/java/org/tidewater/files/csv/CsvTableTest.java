@@ -44,6 +44,12 @@ class CsvTableTest {
   }
 
   @Test
+  void anUnquotedSeparatorBeforeAnEmptyLastColumnChangesNoNumber() {
+    assertThatThrownBy(() -> read("desk_name,amount,note\na,1,000,\n"))
+        .hasMessageContaining("row 2: has more fields than the header");
+  }
+
+  @Test
   void explainsABadHeader() {
     assertThatThrownBy(() -> read("")).hasMessageContaining("no header row");
     assertThatThrownBy(() -> read("desk_name\na\n")).hasMessageContaining("lacks amount");

@@ -138,6 +138,14 @@ class CsvMeaningTest {
   }
 
   @Test
+  void aShiftIsSeenEvenIfEveryCellStillFitsItsNewColumn() {
+    String header = HEADER + ",Trade Date,Value Date,Notes";
+    refused("more fields", header, "A" + TERMS + "100,2,500,2031-03-17,2031-03-19,");
+    refused("quote that number", header, "A" + TERMS + "100,2,500.00,2031-03-17,2031-03-19");
+    refused("quote that number", HEADER + ",cash_account", "A" + TERMS + "100,2,500.00");
+  }
+
+  @Test
   void aFileThatIsCutOffIsRefused() {
     String cut = String.join("\n", HEADER + ",hold", A + ",Y", "B" + TERMS + "100,25");
     assertThatThrownBy(() -> parse(cut, Conventions.DEFAULT)).hasMessageContaining("cut off");

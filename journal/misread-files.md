@@ -1,0 +1,42 @@
+# Misread files
+
+## The problem
+
+Ordinary files were tried against 0.1.0. A later date under `Value Date` settled today, an unclosed quote made three rows into one, an
+unquoted `2,500.00` was read as 2.00, and `GBp` as pounds. None gave an error. Writing clean samples again with one change each (74
+variants of a file with the ten usual columns) showed none of these: each needs a column of the user's own, or two faults that cancel.
+
+## Columns
+
+| Option | Verdict |
+|---|---|
+| Skip what is unknown, and refuse titles that resemble ours (0.1.0) | `ISD` and `Status` resemble nothing. |
+| Refuse every unknown column | Safe, but nearly every desk's file has notes, so the option to ignore would become a habit. |
+| Read listed synonyms, pass over listed descriptions, refuse the rest if it has content | Chosen. A gap in either list costs an error, never a trade. |
+
+## Shifted cells and hidden rows
+
+Demanding that every row be exactly as wide as the header is the simple rule. It would refuse files that 0.1.0 read rightly, whose rows
+end in a separator or leave empty cells out. So a wide row passes only if a strictly formed cell, such as a currency, stands after everything
+that could have been split. The first version of this rule was wrong: it trusted any date, and a trade date shifted under `Value Date` is a good date.
+A row that is both short and split has the right width, and only the shape of the number gives it away. That test is a guess, and errs towards refusing.
+
+FastCSV 4.1 takes the end of the file as closing a quote, and 4.4 can refuse that. Two stray quotes are well-formed CSV, so a cell of
+several lines is refused if it holds a row's worth of separators.
+
+## References
+
+| Option | Verdict |
+|---|---|
+| Fold spaces and accents everywhere | Changes what a client reads back in its events, and puts the JDK's Unicode tables into replicated state. |
+| Refuse all but one spelling | Refuses ordinary text that 0.1.0 took. |
+| Keep every character, and refuse only what some interface must trim or has already lost | Chosen. The ledger looks a reference up before it judges it, so stored ones still answer. |
+
+0.1.0 stored a CSV row's no-break space as a plain one. An upload therefore falls back to that spelling, if only that one is held.
+The cost is that a file cannot add the no-break twin of a held reference: it gets that instruction, or a conflict. Composed and decomposed accents remain two references.
+
+## A term sent again
+
+The ledger keeps a deadline, and not the `10m` that gave it. Storing the term would change the order's encoding for one command's sake,
+so the command compares its term with the time from arrival to deadline. That needs a tolerance, and a client whose clock is out by more gets a
+conflict that names the deadline to give. A wider tolerance would trade that error for silence.
