@@ -352,14 +352,17 @@ final class HostedReplica implements Replica {
   }
 
   @Override
-  public void vouchForDisk() {
+  public boolean vouchForDisk() {
     wake();
-    member.vouch();
+    if (!member.vouch()) {
+      return false;
+    }
     Leadership leading = leadership();
     if (leading != null && member.ledger().recovery().awaitsParent()) {
       loop.ports().observer().warn(name() + ": an operator has vouched for these books");
       leading.vouch();
     }
+    return true;
   }
 
   @Override

@@ -64,8 +64,10 @@ public interface Replica {
    * without hearing from a peer that is gone. If the disk is older, acknowledged writes may be
    * lost. At the leader of a ledger that has restarted whole, it also stands in for a parent that
    * is unheard.
+   *
+   * @return false, with nothing changed, if its start found damage that only a peer can make up for
    */
-  void vouchForDisk();
+  boolean vouchForDisk();
 
   /**
    * If this replica leads a restored ledger, it tries once to log that the ledger need not wait for

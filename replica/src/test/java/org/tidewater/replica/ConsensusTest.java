@@ -113,7 +113,7 @@ class ConsensusTest {
 
   @Test
   void aNewLeaderFindsALaggingFollowersPlaceInOneStep() {
-    Rig roomy = new Rig(1, 3, new Tuning(4096, 16_384, 8192, 200), Rig.CSD).settled();
+    Rig roomy = new Rig(1, 3, new Tuning(65_536, 262_144, 8192, 200), Rig.CSD).settled();
     Machine lagging = roomy.followers(Rig.CSD).getFirst();
     lagging.paused = true;
     Orders.write(roomy, roomy.leader(Rig.CSD), "missed", 200);

@@ -25,6 +25,7 @@ import org.tidewater.replica.wire.PeerMessage;
 class HistoryOnDiskTest {
   private static final long KEEP_MILLIS = 20_000;
   private static final int COUNT = 600;
+  private static final int IN_SECOND_PAGE = MemoryDisk.PAGE_BYTES + 44;
   private static final Limits LIMITS =
       new Limits(100, 100, 100_000, KEEP_MILLIS, 100, 100, 100_000, 100, KEEP_MILLIS, 256);
 
@@ -44,6 +45,21 @@ class HistoryOnDiskTest {
     assertWhole(follower, COUNT);
     assertThat(follower.warnings).isEmpty();
     assertThat(follower.notices).noneMatch(text -> text.contains("copying"));
+  }
+
+  @Test
+  void aTornWriteOfASmallPageSparesTheSyncedOneBeforeIt() {
+    MemoryDisk disk = new MemoryDisk();
+    disk.tearsPages = true;
+    Ledger books = leader.replica().inspect();
+    DiskShelf shelf = new DiskShelf(disk, books.config());
+    shelf.write(Series.POSTINGS, 0, books.shelf().read(Series.POSTINGS, 0));
+    shelf.syncNow(List.of(new Extent(Series.POSTINGS, 0, 1)));
+    shelf.write(Series.POSTINGS, 1, books.shelf().read(Series.POSTINGS, 1));
+    disk.cutPower();
+
+    assertThat(shelf.find(Series.POSTINGS, 0)).isNotNull();
+    assertThat(shelf.find(Series.POSTINGS, 1)).isNull();
   }
 
   @Test
@@ -80,7 +96,7 @@ class HistoryOnDiskTest {
 
   @Test
   void damagedOutcomesAreReportedAtAStartAndCopiedFromPeers() {
-    follower.disk.flipBit(follower.disk.named("outcomes-").getFirst(), 300);
+    follower.disk.flipBit(follower.disk.named("outcomes-").getFirst(), IN_SECOND_PAGE);
     follower.restartWith(follower.disk);
 
     assertThat(follower.warnings).anyMatch(text -> text.contains("tape is damaged"));
@@ -101,13 +117,13 @@ class HistoryOnDiskTest {
   @Test
   void aPageThatWasReplacedSurvivesAPowerCut() {
     String file = follower.disk.named("postings-").getFirst();
-    byte sound = follower.disk.get(file)[300];
-    follower.disk.flipBit(file, 300);
+    byte sound = follower.disk.get(file)[IN_SECOND_PAGE];
+    follower.disk.flipBit(file, IN_SECOND_PAGE);
     follower.restartWith(follower.disk);
     awaitWarning(follower, "replaced from a peer");
     follower.cutPower();
 
-    assertThat(follower.disk.get(file)[300]).isEqualTo(sound);
+    assertThat(follower.disk.get(file)[IN_SECOND_PAGE]).isEqualTo(sound);
   }
 
   @ParameterizedTest
@@ -116,7 +132,7 @@ class HistoryOnDiskTest {
     String file = follower.disk.named(tape).getFirst();
     byte[] sound = follower.disk.get(file);
     follower.kill();
-    follower.disk.flipBit(file, 300);
+    follower.disk.flipBit(file, IN_SECOND_PAGE);
     follower.disk.putInCache(file, sound);
     follower.start();
     rig.settled();
@@ -129,7 +145,7 @@ class HistoryOnDiskTest {
   @Test
   void aSnapshotThatWasRefusedIsKeptButNeverStartedFrom() {
     byte[] snapshot = follower.disk.get("snapshot-csd");
-    follower.disk.flipBit(follower.disk.named("outcomes-").getFirst(), 300);
+    follower.disk.flipBit(follower.disk.named("outcomes-").getFirst(), IN_SECOND_PAGE);
     follower.restartWith(follower.disk);
     follower.backgroundHeld = true;
     rig.run(1_000); // A copy writes every page again, but not its snapshot.
@@ -144,7 +160,7 @@ class HistoryOnDiskTest {
 
   @Test
   void damagedPostingsAreFoundAfterAStartAndReplacedWithoutACopy() {
-    follower.disk.flipBit(follower.disk.named("postings-").getFirst(), 300);
+    follower.disk.flipBit(follower.disk.named("postings-").getFirst(), IN_SECOND_PAGE);
     follower.restartWith(follower.disk);
     awaitWarning(follower, "replaced from a peer");
 
@@ -154,7 +170,7 @@ class HistoryOnDiskTest {
 
   @Test
   void aReplicaCountsAsFailedUntilItsPostingsAreMended() {
-    follower.disk.flipBit(follower.disk.named("postings-").getFirst(), 300);
+    follower.disk.flipBit(follower.disk.named("postings-").getFirst(), IN_SECOND_PAGE);
     rig.drop = sent -> sent.is(PeerMessage.PageRequest.class);
     follower.restartWith(follower.disk);
     rig.run(2_000);
@@ -168,7 +184,7 @@ class HistoryOnDiskTest {
 
   @Test
   void aPageThatCannotBeFetchedDoesNotKeepAReplicaOutForEver() {
-    follower.disk.flipBit(follower.disk.named("postings-").getFirst(), 300);
+    follower.disk.flipBit(follower.disk.named("postings-").getFirst(), IN_SECOND_PAGE);
     rig.drop = sent -> sent.is(PeerMessage.PageRequest.class);
     follower.restartWith(follower.disk);
     rig.run(6_000);
@@ -191,7 +207,7 @@ class HistoryOnDiskTest {
 
   @Test
   void aPageThatACopyWentWithoutComesFromTheOtherPeer() {
-    leader.disk.flipBit(leader.disk.named("postings-").getFirst(), 300);
+    leader.disk.flipBit(leader.disk.named("postings-").getFirst(), IN_SECOND_PAGE);
     rig.drop = sent -> sent.from().equals(leader) && sent.is(PeerMessage.PageRequest.class);
     follower.restartWith(new MemoryDisk());
     awaitWarning(follower, "replaced from a peer");

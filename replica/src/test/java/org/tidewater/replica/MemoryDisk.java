@@ -19,6 +19,9 @@ final class MemoryDisk implements Disk {
 
   int syncs;
 
+  /** Whether a power cut zeroes all of each page that has an unsynced change. */
+  boolean tearsPages;
+
   private static final class Content {
     byte[] bytes = new byte[0];
     byte[] durable = new byte[0];
@@ -32,6 +35,12 @@ final class MemoryDisk implements Disk {
       int[] changed =
           IntStream.range(0, torn.length).filter(i -> torn[i] != file.bytes[i]).toArray();
       Arrays.stream(changed).limit(changed.length / 2).forEach(i -> torn[i] = file.bytes[i]);
+      if (tearsPages) {
+        for (int at : changed) {
+          int start = at - at % PAGE_BYTES;
+          Arrays.fill(torn, start, Math.min(torn.length, start + PAGE_BYTES), (byte) 0);
+        }
+      }
       file.durable = torn;
       file.bytes = torn.clone();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
@@ -148,6 +149,36 @@ class RejoinTest {
     rig.assertAgreed(Rig.CSD);
     Orders.write(rig, first, "more", 1);
     assertThat(first.warnings).anyMatch(text -> text.contains("vouched"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "3, true", "300, true", "3, false", "300, false"})
+  void aReplicaThatHoldsWhatAVouchLostSaysSoKeepsItAndCostsTheLeaderNothing(
+      int entriesSince, boolean restarts) {
+    Orders.write(rig, leader, "kept", 1);
+    MemoryDisk old = first.disk.backup();
+    second.paused = true;
+    Orders.write(rig, leader, "lost", 2);
+    leader.paused = true;
+    second.paused = false;
+    first.restartWith(old);
+    first.replica().vouchForDisk();
+    rig.settled();
+    Orders.write(rig, first, "since", entriesSince);
+    leader.paused = false;
+    if (restarts) {
+      leader.restartWith(leader.disk);
+    }
+    rig.run(2_000);
+
+    assertThat(leader.warnings).anyMatch(text -> text.contains("that its group has lost"));
+    assertThat(Orders.has(leader.replica().inspect(), "lost0")).isTrue();
+    long since = rig.nowMillis;
+    rig.run(1_000);
+    assertThat(rig.sentSince(since)).filteredOn(frame -> frame.touches(leader)).hasSizeLessThan(20);
+
+    leader.restartWith(new MemoryDisk());
+    rig.assertAgreed(Rig.CSD);
   }
 
   @Test

@@ -45,7 +45,7 @@ final class Rig {
   static final LedgerName RESERVE = new LedgerName("reserve");
   static final LedgerName SELLER = new LedgerName("seller");
   static final LedgerName BUYER = new LedgerName("buyer");
-  static final Tuning SMALL = new Tuning(4096, 16_384, 64, 200);
+  static final Tuning SMALL = new Tuning(65_536, 262_144, 64, 200);
 
   /** One frame on its way. */
   record Sent(long atMillis, Machine from, Machine to, Envelope envelope) {

@@ -45,7 +45,7 @@ class StoreTest {
   private final Machine follower = rig.followers(Rig.CSD).getFirst();
 
   @Test
-  void aTornWriteLeavesEverythingBeforeItAndNoWarning() {
+  void aTornWriteLeavesEverythingBeforeItAndIsReported() {
     Orders.write(rig, leader, "kept", 5);
     long synced = rig.settled().leader(Rig.CSD).status().lastIndex();
     follower.disk.failing = true;
@@ -54,12 +54,12 @@ class StoreTest {
     follower.restartWith(follower.disk);
 
     assertThat(follower.status().lastIndex()).isEqualTo(synced);
-    assertThat(follower.warnings).isEmpty();
+    assertThat(follower.warnings).singleElement().asString().contains("ends in a bad batch");
     rig.assertAgreed(Rig.CSD);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 30, 400, 2000, 4095})
+  @ValueSource(ints = {3, 30, 400, 4095, 4096, 8191, 8200, 20_000})
   void aFlippedBitInTheLogIsReportedAndMadeGoodFromPeers(int offset) {
     Orders.write(rig, leader, "kept", 60);
     follower.disk.flipBit(follower.disk.named("wal-").getFirst(), offset);
@@ -195,6 +195,28 @@ class StoreTest {
   }
 
   @Test
+  void aSpareOfVersionOneIsNotTakenForDamage() throws IOException {
+    MemoryDisk disk = new MemoryDisk();
+    disk.put("spare-0000000000000000", new byte[Rig.SMALL.segmentBytes()]);
+    open(disk, Rig.CSD).close();
+
+    try (Store store = open(disk, Rig.CSD)) {
+      assertThat(store.of(Rig.CSD).isDoubted()).isFalse();
+    }
+  }
+
+  @Test
+  void aStartSyncsEachFileThatItFindsOnce() throws IOException {
+    Orders.write(rig, leader, "kept", 400);
+    MemoryDisk disk = follower.disk.backup();
+    disk.named("spare-").forEach(disk::delete);
+    int found = disk.list().size();
+    open(disk, Rig.CSD).close();
+
+    assertThat(disk.syncs).as("with a new spare and a new segment").isEqualTo(found + 2);
+  }
+
+  @Test
   void aDiskThatHoldsAnotherLedgerIsRefused() {
     assertThatThrownBy(() -> open(follower.disk, Rig.SELLER))
         .hasMessageContaining("holds csd, which is not configured");
@@ -204,13 +226,13 @@ class StoreTest {
   void aLogOfAnotherVersionIsRefusedAndNotTakenForDamage() {
     String name = follower.disk.named("wal-").getFirst();
     byte[] file = follower.disk.get(name);
-    file[4] = 2;
+    file[4] = 3;
     CRC32C crc = new CRC32C();
     crc.update(file, 0, 21);
     ByteBuffer.wrap(file).putInt(21, (int) crc.getValue());
     follower.disk.put(name, file);
 
-    assertThatThrownBy(() -> open(follower.disk, Rig.CSD)).hasMessageContaining("version 2, not 1");
+    assertThatThrownBy(() -> open(follower.disk, Rig.CSD)).hasMessageContaining("version 3, not 2");
   }
 
   private Store open(MemoryDisk disk, LedgerName... ledgers) throws IOException {

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tidewater.simulator.layout.Sketch.SHARES;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.tidewater.replica.Replica;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.simulator.client.Party;
@@ -29,12 +31,14 @@ class OldDiskTest {
   enum Loss {
     OLD,
     EMPTY,
-    CORRUPT
+    CORRUPT,
+    LAST_BATCH
   }
 
   private static final String ROOT = Sketch.DEPOSITORY;
 
   private Simulation sim;
+  private Runnable write = () -> sim.fund(ROOT, SHARES, 7);
   private Machine witness;
   private List<Machine> forgetful;
 
@@ -76,7 +80,7 @@ class OldDiskTest {
   @Test
   void vouchingForAnOldDiskLosesTheWrite() {
     loseAWrite(3, Loss.OLD, false);
-    forgetful.getFirst().call(sim.ledger(ROOT), Replica::vouchForDisk);
+    sim.faults().vouch(forgetful.getFirst(), sim.ledger(ROOT));
 
     Party lost = List.copyOf(sim.history().parties()).getLast();
     assertThatThrownBy(
@@ -87,6 +91,48 @@ class OldDiskTest {
             })
         .hasMessageStartingWith("promise 3")
         .hasMessageContaining(lost.toString());
+  }
+
+  @Test
+  void theReplicaThatHoldsWhatAVouchLostStopsAndSaysSo() {
+    // No client knows of this write, or the oracle would end the run at its loss.
+    write =
+        () -> {
+          Command.Request open = new Command.Open(new AccountPath("lost"));
+          // The second entry logs that the first is committed.
+          for (int entry = 0; entry < 2; entry++) {
+            witness.call(sim.ledger(ROOT), replica -> replica.submit(List.of(open), _ -> {}));
+            sim.runFor(200);
+          }
+        };
+    loseAWrite(3, Loss.OLD, false);
+    List<String> said = new ArrayList<>();
+    witness.watch(
+        new Machine.Watcher() {
+          @Override
+          public void logged(Machine machine, String line) {
+            said.add(line);
+          }
+        });
+    sim.faults().vouch(forgetful.getFirst(), sim.ledger(ROOT));
+    sim.runFor(5_000);
+    witness.start();
+
+    sim.runUntil(
+        "it says so",
+        () -> said.stream().anyMatch(line -> line.contains("that its group has lost")));
+    assertThat(witness.isCaughtUp()).isFalse();
+  }
+
+  @Test
+  void aTruthfulVouchForADiskWhoseLastBatchRottedLosesNothing() {
+    loseAWrite(3, Loss.LAST_BATCH, false);
+    sim.faults().vouch(forgetful.getFirst(), sim.ledger(ROOT));
+    sim.runFor(10_000);
+
+    assertThat(sim.cluster().leader(sim.ledger(ROOT))).isEmpty();
+    sim.finish();
+    assertThat(sim.balance(ROOT, SHARES)).isEqualTo(8);
   }
 
   private void loseAWrite(int replicas, Loss loss, boolean powerCutToAll) {
@@ -101,7 +147,7 @@ class OldDiskTest {
     List<Drive.Moment> moments =
         forgetful.stream().map(machine -> machine.drive().remember()).toList();
     Fault partition = Fault.allOf(behind.stream().map(faults::isolate).toList());
-    sim.fund(ROOT, SHARES, 7);
+    write.run();
 
     faults.cutPower(witness);
     if (powerCutToAll) {
@@ -113,6 +159,7 @@ class OldDiskTest {
           switch (loss) {
             case OLD -> faults.oldDisk(machine, moments.get(i));
             case EMPTY -> faults.emptyDisk(machine);
+            case LAST_BATCH -> faults.corruptLastBatch(machine);
             case CORRUPT -> faults.corruptDisk(machine);
           };
       lost.heal();

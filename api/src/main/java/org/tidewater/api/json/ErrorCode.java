@@ -50,6 +50,7 @@ public enum ErrorCode {
   CREDENTIAL_CONFLICT(409),
   TOO_MANY_CREDENTIALS(422),
   NOT_A_CHILD(422),
+  DISK_DAMAGED(409),
 
   OVERLOADED(429),
   /** No replica with a leader was reached. */

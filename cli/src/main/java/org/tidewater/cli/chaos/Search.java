@@ -31,6 +31,7 @@ import org.tidewater.harness.topology.Topology;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.replica.store.LogPage;
 
 /**
  * Looks through all that each operator holds for every ledger's marker, name and internal hashes.
@@ -75,7 +76,8 @@ record Search(
         switch (source) {
           case FILES -> {
             for (Path file : files(process)) {
-              look.accept(Files.readAllBytes(file));
+              look.accept(
+                  LogPage.searchable(String.valueOf(file.getFileName()), Files.readAllBytes(file)));
             }
           }
           case LOGS -> look.accept(Files.readAllBytes(process.log()));

@@ -23,6 +23,7 @@ import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.rejoin.Copy;
 import org.tidewater.replica.rejoin.CopyFetch;
 import org.tidewater.replica.rejoin.CopySource;
+import org.tidewater.replica.rejoin.Fork;
 import org.tidewater.replica.rejoin.PageExchange;
 import org.tidewater.replica.rejoin.Rejoin;
 import org.tidewater.replica.rejoin.Sessions;
@@ -128,6 +129,15 @@ public final class Member {
       }
       standsFromMillis = 0;
     }
+    if (message instanceof PeerMessage.Append append && append.term() >= raft.term()) {
+      if (raft.term() < append.term()) {
+        applyCommitted();
+      }
+      if (Fork.isShownBy(append.run(), applied)) {
+        diverge(Fork.REASON);
+        return;
+      }
+    }
     raft.handle(peer, message);
     if (message instanceof PeerMessage.Append append && append.trimmed()) {
       applyCommitted();
@@ -226,6 +236,9 @@ public final class Member {
 
   private void reviewRejoin() {
     rejoin.review(raft.last());
+    if (rejoin.isVoting()) {
+      seat.store().endDoubt();
+    }
     if (stage == Stage.PROBING && rejoin.heardEnough()) {
       stage = Stage.RUNNING;
       standsFromMillis = seat.self() == config.preferredLeader() ? 0 : now() + HEAD_START_MILLIS;
@@ -273,7 +286,7 @@ public final class Member {
 
   private Copy copyAfter(Position itsApplied) {
     applyCommitted();
-    Run rest = raft.after(itsApplied);
+    Run rest = Fork.isShownBy(applied, lineage, itsApplied) ? null : raft.after(itsApplied);
     return new Copy(
         raft.term(),
         applied.index(),
@@ -291,6 +304,10 @@ public final class Member {
   /** A log that is more up to date holds every committed entry of this one, whoever sent it. */
   private void install(Copy copy) {
     Image image = copy.image();
+    if (Fork.isShownBy(image.position(), image.lineage(), applied)) {
+      diverge(Fork.REASON);
+      return;
+    }
     if (!image.tail().last().isAfter(raft.last())) {
       return;
     }
@@ -347,11 +364,18 @@ public final class Member {
     }
   }
 
-  public void vouch() {
-    if (!rejoin.isVoting()) {
-      observer.warn(config.name() + ": an operator has vouched for this disk");
-      rejoin.vouch();
+  /** Returns false if the disk is known to be damaged: nobody's word brings back what it lost. */
+  public boolean vouch() {
+    if (rejoin.isVoting()) {
+      return true;
     }
+    if (seat.store().isDoubted()) {
+      observer.warn(config.name() + ": refused an operator's word, since this disk is damaged");
+      return false;
+    }
+    observer.warn(config.name() + ": an operator has vouched for this disk");
+    rejoin.vouch();
+    return true;
   }
 
   /** The leader, once an entry of its term is applied here; until then {@link Vote#NOBODY}. */

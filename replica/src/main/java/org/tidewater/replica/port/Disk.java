@@ -10,6 +10,9 @@ import java.util.List;
  * never share an open {@link File}. Any exception halts the host.
  */
 public interface Disk {
+  /** A write that is cut short may damage all of each aligned page that it touches. */
+  int PAGE_BYTES = 4096;
+
   /** Every file's name, in any order. */
   List<String> list() throws IOException;
 
@@ -24,6 +27,12 @@ public interface Disk {
 
   /** Makes durable the creation of every file so far. */
   void syncNames() throws IOException;
+
+  default byte[] readWhole(String name) throws IOException {
+    try (File file = open(name)) {
+      return file.read(0, Math.toIntExact(file.size()));
+    }
+  }
 
   /** An open file. Until {@link #sync}, a crash may lose or tear any of its writes. */
   interface File extends Closeable {

@@ -35,6 +35,9 @@ public final class DiskShelf implements Shelf {
   private final int pageBytes;
   private final int pagesPerFile;
 
+  /** No two pages share a page of the disk, or a torn write of one could damage a synced one. */
+  private final int slotBytes;
+
   /** Of the thread that writes. */
   private final List<Extent> unsynced = new ArrayList<>();
 
@@ -47,7 +50,32 @@ public final class DiskShelf implements Shelf {
     this.disk = disk;
     this.ledger = config.name();
     this.pageBytes = config.limits().pageBytes();
+    this.slotBytes = Math.max(pageBytes, Disk.PAGE_BYTES);
     this.pagesPerFile = pageBytes / PAGE_BYTES_PER_PAGE_IN_A_FILE;
+  }
+
+  /**
+   * Release 0.1 packed small pages together. Each such file goes only once its successor is
+   * durable, so a crash here is harmless.
+   */
+  void widenOldFiles() throws IOException {
+    if (slotBytes == pageBytes) {
+      return;
+    }
+    for (Series series : Series.values()) {
+      for (long number : FileNames.numbers(disk, tape(series) + "-")) {
+        String old = FileNames.numbered(tape(series) + "-", number);
+        byte[] packed = disk.readWhole(old);
+        try (Disk.File wide = disk.open(FileNames.numbered(prefix(series), number))) {
+          for (int page = 0; page < packed.length / pageBytes; page++) {
+            wide.write(offset(page), ByteBuffer.wrap(packed, page * pageBytes, pageBytes));
+          }
+          wide.sync();
+        }
+        disk.syncNames();
+        disk.delete(old);
+      }
+    }
   }
 
   @Override
@@ -168,7 +196,7 @@ public final class DiskShelf implements Shelf {
   }
 
   private long offset(long page) {
-    return page % pagesPerFile * pageBytes;
+    return page % pagesPerFile * slotBytes;
   }
 
   private String fileName(Series series, long page) {
@@ -176,6 +204,10 @@ public final class DiskShelf implements Shelf {
   }
 
   private String prefix(Series series) {
-    return series.name().toLowerCase(Locale.ROOT) + "-" + ledger + "-";
+    return tape(series) + (slotBytes == pageBytes ? "-" : "+");
+  }
+
+  private String tape(Series series) {
+    return series.name().toLowerCase(Locale.ROOT) + "-" + ledger;
   }
 }

@@ -21,6 +21,7 @@ import org.tidewater.replica.port.Disk;
 public final class ReplicaStore {
   private static final int VOTE = 1;
   private static final int ENTRIES = 2;
+  private static final int DOUBT = 3;
   private static final long NO_SEGMENT = Long.MAX_VALUE;
 
   private final LedgerConfig config;
@@ -30,6 +31,7 @@ public final class ReplicaStore {
   private @Nullable Replay replay;
   private @Nullable Supplier<Image> source;
   private Vote vote = Vote.NONE;
+  private boolean doubted;
   private long snapshotBytes;
   private long oldestNeeded = NO_SEGMENT;
 
@@ -50,8 +52,6 @@ public final class ReplicaStore {
    * @throws PageLostException if its outcomes are damaged, without which no entry can be applied
    */
   void startFrom(Image saved) {
-    // A process that was killed while it mended a page leaves it readable, yet not durable.
-    shelf.syncNow(Ledger.extents(saved.state()));
     replay = thaw(saved);
     snapshotBytes = saved.state().stream().mapToLong(chunk -> chunk.length).sum();
   }
@@ -88,6 +88,34 @@ public final class ReplicaStore {
   public void save(Vote latest) {
     vote = latest;
     begin(VOTE).writeInt(latest.term()).writeInt(latest.candidate());
+  }
+
+  /** What every segment begins with. */
+  void saveStanding() {
+    save(vote);
+    if (doubted) {
+      begin(DOUBT).writeBoolean(true);
+    }
+  }
+
+  void doubt() {
+    doubted = true;
+  }
+
+  /**
+   * Whether a start found damage that peers have not made up for since, so that the disk may lack
+   * something that this replica acknowledged. It outlives restarts, and the damaged file.
+   */
+  public boolean isDoubted() {
+    return doubted;
+  }
+
+  /** The log now holds all that this replica may have acknowledged. */
+  public void endDoubt() {
+    if (doubted) {
+      doubted = false;
+      begin(DOUBT).writeBoolean(false);
+    }
   }
 
   /** Adds entries in place of any with the same or a later index. */
@@ -135,6 +163,7 @@ public final class ReplicaStore {
   void recover(ByteReader in) {
     switch (in.readByte()) {
       case VOTE -> vote = new Vote(in.readInt(), in.readInt());
+      case DOUBT -> doubted = in.readBoolean();
       case ENTRIES -> {
         long committed = in.readLong();
         if (Objects.requireNonNull(replay).add(Run.read(in), committed)) {

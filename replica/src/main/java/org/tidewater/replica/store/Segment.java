@@ -1,104 +1,122 @@
 package org.tidewater.replica.store;
 
+import static org.tidewater.replica.port.Disk.PAGE_BYTES;
+
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * The format of one file of the write-ahead log: a header, then checksummed batches. Files are
- * reused, so each use has a new salt, under which the batches of earlier uses do not check.
+ * The format of one file of the write-ahead log: a page of header, then batches. Files are reused,
+ * so each use has a new salt, and a page counts only if its mark is the salt plus its number.
  */
 final class Segment {
-  static final int BATCH_HEADER_BYTES = 12;
+  /** The part of the header that every version has. */
+  static final int HEAD_BYTES = 25;
 
   private static final int MAGIC = 0x5457414c; // "TWAL"
-  private static final int VERSION = 1;
-  private static final int HEADER_BYTES = 25;
+  private static final int VERSION = 2;
 
   /**
    * What could be read.
    *
    * @param previousLength where the segment before it ended when this one was begun
    * @param length where its last good batch ends
-   * @param holed whether good batches follow a bad one, which no crash can cause
+   * @param holed whether it has lost something in a way that no crash can cause
+   * @param badTail whether damage follows the last good batch: a torn write, or a synced batch
+   * @param reusable whether it may become a spare
    */
-  record Scan(long previousLength, long length, boolean holed) {}
+  record Scan(long previousLength, long length, boolean holed, boolean badTail, boolean reusable) {}
 
   private Segment() {}
 
-  static ByteBuffer header(long salt, long previousLength) {
-    ByteWriter out = new ByteWriter(HEADER_BYTES);
+  static ByteBuffer header(long salt, long previousLength, long fileBytes) {
+    ByteWriter out = new ByteWriter();
     out.writeInt(MAGIC).writeByte(VERSION).writeLong(salt).writeLong(previousLength);
-    return out.writeInt(checksum(out.view())).view();
+    out.writeInt(LogPage.checksum(out.view())).writeLong(fileBytes);
+    return LogPage.spread(out.view(), salt, new byte[PAGE_BYTES]);
   }
 
-  /** Empties a buffer, leaving room for the header that {@link #seal} fills in. */
-  static void beginBatch(ByteWriter batch) {
-    batch.clear();
-    batch.writeInt(0).writeInt(0).writeInt(0);
-  }
-
-  static ByteBuffer seal(ByteWriter batch, long salt, long offset) {
-    int length = batch.size() - BATCH_HEADER_BYTES;
-    int checksum = checksum(batch.view().position(BATCH_HEADER_BYTES));
-    batch.setInt(0, length);
-    batch.setInt(4, checksum);
-    batch.setInt(8, stamp(salt, offset, length, checksum));
-    return batch.view();
+  /** The pages to write at this offset. They are in {@code scratch}. */
+  static ByteBuffer seal(ByteWriter batch, long salt, long offset, byte[] scratch) {
+    return LogPage.spread(batch.view(), salt + offset / PAGE_BYTES, scratch);
   }
 
   /** Passes on each good batch. Returns null if the header is damaged. */
   static @Nullable Scan scan(byte[] file, Consumer<ByteReader> batches) {
     ByteBuffer bytes = ByteBuffer.wrap(file);
-    if (file.length < HEADER_BYTES
+    if (file.length < HEAD_BYTES
         || bytes.getInt(0) != MAGIC
-        || bytes.getInt(HEADER_BYTES - 4) != checksum(bytes.slice(0, HEADER_BYTES - 4))) {
+        || bytes.getInt(HEAD_BYTES - 4) != LogPage.checksum(bytes.slice(0, HEAD_BYTES - 4))) {
       return null;
     }
-    ByteReader header = new ByteReader(file, 4, HEADER_BYTES - 4);
+    if (file[Integer.BYTES] == SegmentVersionOne.VERSION) {
+      return SegmentVersionOne.scan(file, batches);
+    }
+    ByteReader header = new ByteReader(file, Integer.BYTES, file.length - Integer.BYTES);
     header.expectVersion(VERSION, "the write-ahead log");
+    if (file.length < PAGE_BYTES || !LogPage.of(file, 0).isSound()) {
+      return null;
+    }
     long salt = header.readLong();
-    int end = HEADER_BYTES;
+    long previousLength = header.readLong();
+    boolean cutShort = file.length < bytes.getLong(HEAD_BYTES);
+    int end = 1;
     boolean holed = false;
     int at = end;
-    while (at + BATCH_HEADER_BYTES < file.length) {
-      if (isBatch(bytes, at, salt)) {
-        holed |= at != end;
-        int length = bytes.getInt(at);
-        batches.accept(new ByteReader(file, at + BATCH_HEADER_BYTES, length));
-        end = at + BATCH_HEADER_BYTES + length;
-        at = end;
-      } else {
+    while (at < file.length / PAGE_BYTES) {
+      byte[] batch = batchAt(file, at, salt);
+      if (batch == null) {
         at++;
+      } else {
+        holed |= at != end;
+        batches.accept(new ByteReader(batch));
+        end = at + LogPage.countFor(batch.length);
+        at = end;
       }
     }
-    return new Scan(header.readLong(), end, holed);
+    return new Scan(
+        previousLength,
+        (long) end * PAGE_BYTES,
+        holed,
+        isBadTail(file, end, salt, cutShort),
+        !cutShort && LogPage.areAllSound(file));
   }
 
-  private static boolean isBatch(ByteBuffer bytes, int at, long salt) {
-    int length = bytes.getInt(at);
-    int checksum = bytes.getInt(at + 4);
-    return length > 0
-        && length <= bytes.limit() - at - BATCH_HEADER_BYTES
-        && bytes.getInt(at + 8) == stamp(salt, at, length, checksum)
-        && checksum == checksum(bytes.slice(at + BATCH_HEADER_BYTES, length));
+  private static byte @Nullable [] batchAt(byte[] file, int first, long salt) {
+    LogPage head = LogPage.of(file, first);
+    if (!isOwn(file, first, salt) || head.part() != 0) {
+      return null;
+    }
+    byte[] batch = new byte[head.batchLength()];
+    head.copyInto(batch);
+    for (int number = first + 1; number < first + LogPage.countFor(batch.length); number++) {
+      if (!isOwn(file, number, salt)) {
+        return null;
+      }
+      LogPage.of(file, number).copyInto(batch);
+    }
+    return batch;
   }
 
-  /** Ties a batch to one place in one use of a file, cheaply enough to try at every offset. */
-  private static int stamp(long salt, long offset, int length, int checksum) {
-    long odd = 0x9e3779b97f4a7c15L;
-    long mixed = (salt + offset) * odd;
-    mixed = (Long.rotateLeft(mixed, 31) + length) * odd;
-    mixed = (Long.rotateLeft(mixed, 31) + checksum) * odd;
-    return (int) (mixed >>> 32);
+  /** A sound page from before this use shows that the write never ended, so nobody relied on it. */
+  private static boolean isBadTail(byte[] file, int end, long salt, boolean cutShort) {
+    int number = end;
+    while (isOwn(file, number, salt)) {
+      number++;
+    }
+    return number < file.length / PAGE_BYTES
+        ? !LogPage.of(file, number).isSound()
+        : cutShort || file.length > (long) end * PAGE_BYTES;
   }
 
-  private static int checksum(ByteBuffer bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes);
-    return (int) crc.getValue();
+  private static boolean isOwn(byte[] file, int number, long salt) {
+    if (number >= file.length / PAGE_BYTES) {
+      return false;
+    }
+    LogPage page = LogPage.of(file, number);
+    return page.bears(salt + number) && page.isSound();
   }
 }

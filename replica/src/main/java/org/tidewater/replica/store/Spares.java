@@ -8,7 +8,7 @@ import org.tidewater.replica.port.Disk;
 
 /**
  * Files that are ready to become segments. Their blocks are already written, so syncing them does
- * not wait for the file system's own journal.
+ * not wait for the file system's own journal. All their pages are sound.
  */
 final class Spares {
   private static final String PREFIX = "spare-";
@@ -27,12 +27,22 @@ final class Spares {
     this.chores = chores;
     this.segmentBytes = segmentBytes;
     for (long number : FileNames.numbers(disk, PREFIX)) {
-      ready.add(FileNames.numbered(PREFIX, number));
+      String name = FileNames.numbered(PREFIX, number);
+      byte[] found = disk.readWhole(name);
+      if (found.length >= segmentBytes && LogPage.areAllSound(found)) {
+        ready.add(name);
+      } else {
+        disk.delete(name);
+      }
       nextNumber = number + 1;
     }
     if (ready.isEmpty()) {
       ready.add(fill(nextName()));
     }
+  }
+
+  static boolean isSpare(String file) {
+    return file.startsWith(PREFIX);
   }
 
   int count() {
@@ -86,10 +96,11 @@ final class Spares {
   }
 
   private String fill(String name) throws IOException {
-    byte[] zeros = new byte[Math.min(BLOCK_BYTES, segmentBytes)];
+    byte[] blanks =
+        LogPage.blanks(Math.ceilDiv(Math.min(BLOCK_BYTES, segmentBytes), Disk.PAGE_BYTES));
     try (Disk.File file = disk.open(name)) {
-      for (long offset = 0; offset < segmentBytes; offset += zeros.length) {
-        file.write(offset, ByteBuffer.wrap(zeros));
+      for (long offset = 0; offset < segmentBytes; offset += blanks.length) {
+        file.write(offset, ByteBuffer.wrap(blanks));
       }
       file.sync();
     }

@@ -41,6 +41,7 @@ public final class Store implements Closeable {
     tuning = config.tuning();
     chores = new Chores(ports.background());
     snapshots = new Snapshots(ports.disk(), chores);
+    syncFound(ports.disk());
     wal = new WriteAheadLog(ports, chores, tuning.segmentBytes());
     budgetShare = ports.randomness().stream("compaction").nextDouble(0.75, 1);
     budgetBytes = tuning.logBytes();
@@ -48,12 +49,15 @@ public final class Store implements Closeable {
       Set<String> files = new HashSet<>(ports.disk().list());
       for (ReplicaConfig replica : config.replicas()) {
         ReplicaStore store = new ReplicaStore(replica.ledger(), wal, snapshots, ports.disk());
+        store.shelf().widenOldFiles();
         if (files.contains(SnapshotFile.name(replica.name()))) {
           readSnapshot(replica.name(), store, ports);
         }
         replicas.put(replica.name(), store);
       }
-      wal.recover(this::recoverBatch);
+      if (wal.recover(this::recoverBatch)) {
+        replicas.values().forEach(ReplicaStore::doubt);
+      }
     } catch (MalformedException e) {
       throw new IOException("cannot use this disk: " + e.getMessage(), e);
     } catch (UncheckedIOException e) {
@@ -61,10 +65,26 @@ public final class Store implements Closeable {
     }
     replicas.forEach((name, replica) -> {
       if (replica.lostEntries()) {
+        replica.doubt();
         ports.observer().warn(name + ": part of the log is lost, and must come from peers");
       }
     });
     roll();
+  }
+
+  /**
+   * What a killed process wrote, or an operator copied in, can be readable yet not durable. A spare
+   * is synced when it is used.
+   */
+  private static void syncFound(Disk disk) throws IOException {
+    for (String name : disk.list()) {
+      if (!Spares.isSpare(name)) {
+        try (Disk.File file = disk.open(name)) {
+          file.sync();
+        }
+      }
+    }
+    disk.syncNames();
   }
 
   private static void readSnapshot(LedgerName ledger, ReplicaStore store, Ports ports)
@@ -72,12 +92,14 @@ public final class Store implements Closeable {
     String file = SnapshotFile.name(ledger);
     Image saved = SnapshotFile.read(ports.disk(), ledger);
     if (saved == null) {
+      store.doubt();
       ports.observer().warn(file + " is damaged; what it held must come from peers");
       return;
     }
     try {
       store.startFrom(saved);
     } catch (PageLostException e) {
+      store.doubt();
       // Its pages will be written again with no sync, so no later start may count on them.
       ports.disk().rename(file, "refused-" + file);
       ports
@@ -137,7 +159,7 @@ public final class Store implements Closeable {
 
   /** Every segment starts with every vote, so no segment is kept for a vote's sake. */
   private void roll() throws IOException {
-    replicas.values().forEach(replica -> replica.save(replica.vote()));
+    replicas.values().forEach(ReplicaStore::saveStanding);
     wal.roll();
     reviewDue = true;
   }

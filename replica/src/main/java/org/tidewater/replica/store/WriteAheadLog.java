@@ -3,9 +3,11 @@ package org.tidewater.replica.store;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -19,7 +21,7 @@ import org.tidewater.replica.port.Ports;
 
 /** A series of segments, to which each turn adds at most one batch with one sync. */
 final class WriteAheadLog implements Closeable {
-  private static final String PREFIX = "wal-";
+  static final String PREFIX = "wal-";
 
   private final Disk disk;
   private final Clock clock;
@@ -33,11 +35,16 @@ final class WriteAheadLog implements Closeable {
   /** The size of each segment but the current one, by number. */
   private final NavigableMap<Long, Long> earlier = new TreeMap<>();
 
+  /** Earlier segments that hold a page which a later use would take for damage. */
+  private final Set<Long> unfit = new HashSet<>();
+
+  private byte[] pages = new byte[0];
   private long earlierBytes;
   private Disk.@Nullable File file;
   private long number;
   private long salt;
   private long length;
+  private long firstLength;
   private long syncs;
   private long writtenBytes;
 
@@ -49,42 +56,46 @@ final class WriteAheadLog implements Closeable {
     this.salts = ports.randomness().stream("wal");
     this.segmentBytes = segmentBytes;
     this.spares = new Spares(disk, chores, segmentBytes);
-    Segment.beginBatch(batch);
   }
 
   /**
    * Passes on every good batch, oldest first, with {@link #segment} naming its segment. Nothing is
    * ever added to these files, so {@link #roll} must follow.
+   *
+   * @return whether it found damage, so that a batch which was synced may be missing
    */
-  void recover(Consumer<ByteReader> batches) throws IOException {
+  boolean recover(Consumer<ByteReader> batches) throws IOException {
     boolean first = true;
+    boolean damaged = false;
+    Segment.Scan scan = null;
     for (long found : FileNames.numbers(disk, PREFIX)) {
       boolean adjacent = found == number + 1;
       if (!first) {
         retireCurrent();
       }
       number = found;
-      Segment.Scan scan = Segment.scan(readDurably(name(found)), batches);
-      if (scan == null || scan.holed()) {
-        warnDamaged(found);
-      } else if (!first && (!adjacent || scan.previousLength() != length)) {
-        warnDamaged(found - 1);
+      scan = Segment.scan(disk.readWhole(name(found)), batches);
+      boolean bad = scan == null || scan.holed();
+      if (bad || (scan != null && !first && (!adjacent || scan.previousLength() != length))) {
+        damaged = true;
+        observer.warn(
+            name(bad ? found : found - 1)
+                + " is damaged or missing; what it held must come from peers");
+      }
+      if (scan == null || !scan.reusable()) {
+        unfit.add(found);
       }
       length = scan == null ? 0 : scan.length();
       first = false;
     }
-  }
-
-  private byte[] readDurably(String name) throws IOException {
-    try (Disk.File old = disk.open(name)) {
-      // After a mere process crash the last batch can be readable yet not durable.
-      old.sync();
-      return old.read(0, Math.toIntExact(old.size()));
+    if (scan != null && scan.badTail()) {
+      damaged = true;
+      observer.warn(
+          name(number)
+              + " ends in a bad batch: either a write was torn, or an acknowledged one is damaged"
+              + " and must come from peers");
     }
-  }
-
-  private void warnDamaged(long segment) {
-    observer.warn(name(segment) + " is damaged or missing; what it held must come from peers");
+    return damaged;
   }
 
   /** Where records for the next {@link #sync} go. */
@@ -99,35 +110,45 @@ final class WriteAheadLog implements Closeable {
 
   /** Returns how many milliseconds it took, which is none for an empty batch. */
   long sync() throws IOException {
-    if (batch.size() == Segment.BATCH_HEADER_BYTES) {
+    if (batch.size() == 0) {
       return 0;
     }
     Disk.File current = Objects.requireNonNull(file);
     long startMillis = clock.monotonicMillis();
-    current.write(length, Segment.seal(batch, salt, length));
+    int bytes = writeBatch(current);
     syncOrDisown(current);
     long tookMillis = clock.monotonicMillis() - startMillis;
     health.synced(startMillis, tookMillis);
     syncs++;
-    writtenBytes += batch.size();
-    length += batch.size();
-    Segment.beginBatch(batch);
+    writtenBytes += bytes;
+    length += bytes;
     if (length >= segmentBytes / 2) {
       spares.prepare();
     }
     return tookMillis;
   }
 
+  /** Returns how many bytes that took. */
+  private int writeBatch(Disk.File segment) throws IOException {
+    int bytes = LogPage.countFor(batch.size()) * Disk.PAGE_BYTES;
+    if (pages.length < bytes) {
+      pages = new byte[bytes];
+    }
+    segment.write(length, Segment.seal(batch, salt, length, pages));
+    batch.clear();
+    return bytes;
+  }
+
   /**
    * Linux reports a failed write-back once, and then serves the lost bytes from its cache as if
-   * they were durable. So that a restart does not count on this batch, its header is spoiled there.
+   * they were durable. So that a restart does not count on this batch, its first page is blanked.
    */
   private void syncOrDisown(Disk.File current) throws IOException {
     try {
       current.sync();
     } catch (IOException failure) {
       try {
-        current.write(length, ByteBuffer.allocate(Segment.BATCH_HEADER_BYTES));
+        current.write(length, ByteBuffer.wrap(LogPage.blanks(1)));
       } catch (IOException again) {
         failure.addSuppressed(again);
       }
@@ -135,9 +156,14 @@ final class WriteAheadLog implements Closeable {
     }
   }
 
-  /** A full segment goes on growing until a spare is ready. */
+  /**
+   * A full segment goes on growing until a spare is ready. A roll is a second sync in its turn, so
+   * it also waits a while for a slow disk to recover.
+   */
   boolean shouldRoll() {
-    return length >= segmentBytes && spares.count() > 0;
+    return length >= (health.isQuick() ? segmentBytes : 2L * segmentBytes)
+        && length > firstLength
+        && spares.count() > 0;
   }
 
   /** Begins a segment with the batch so far. It gets its name only once both are durable. */
@@ -148,15 +174,13 @@ final class WriteAheadLog implements Closeable {
     }
     String spare = spares.take();
     salt = salts.nextLong();
-    ByteBuffer header = Segment.header(salt, length);
-    length = header.remaining();
     try (Disk.File next = disk.open(spare)) {
-      next.write(0, header);
-      next.write(length, Segment.seal(batch, salt, length));
+      next.write(0, Segment.header(salt, length, next.size()));
+      length = Disk.PAGE_BYTES;
+      firstLength = length + writeBatch(next);
       next.sync();
     }
-    length += batch.size();
-    Segment.beginBatch(batch);
+    length = firstLength;
     disk.rename(spare, name(++number));
     file = disk.open(name(number));
   }
@@ -186,7 +210,9 @@ final class WriteAheadLog implements Closeable {
     }
     Map.Entry<Long, Long> oldest = earlier.pollFirstEntry();
     earlierBytes -= oldest.getValue();
-    boolean keep = earlierBytes + (spares.count() - 2L) * segmentBytes <= budgetBytes;
+    boolean keep =
+        !unfit.remove(oldest.getKey())
+            && earlierBytes + (spares.count() - 2L) * segmentBytes <= budgetBytes;
     spares.retire(name(oldest.getKey()), keep);
   }
 

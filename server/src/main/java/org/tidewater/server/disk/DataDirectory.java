@@ -2,6 +2,7 @@ package org.tidewater.server.disk;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static org.tidewater.server.disk.DiskFailedException.during;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -39,7 +40,7 @@ public final class DataDirectory implements Closeable {
               + " is in use by another process; stop it, or name another folder");
     }
     try {
-      syncFound(path);
+      during(() -> syncFound(path));
     } catch (IOException e) {
       lockFile.close();
       throw e;
@@ -47,10 +48,10 @@ public final class DataDirectory implements Closeable {
     return new DataDirectory(path, lockFile);
   }
 
+  /** The host syncs what it finds there. */
   public Disk disk(HostId host) throws IOException {
     Path folder = path.resolve(host.value()).toAbsolutePath();
     createDurably(folder);
-    syncFound(folder);
     return new FileDisk(folder);
   }
 
@@ -68,7 +69,7 @@ public final class DataDirectory implements Closeable {
   }
 
   public void write(String name, String text) throws IOException {
-    WholeFile.save(file(name), text);
+    during(() -> WholeFile.save(file(name), text));
   }
 
   @Override
@@ -95,7 +96,7 @@ public final class DataDirectory implements Closeable {
       Path parent = Objects.requireNonNull(folder.getParent());
       createDurably(parent);
       PrivateFiles.createDirectories(folder);
-      Sync.one(parent);
+      during(() -> Sync.one(parent));
     }
   }
 }

@@ -3,6 +3,8 @@ package org.tidewater.server.disk;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static org.tidewater.server.disk.DiskFailedException.around;
+import static org.tidewater.server.disk.DiskFailedException.during;
 
 import java.io.EOFException;
 import java.io.IOException;
@@ -27,38 +29,46 @@ final class FileDisk implements Disk {
 
   @Override
   public List<String> list() throws IOException {
-    try (Stream<Path> files = Files.list(folder)) {
-      return files.map(file -> file.getFileName().toString()).toList();
-    }
+    return around(() -> {
+      try (Stream<Path> files = Files.list(folder)) {
+        return files
+            .filter(Files::isRegularFile)
+            .map(file -> file.getFileName().toString())
+            .toList();
+      }
+    });
   }
 
   @Override
   public File open(String name) throws IOException {
     return new OpenFile(
-        FileChannel.open(folder.resolve(name), Set.of(CREATE, READ, WRITE), PrivateFiles.FILE));
+        around(() ->
+            FileChannel.open(
+                folder.resolve(name), Set.of(CREATE, READ, WRITE), PrivateFiles.FILE)));
   }
 
   @Override
   public void rename(String from, String to) throws IOException {
-    Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
-    Sync.one(folder);
+    during(
+        () -> Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE));
+    syncNames();
   }
 
   @Override
   public void delete(String name) throws IOException {
-    Files.deleteIfExists(folder.resolve(name));
-    Sync.one(folder);
+    during(() -> Files.deleteIfExists(folder.resolve(name)));
+    syncNames();
   }
 
   @Override
   public void syncNames() throws IOException {
-    Sync.one(folder);
+    during(() -> Sync.one(folder));
   }
 
   private record OpenFile(FileChannel channel) implements File {
     @Override
     public long size() throws IOException {
-      return channel.size();
+      return around(channel::size);
     }
 
     @Override
@@ -66,7 +76,7 @@ final class FileDisk implements Disk {
       byte[] bytes = new byte[length];
       ByteBuffer buffer = ByteBuffer.wrap(bytes);
       while (buffer.hasRemaining()) {
-        if (channel.read(buffer, offset + buffer.position()) < 0) {
+        if (around(() -> channel.read(buffer, offset + buffer.position())) < 0) {
           throw new EOFException("a read went past the end of a file");
         }
       }
@@ -75,15 +85,15 @@ final class FileDisk implements Disk {
 
     @Override
     public void write(long offset, ByteBuffer bytes) throws IOException {
-      long position = offset;
+      long origin = offset - bytes.position();
       while (bytes.hasRemaining()) {
-        position += channel.write(bytes, position);
+        during(() -> channel.write(bytes, origin + bytes.position()));
       }
     }
 
     @Override
     public void sync() throws IOException {
-      channel.force(false);
+      during(() -> channel.force(false));
     }
 
     @Override

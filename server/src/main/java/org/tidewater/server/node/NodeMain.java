@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tidewater.server.disk.DiskFailedException;
 
 /**
  * Runs a node as the whole process. It has no orderly shutdown: all that it acknowledged is already
@@ -28,10 +29,15 @@ public final class NodeMain {
     }
   }
 
-  /** Never returns, unless the node cannot start. */
+  /** Never returns, unless the node cannot start for another reason than a failed disk. */
   public static void run(Path configFile) throws IOException, InterruptedException {
     try (Node _ = Node.start(configFile, NodeMain::halt)) {
       new CountDownLatch(1).await();
+    } catch (IOException | RuntimeException e) {
+      if (DiskFailedException.isBehind(e)) {
+        halt(e);
+      }
+      throw e;
     }
   }
 

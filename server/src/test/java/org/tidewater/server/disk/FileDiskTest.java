@@ -20,11 +20,10 @@ class FileDiskTest {
   @TempDir Path folder;
 
   @Test
-  void whatAnOperatorCopiedInIsSyncedBeforeItIsUsed() throws IOException {
+  void whatAnOperatorCopiedInBesideTheHostsIsSyncedBeforeItIsUsed() throws IOException {
     Path data = folder.resolve("data");
-    Path host = Files.createDirectories(data.resolve("h"));
+    Files.createDirectories(data.resolve("h"));
     Path settings = Files.writeString(data.resolve("h.json"), "{}");
-    Path snapshot = Files.writeString(host.resolve("snapshot-alder"), "books");
     try (Recording recording = new Recording()) {
       recording.enable("jdk.FileForce").withoutThreshold();
       recording.start();
@@ -36,7 +35,7 @@ class FileDiskTest {
 
     assertThat(RecordingFile.readAllEvents(folder.resolve("syncs")))
         .map(sync -> Path.of(sync.getString("path")).normalize())
-        .contains(folder, data, host, settings, snapshot)
+        .contains(folder, data, settings)
         .doesNotContain(data.resolve(".lock"));
   }
 

@@ -168,8 +168,9 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
-  public void vouchForDisk() {
+  public boolean vouchForDisk() {
     connected = true;
+    return true;
   }
 
   @Override

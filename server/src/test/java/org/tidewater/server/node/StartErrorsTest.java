@@ -1,5 +1,6 @@
 package org.tidewater.server.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -97,6 +98,36 @@ class StartErrorsTest {
           Examples.CUSTODIAN.replace("127.0.0.1:7400", "127.0.0.1:" + taken.getLocalPort());
       Files.writeString(folder.resolve("node.json"), text);
       assertRefused("loops[0].peerListen: cannot listen on", "name a free one");
+    }
+  }
+
+  @Test
+  void aFailedSyncEndsTheProcessAsAHaltAndABadSettingDoesNot() throws Exception {
+    Path host = Files.createDirectories(folder.resolve("data/harbor-0"));
+    // This device takes every write, and fails every sync.
+    Files.createSymbolicLink(host.resolve("spare-0000000000000000"), Path.of("/dev/null"));
+    assertThat(exitStatus()).isEqualTo(NodeMain.HALTED);
+
+    Files.delete(folder.resolve("node.key"));
+    assertThat(exitStatus()).isEqualTo(1);
+  }
+
+  private int exitStatus() throws IOException, InterruptedException {
+    Process node =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                NodeMain.class.getName(),
+                folder.resolve("node.json").toString())
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try {
+      return node.waitFor();
+    } finally {
+      node.destroyForcibly();
     }
   }
 

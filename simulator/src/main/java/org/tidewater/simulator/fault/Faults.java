@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.Replica;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Drive;
 import org.tidewater.simulator.world.Machine;
@@ -94,6 +95,17 @@ public final class Faults {
 
   public Fault corruptDisk(Machine machine) {
     return damage(FaultKind.CORRUPT_DISK, machine, Drive::corrupt);
+  }
+
+  public Fault corruptLastBatch(Machine machine) {
+    return damage(FaultKind.CORRUPT_LAST_BATCH, machine, Drive::corruptLastBatch);
+  }
+
+  /** An operator's word for a machine's disk. For an old or empty one, it can lose entries. */
+  public void vouch(Machine machine, LedgerName ledger) {
+    count(FaultKind.VOUCH);
+    world.trace().note(() -> "FAULT a vouch for " + ledger + " at " + machine);
+    machine.call(ledger, Replica::vouchForDisk);
   }
 
   public Fault emptyDisk(Machine machine) {

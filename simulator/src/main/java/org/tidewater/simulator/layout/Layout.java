@@ -37,7 +37,7 @@ public record Layout(
     Limits limits,
     List<LedgerName> latecomers) {
   /** Small enough that a short run fills segments, takes snapshots and copies them. */
-  public static final Tuning SMALL = new Tuning(4_096, 16_384, 32, 200);
+  public static final Tuning SMALL = new Tuning(32_768, 131_072, 32, 200);
 
   /** Three replicas a ledger, each on a machine of its own, such as "alice/0". */
   public static Layout of(Sketch sketch) {

@@ -126,10 +126,10 @@ final class Shapes {
   }
 
   private Tuning tuning() {
-    int segmentBytes = 1_024 << dice.between(0, 5);
+    int segmentBytes = 16_384 << dice.between(0, 3);
     return new Tuning(
         segmentBytes,
-        Math.max(8_192L, (long) segmentBytes << dice.between(0, 4)),
+        Math.max(65_536L, (long) segmentBytes << dice.between(0, 4)),
         32 << dice.between(0, 3),
         dice.pick(List.of(50, 1_000)));
   }

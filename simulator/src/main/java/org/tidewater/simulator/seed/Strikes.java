@@ -70,6 +70,7 @@ final class Strikes {
         this::cutPowerMidWrite,
         this::cutPowerAndLoseDisk,
         this::crashWhileRecovering,
+        this::vouchWithLeaderDown,
         faults::isolate,
         ledger -> faults.cut(ledger, neighbour(ledger)),
         ledger -> oneWay(cluster.group(ledger), cluster.group(neighbour(ledger))),
@@ -123,8 +124,9 @@ final class Strikes {
     if (!maySpoilDisk(machine)) {
       return faults.cutPower(machine);
     }
-    return switch (dice.nextInt(3)) {
+    return switch (dice.nextInt(4)) {
       case 0 -> faults.emptyDisk(machine);
+      case 2 -> faults.corruptLastBatch(machine);
       case 1 -> faults.corruptDisk(machine);
       default -> faults.oldDisk(machine, requireNonNull(moments.get(machine)));
     };
@@ -153,6 +155,19 @@ final class Strikes {
       simulation.after(dice.anyScale(1, 2_000), loseDisk(member(ledger))::heal);
     }
     return cut;
+  }
+
+  /** The operator tells the truth: it is the same disk, though its last batch may have rotted. */
+  private Fault vouchWithLeaderDown(LedgerName ledger) {
+    Machine gone = cluster.leader(ledger).orElseGet(() -> member(ledger));
+    Machine machine = member(ledger);
+    Fault down = faults.cutPower(gone);
+    if (!machine.equals(gone) && !machine.isDiskSuspect()) {
+      boolean rots = maySpoilDisk(machine) && dice.nextBoolean();
+      (rots ? faults.corruptLastBatch(machine) : faults.cutPower(machine)).heal();
+      faults.vouch(machine, ledger);
+    }
+    return down;
   }
 
   private Fault crashWhileRecovering(LedgerName ledger) {

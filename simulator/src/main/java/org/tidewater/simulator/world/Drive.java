@@ -1,11 +1,14 @@
 package org.tidewater.simulator.world;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.tidewater.replica.store.LogPage;
 
 /** A machine's storage, which outlives its processes. */
 public final class Drive {
@@ -15,6 +18,8 @@ public final class Drive {
 
     private Moment() {}
   }
+
+  private static final String LOG = "wal-";
 
   private final Dice dice;
   private final SortedMap<String, StoredFile> files = new TreeMap<>();
@@ -65,6 +70,15 @@ public final class Drive {
     }
   }
 
+  /** Flips a bit in the last batch that the log synced, which looks just like a torn write. */
+  public void corruptLastBatch() {
+    damages++;
+    files.keySet().stream()
+        .filter(name -> name.startsWith(LOG))
+        .reduce((_, later) -> later)
+        .ifPresent(name -> open(name).corruptLastSynced(dice));
+  }
+
   /** While it is full, a write stores only some of its bytes and then fails. */
   public void setFull(boolean full) {
     this.full = full;
@@ -83,15 +97,19 @@ public final class Drive {
   /** Whether a file that would survive a power cut holds this text. */
   public boolean holdsDurably(String text) {
     return files.entrySet().stream()
-        .anyMatch(file ->
-            !newNames.contains(file.getKey()) && file.getValue().durableText().contains(text));
+        .anyMatch(
+            file -> !newNames.contains(file.getKey()) && durableText(file.getKey()).contains(text));
   }
 
   /** Each file's synced bytes, one character each. */
   public SortedMap<String, String> contents() {
     SortedMap<String, String> contents = new TreeMap<>();
-    files.forEach((name, file) -> contents.put(name, file.durableText()));
+    files.keySet().forEach(name -> contents.put(name, durableText(name)));
     return contents;
+  }
+
+  private String durableText(String name) {
+    return new String(LogPage.searchable(name, open(name).durableBytes()), ISO_8859_1);
   }
 
   boolean isFull() {

@@ -1,10 +1,12 @@
 package org.tidewater.simulator.world;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.replica.port.Disk;
 
 /** One file: what is on the platter, and the writes that are still only in the page cache. */
 final class StoredFile {
@@ -17,13 +19,14 @@ final class StoredFile {
   private byte[] durable = new byte[0];
   private int durableSize;
   private int size;
+  private @Nullable Write lastSynced;
 
   int size() {
     return size;
   }
 
   byte[] read(int offset, int length) {
-    Objects.checkFromIndexSize(offset, length, size);
+    Objects.checkFromToIndex(offset, offset + length, size);
     byte[] bytes = new byte[length];
     if (offset < durableSize) {
       System.arraycopy(durable, offset, bytes, 0, Math.min(length, durableSize - offset));
@@ -45,6 +48,7 @@ final class StoredFile {
 
   void sync() {
     unsynced.forEach(write -> store(write.offset, write.bytes, 0, write.bytes.length));
+    lastSynced = unsynced.isEmpty() ? lastSynced : unsynced.getLast();
     unsynced.clear();
   }
 
@@ -67,14 +71,9 @@ final class StoredFile {
   /** Flips a bit, scrambles a sector or cuts the file short. */
   void corrupt(Dice dice) {
     sync();
-    // Files may be mostly preallocated zeros, where damage would be harmless.
-    int used = durableSize;
-    while (used > 1 && durable[used - 1] == 0) {
-      used--;
-    }
-    int at = dice.nextInt(used);
+    int at = usedByte(0, durableSize, dice);
     switch (dice.nextInt(3)) {
-      case 0 -> durable[at] ^= (byte) (1 << dice.nextInt(8));
+      case 0 -> flipBit(at, dice);
       case 1 -> storeNoise(at, Math.min(SECTOR_BYTES, durableSize - at), dice);
       default -> {
         Arrays.fill(durable, at, durableSize, (byte) 0);
@@ -84,9 +83,25 @@ final class StoredFile {
     }
   }
 
-  /** The synced bytes, one character each. */
-  String durableText() {
-    return new String(durable, 0, durableSize, StandardCharsets.ISO_8859_1);
+  /** Flips a bit of the last write that was synced, unless the file has since lost it. */
+  void corruptLastSynced(Dice dice) {
+    if (lastSynced != null && lastSynced.offset + lastSynced.bytes.length <= durableSize) {
+      flipBit(usedByte(lastSynced.offset, lastSynced.bytes.length, dice), dice);
+    }
+  }
+
+  private void flipBit(int at, Dice dice) {
+    durable[at] ^= (byte) (1 << dice.nextInt(8));
+  }
+
+  /** Files may be mostly padding, where damage could be harmless. */
+  private int usedByte(int offset, int length, Dice dice) {
+    int[] used = IntStream.range(offset, offset + length).filter(at -> durable[at] != 0).toArray();
+    return used.length == 0 ? offset : used[dice.nextInt(used.length)];
+  }
+
+  byte[] durableBytes() {
+    return Arrays.copyOf(durable, durableSize);
   }
 
   StoredFile durableCopy() {
@@ -99,14 +114,29 @@ final class StoredFile {
   private void tear(Write write, Dice dice) {
     int length = write.bytes.length;
     int kept = dice.nextInt(length + 1);
-    switch (dice.nextInt(5)) {
+    switch (dice.nextInt(7)) {
       case 0 -> store(write.offset, write.bytes, 0, kept);
       case 1 -> store(write.offset + kept, write.bytes, kept, length - kept);
       case 2 -> {
         store(write.offset, write.bytes, 0, kept);
         storeNoise(write.offset + kept, length - kept, dice);
       }
+      case 3, 4 -> {
+        store(write.offset, write.bytes, 0, dice.nextBoolean() ? length : kept);
+        spoilPage(write.offset + (dice.nextBoolean() ? 0 : Math.max(0, kept - 1)), dice);
+      }
       default -> {} // Lost whole.
+    }
+  }
+
+  /** A drive writes whole pages, so it can ruin bytes that were synced long before. */
+  private void spoilPage(int inside, Dice dice) {
+    int start = inside - inside % Disk.PAGE_BYTES;
+    int length = Math.min(Disk.PAGE_BYTES, durableSize - start);
+    if (dice.nextBoolean()) {
+      storeNoise(start, length, dice);
+    } else {
+      store(start, new byte[length], 0, length);
     }
   }
 

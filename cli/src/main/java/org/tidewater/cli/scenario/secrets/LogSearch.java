@@ -11,6 +11,7 @@ import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.replica.store.LogPage;
 
 /** Looks in a replica's files for the secret that opens a hash. No API gives secrets out. */
 final class LogSearch {
@@ -29,7 +30,7 @@ final class LogSearch {
 
   private static byte[] read(Path file) {
     try {
-      return Files.readAllBytes(file);
+      return LogPage.searchable(String.valueOf(file.getFileName()), Files.readAllBytes(file));
     } catch (NoSuchFileException _) {
       return new byte[0]; // The replica has just reused it.
     } catch (IOException e) {

@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import java.time.Instant;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.Done;
+import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Procedure;
 import org.tidewater.ledger.command.Command;
@@ -49,7 +51,13 @@ public final class ProcedureEndpoints {
   }
 
   public static void vouch(Caller caller, Reply reply) {
-    caller.replica().vouchForDisk();
+    if (!caller.replica().vouchForDisk()) {
+      throw new ApiException(
+          ErrorCode.DISK_DAMAGED,
+          null,
+          "this replica found damage on its disk, which may have held an acknowledged write; bring"
+              + " the missing replica back, or replace it and accept that loss");
+    }
     reply.ok(new Done(true));
   }
 
