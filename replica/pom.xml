@@ -15,13 +15,5 @@
       <groupId>org.tidewater</groupId>
       <artifactId>tidewater-ledger</artifactId>
     </dependency>
-    <dependency>
-      <groupId>io.microraft</groupId>
-      <artifactId>microraft</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-api</artifactId>
-    </dependency>
   </dependencies>
 </project>

@@ -3,7 +3,8 @@ package org.tidewater.replica;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.PriorityQueue;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
@@ -11,9 +12,8 @@ import java.util.stream.IntStream;
 final class Agenda {
   private record Alarm(long dueMillis, int replica) {}
 
-  private final PriorityQueue<Alarm> alarms =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Alarm::dueMillis).thenComparingInt(Alarm::replica));
+  private final NavigableSet<Alarm> alarms =
+      new TreeSet<>(Comparator.comparingLong(Alarm::dueMillis).thenComparingInt(Alarm::replica));
   private final long[] alarmMillis;
   private final boolean[] isWoken;
   private final ArrayDeque<Integer> woken = new ArrayDeque<>();
@@ -34,18 +34,17 @@ final class Agenda {
 
   /** Visits each replica that is woken or due. A visit returns when the next one is due. */
   void visit(long nowMillis, IntToLongFunction visitor) {
-    while (!alarms.isEmpty() && alarms.element().dueMillis() <= nowMillis) {
-      Alarm alarm = alarms.remove();
-      if (alarm.dueMillis() == alarmMillis[alarm.replica()]) {
-        alarmMillis[alarm.replica()] = Long.MAX_VALUE;
-        wake(alarm.replica());
-      }
+    while (!alarms.isEmpty() && alarms.first().dueMillis() <= nowMillis) {
+      int replica = alarms.removeFirst().replica();
+      alarmMillis[replica] = Long.MAX_VALUE;
+      wake(replica);
     }
     for (int left = woken.size(); left > 0; left--) {
       int replica = woken.remove();
       isWoken[replica] = false;
       long due = visitor.applyAsLong(replica);
-      if (due < alarmMillis[replica]) {
+      if (due != alarmMillis[replica]) {
+        alarms.remove(new Alarm(alarmMillis[replica], replica));
         alarmMillis[replica] = due;
         alarms.add(new Alarm(due, replica));
       }
@@ -56,6 +55,6 @@ final class Agenda {
     if (!woken.isEmpty()) {
       return nowMillis;
     }
-    return alarms.isEmpty() ? Long.MAX_VALUE : alarms.element().dueMillis();
+    return alarms.isEmpty() ? Long.MAX_VALUE : alarms.first().dueMillis();
   }
 }

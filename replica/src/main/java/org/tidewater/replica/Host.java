@@ -16,6 +16,7 @@ import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.answer.HostStats;
 import org.tidewater.replica.answer.Vitals;
 import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.consensus.Stalls;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Ports;
@@ -34,7 +35,6 @@ import org.tidewater.replica.wire.PacketCodec;
  * waits for them.
  */
 public final class Host implements AutoCloseable {
-  /** Turns of twice this length cost a host its leaderships. */
   private static final int SLOW_TURN_MILLIS = 500;
 
   private final Loop loop;
@@ -47,13 +47,25 @@ public final class Host implements AutoCloseable {
   private final RecentPeak longestTurn = new RecentPeak();
   private boolean stopped;
 
+  /** When the next turn became wanted: by a packet, or else by a timer. */
+  private long wantedMillis = Long.MAX_VALUE;
+
   private long totalSyncMillis;
   private long turns;
   private long refusedFrames;
 
   private Host(HostConfig config, Ports ports, Store store) {
     Agenda agenda = new Agenda(config.replicas().size());
-    loop = new Loop(config, ports, store, new Outgoing(), agenda, new EntryBody(), callbacks::add);
+    loop =
+        new Loop(
+            config,
+            ports,
+            store,
+            new Outgoing(),
+            agenda,
+            new Stalls(),
+            new EntryBody(),
+            callbacks::add);
     for (int number = 0; number < config.replicas().size(); number++) {
       HostedReplica replica = new HostedReplica(loop, number);
       replicas.add(replica);
@@ -88,6 +100,7 @@ public final class Host implements AutoCloseable {
       return;
     }
     try {
+      wantedMillis = Math.min(wantedMillis, loop.nowMillis());
       dispatch(from, packet);
     } catch (RuntimeException e) {
       halt(e);
@@ -160,7 +173,9 @@ public final class Host implements AutoCloseable {
       long upkeepStart = loop.nowMillis();
       loop.store().maintain();
       noteTimes(now, syncMillis, upkeepStart);
-      return packetsToSelf.isEmpty() ? loop.agenda().nextDueMillis(now) : now;
+      long due = packetsToSelf.isEmpty() ? loop.agenda().nextDueMillis(now) : now;
+      wantedMillis = Math.max(due, loop.nowMillis());
+      return due;
     } catch (IOException | RuntimeException e) {
       halt(e);
       return Long.MAX_VALUE;
@@ -184,6 +199,7 @@ public final class Host implements AutoCloseable {
 
   private void noteTimes(long startMillis, long syncMillis, long upkeepStartMillis) {
     long end = loop.nowMillis();
+    loop.stalls().note(end - Math.min(wantedMillis, startMillis), end);
     totalSyncMillis += syncMillis;
     longestSync.note(syncMillis, end);
     longestTurn.note(end - startMillis, end);

@@ -67,7 +67,14 @@ final class HostedReplica implements Replica {
     int self = config.members().indexOf(loop.config().id());
     Route own = loop.outgoing().route(name, self, name, config.members());
     member =
-        new Member(loop.config(), config, loop.ports(), loop.store().of(name), own, submissions);
+        new Member(
+            loop.config(),
+            config,
+            loop.ports(),
+            loop.stalls(),
+            loop.store().of(name),
+            own,
+            submissions);
     uplink = new Uplink(config, self, loop.ports(), loop.outgoing(), peers);
     uplink.meet(member.ledger().joined(), this::met);
   }
@@ -127,6 +134,9 @@ final class HostedReplica implements Replica {
     Leadership leading = leadership();
     if (leading != null && uplink.hostsOf(neighbour) != null) {
       leading.receive(neighbour, path, speaker, frame, loop.nowMillis());
+    } else if (leading == null) {
+      // A neighbour turns to followers only when it has no leader here that answers.
+      member.raft().wantLeader();
     }
   }
 

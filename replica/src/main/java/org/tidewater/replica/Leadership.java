@@ -1,7 +1,6 @@
 package org.tidewater.replica;
 
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.view.RecentPeak;
@@ -56,8 +55,6 @@ final class Leadership {
     this.handover = new Handover(raft);
     this.guard = new RollbackGuard(ledger, raft, member.followsOutage(), loop.nowMillis());
     uplink.couriers().keySet().forEach(this::watch);
-    // Clients at any replica may have been waiting for this election.
-    IntStream.range(0, raft.size()).forEach(raft::attend);
   }
 
   void addLink(LedgerName child, Courier courier) {

@@ -2,6 +2,7 @@ package org.tidewater.replica;
 
 import java.util.function.Consumer;
 import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.consensus.Stalls;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.store.Store;
@@ -19,6 +20,7 @@ record Loop(
     Store store,
     Outgoing outgoing,
     Agenda agenda,
+    Stalls stalls,
     EntryBody entryBody,
     Consumer<Runnable> afterSync) {
   long nowMillis() {

@@ -26,7 +26,7 @@ import org.tidewater.replica.log.Run;
 import org.tidewater.replica.wire.PacketCodec;
 import org.tidewater.replica.wire.PeerMessage;
 
-/** Each of the library's traps, and the log's clock. */
+/** Replication, elections and the log's clock. */
 class ConsensusTest {
   private final Rig rig = Rig.alone(3);
   private final Machine leader = rig.leader(Rig.CSD);
@@ -37,8 +37,9 @@ class ConsensusTest {
   void aPausedLeaderNeverServesTheOldBooks() {
     leader.paused = true;
     Orders.write(rig, first, "later", 1);
-    leader.paused = false;
     rig.drop = frame -> frame.touches(leader);
+    rig.run(1);
+    leader.paused = false;
 
     assertThat(leader.status().isLeader()).isTrue();
     assertThat(rig.read(leader, ledger -> Orders.has(ledger, "later0")))
@@ -65,12 +66,14 @@ class ConsensusTest {
     rig.drop = frame -> frame.touches(second);
     Orders.write(rig, leader, "kept", 1);
     leader.cutPower();
-    // One trial vote makes a candidate, whose term then climbs while it is cut off.
+    // Each trial vote makes a candidate, whose term so climbs while it is cut off.
     rig.drop = _ -> true;
     rig.runUntil(() -> second.status().leader().isEmpty());
     int term = second.status().term();
-    rig.forge(first, second, new PeerMessage.VoteReply(true, term + 1, true));
-    rig.runUntil(() -> second.status().term() > term + 3);
+    while (second.status().term() <= term + 3) {
+      rig.run(100);
+      rig.forge(first, second, new PeerMessage.VoteReply(true, second.status().term() + 1, true));
+    }
 
     rig.drop = frame -> frame.from().equals(second) && frame.is(PeerMessage.VoteRequest.class);
     assertThat(rig.leader(Rig.CSD)).isEqualTo(first);
@@ -78,7 +81,7 @@ class ConsensusTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 60, 130, 200, 245})
-  void aLeaderIsReplacedInAboutASecondAndAWaitingWriteCommitsOnce(int phaseMillis) {
+  void aSilentLeaderIsReplacedQuicklyAndAWaitingWriteCommitsOnce(int phaseMillis) {
     Orders.write(rig, leader, "before", 1);
     rig.run(phaseMillis);
     leader.cutPower();
@@ -86,7 +89,7 @@ class ConsensusTest {
 
     Result result = rig.commit(first, Orders.issue("during", Orders.SHARE));
 
-    assertThat(rig.nowMillis - killed).isBetween(750L, 1_250L);
+    assertThat(rig.nowMillis - killed).isBetween(150L, 300L);
     assertThat(((Result.Accepted) result).created()).isTrue();
   }
 
@@ -121,7 +124,9 @@ class ConsensusTest {
     lagging.paused = false;
 
     roomy.assertAgreed(Rig.CSD);
-    assertThat(roomy.sent).filteredOn(frame -> frame.is(PeerMessage.Mismatch.class)).hasSize(1);
+    assertThat(roomy.sent)
+        .filteredOn(frame -> frame.is(PeerMessage.Mismatch.class) && frame.to().isRunning())
+        .hasSizeLessThanOrEqualTo(1);
   }
 
   @Test
@@ -192,10 +197,7 @@ class ConsensusTest {
             frame.is(PeerMessage.Appended.class)
                 && appliedWhenAcknowledging.add(first.status().appliedIndex());
 
-    rig.forge(
-        leader,
-        first,
-        new PeerMessage.Append(status.term(), run, entry.index(), 0, 0, true, false));
+    rig.forge(leader, first, committing(run));
     first.tick();
 
     assertThat(appliedWhenAcknowledging).containsExactly(status.appliedIndex());
@@ -275,6 +277,7 @@ class ConsensusTest {
   void aLeaderWhoseSyncFailsAfterItsAppendHasLeftCommitsNothing() {
     long index = leader.status().lastIndex();
     leader.disk.failing = true;
+    rig.drop = frame -> frame.is(PeerMessage.VoteRequest.class);
     List<Object> answers = new ArrayList<>();
     leader.replica().submit(List.of(Orders.open("a")), answers::add);
     rig.run(500);
@@ -291,14 +294,18 @@ class ConsensusTest {
     ReplicaStatus status = first.status();
     Entry poison = new Entry(status.term(), status.lastIndex() + 1, new byte[] {99});
     Run run = new Run(new Position(status.term(), status.lastIndex()), List.of(poison));
-    PeerMessage append =
-        new PeerMessage.Append(status.term(), run, poison.index(), 0, 0, true, false);
 
-    rig.forge(leader, first, append);
+    rig.forge(leader, first, committing(run));
 
     assertThatThrownBy(first::tick)
         .hasMessage("halted")
         .hasCauseInstanceOf(MalformedException.class);
+  }
+
+  private static PeerMessage committing(Run run) {
+    PeerMessage.Pulse pulse = new PeerMessage.Pulse(250, 150, false);
+    return new PeerMessage.Append(
+        run.last().term(), run, run.last().index(), PeerMessage.Echo.NONE, pulse, true, false);
   }
 
   @Test

@@ -296,8 +296,9 @@ class HistoryOnDiskTest {
     long committed = leader.status().appliedIndex();
     rig.drop =
         sent ->
-            sent.peerMessage() instanceof PeerMessage.Append append
-                && append.committed() > committed;
+            sent.is(PeerMessage.VoteRequest.class)
+                || (sent.peerMessage() instanceof PeerMessage.Append append
+                    && append.committed() > committed);
     rig.submit(leader, issues("logged"));
   }
 

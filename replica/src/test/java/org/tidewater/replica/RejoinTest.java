@@ -96,7 +96,7 @@ class RejoinTest {
     rig.sent.removeIf(frame -> frame.is(PeerMessage.VoteReply.class));
 
     Position last = new Position(status.term(), status.lastIndex());
-    rig.forge(second, first, new PeerMessage.VoteRequest(false, false, status.term(), last));
+    rig.forge(second, first, new PeerMessage.VoteRequest(false, status.term(), last));
     rig.run(1);
     assertThat(rig.sent)
         .map(Rig.Sent::peerMessage)

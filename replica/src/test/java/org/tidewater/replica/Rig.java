@@ -82,6 +82,7 @@ final class Rig {
   final Random random;
   final List<Sent> sent = new ArrayList<>();
   long nowMillis = 1;
+  int latencyMillis = 1;
   Predicate<Sent> drop = _ -> false;
 
   /** The chance that a frame is lost, and the chance that a late copy of it arrives too. */
@@ -152,7 +153,7 @@ final class Rig {
       if (frame.to() != null) {
         sent.add(frame);
         if (!drop.test(frame) && random.nextDouble() >= unreliability) {
-          schedule(1, frame);
+          schedule(latencyMillis, frame);
           if (random.nextDouble() < unreliability) {
             schedule(2 + random.nextInt(300), frame);
           }

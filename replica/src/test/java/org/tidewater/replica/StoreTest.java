@@ -18,8 +18,6 @@ import org.tidewater.ledger.Ledger;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.ReplicaConfig;
-import org.tidewater.replica.consensus.RaftGroup;
-import org.tidewater.replica.consensus.Seat;
 import org.tidewater.replica.log.Entry;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.Image;
@@ -33,8 +31,6 @@ import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.store.ReplicaStore;
 import org.tidewater.replica.store.Store;
-import org.tidewater.replica.wire.PeerMessage;
-import org.tidewater.replica.wire.Peers;
 
 /** Recovery from torn and damaged disks, and compaction. */
 class StoreTest {
@@ -148,24 +144,6 @@ class StoreTest {
         Store afterPowerCut = open(disk.backup(), Rig.CSD)) {
       assertThat(restarted.of(Rig.CSD).open(() -> null).log().last())
           .isEqualTo(afterPowerCut.of(Rig.CSD).open(() -> null).log().last());
-    }
-  }
-
-  @Test
-  void aFaultThatTheRaftLibrarySwallowsStillEndsTheTurn() throws IOException {
-    try (Store store = open(new MemoryDisk(), Rig.CSD)) {
-      Peers broken =
-          (_, _) -> {
-            throw new IllegalStateException("half a frame");
-          };
-      Seat seat =
-          new Seat(
-              Rig.CSD, 0, 3, 64, false, leader, new SplittableRandom(1), store.of(Rig.CSD), broken);
-      RaftGroup raft = new RaftGroup(seat, Run.emptyAfter(Position.START), 0);
-      raft.start(1);
-      raft.handle(1, new PeerMessage.VoteRequest(false, false, 2, Position.START));
-
-      assertThatThrownBy(() -> raft.flush(0)).hasMessage("half a frame");
     }
   }
 

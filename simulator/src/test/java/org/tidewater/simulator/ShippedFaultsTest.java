@@ -237,7 +237,7 @@ class ShippedFaultsTest {
   void mojaloop2119_aRetryWhileTheFirstRequestIsAliveMakesOneInstruction() {
     sim.fund("alice", SHARES, QUANTITY);
     Deal trade = sim.agreeTrade("alice", "bob", QUANTITY, PRICE, sim.deadlineIn(20_000));
-    Fault uncommitted = faults.clog(List.of(sim.leader("alice")), sim.followers("alice"));
+    Fault uncommitted = clog(sim, "alice", "alice");
     sim.clients().instruct(trade.maker(), 1);
     sim.runFor(400);
     assertThat(trade.maker().isAccepted()).isFalse();

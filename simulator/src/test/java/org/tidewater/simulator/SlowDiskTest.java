@@ -56,8 +56,8 @@ class SlowDiskTest {
   }
 
   @Test
-  void aLeaderStaysThroughOneSlowSync() {
-    Fault hiccup = sim.faults().slowDisk(first, 700_000);
+  void aLeaderStaysThroughAFewSlowSyncs() {
+    Fault hiccup = sim.faults().slowDisk(first, 130_000);
     payFor(300);
     hiccup.heal();
     payFor(3_000);

@@ -13,7 +13,7 @@ import org.tidewater.protocol.value.Deadline;
  * No margin is needed for safety. One that is too small makes outcomes late, never different.
  *
  * @param hopMillis queueing at one hop
- * @param failoverMillis from a leader's death to its successor's first commit
+ * @param failoverMillis from a leader's death to its successor's first commit, at the slowest
  * @param skewMillis how far two ledgers' clocks may differ
  * @param shortestAttemptMillis the least time in which an attempt is worth opening
  * @param longestAttemptMillis the most time that an attempt may hold locks before it is decided
@@ -43,9 +43,17 @@ public record Ladder(
     }
   }
 
-  /** Two leader failovers and clock skew, allowed once for a whole descent. */
+  /**
+   * Leader failovers and clock skew, allowed once for a whole descent. It covers two of the slowest
+   * failovers, or a {@linkplain #quickFailoverMillis quick} one at every ledger in turn.
+   */
   public long allowanceMillis() {
     return 2 * failoverMillis + skewMillis;
+  }
+
+  /** How long each failover may take if the cash root and a whole route all have one in turn. */
+  public long quickFailoverMillis() {
+    return 2 * failoverMillis / (MAX_ROUTE + 1);
   }
 
   /** The time from T to D: the allowance, and a margin for six hops and the roots' link. */

@@ -16,6 +16,9 @@ import org.tidewater.replica.wire.Peers;
 public final class Calls<T, C extends Call<T>> {
   private static final int RESEND_MILLIS = 500;
 
+  /** A call that has waited this long is a reason to ask whether the leader is there. */
+  private static final int PROMPT_MILLIS = 50;
+
   private final SequencedMap<Long, C> open = new LinkedHashMap<>();
   private final List<C> fresh = new ArrayList<>();
   private long nextId;
@@ -106,7 +109,17 @@ public final class Calls<T, C extends Call<T>> {
       reviewedTerm = term;
       nextReviewMillis = nowMillis + RESEND_MILLIS / 2;
     }
-    return open.isEmpty() ? Long.MAX_VALUE : Math.min(oldest().deadlineMillis, nextReviewMillis);
+    if (open.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    long due = Math.min(oldest().deadlineMillis, nextReviewMillis);
+    long lateMillis = oldest().sentMillis + PROMPT_MILLIS;
+    if (nowMillis >= lateMillis) {
+      member.raft().wantLeader();
+    } else if (leader != member.self()) {
+      due = Math.min(due, lateMillis);
+    }
+    return due;
   }
 
   public C oldest() {

@@ -1,233 +1,224 @@
 package org.tidewater.replica.consensus;
 
-import io.microraft.QueryPolicy;
-import io.microraft.RaftConfig;
-import io.microraft.RaftNode;
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.log.RaftLog;
-import io.microraft.impl.state.FollowerState;
-import io.microraft.impl.state.RaftState;
-import io.microraft.impl.statemachine.NoOp;
-import io.microraft.model.RaftModelFactory;
-import io.microraft.model.impl.DefaultRaftModelFactory;
-import io.microraft.model.log.LogEntry;
-import java.time.ZoneOffset;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Random;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.answer.Vitals;
 import org.tidewater.replica.log.Entry;
+import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Run;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.wire.PeerMessage;
 
 /**
- * One replica's MicroRaft node. Only this package touches the library's internals.
+ * One replica's Raft node. It orders entries and nothing more: the caller applies them, and
+ * snapshots and copies are made elsewhere.
  *
- * <p>The library orders entries and nothing more. It swallows exceptions, so committed entries are
- * queued for the caller to apply. It would snapshot every replica at once and keep the result on
- * the heap, so it is given empty markers, and snapshots and copies are made elsewhere.
+ * <p>It has no thread or I/O. What it saves is durable when the host's turn ends, and of what it
+ * sends, only a leader's appends leave before that.
  */
 public final class RaftGroup {
+  /** Entries in memory are trimmed in this many steps for each {@code retainedEntries}. */
+  private static final int TRIMS = 32;
 
-  private static final int LEADER_TIMEOUT_MILLIS = 1_000;
-  private static final int ELECTION_TIMEOUT_MILLIS = 150;
-  private static final int APPEND_ENTRIES = 128;
-
-  /**
-   * Followers that lose their leader together stand this far apart, or they would split the vote.
-   */
-  private static final int STAGGER_MILLIS = 30;
+  private static final long RETAINED_BYTES = 64 << 20;
 
   private final Seat seat;
-  private final Models models;
-  private final LibraryTime time;
-  private final Followers followers;
-  private final LibraryTransport transport;
+  private final RaftLog log;
+  private final Vigil vigil;
+  private final Election election;
   private final LogClock logClock;
   private final Relief relief;
-  private final Candidacy candidacy;
-  private final Faults faults = new Faults();
-  private final RaftNodeImpl node;
-  private final RaftState state;
-  private final RaftLog log;
-  private final LibraryMachine machine;
-
+  private @Nullable Replication leading;
+  private long committed;
+  private long polled;
   private long leaderCommitted;
 
   /** Holds a log whose entries up to {@code applied} are applied. It is idle until started. */
   public RaftGroup(Seat seat, Run entries, long applied) {
     this.seat = seat;
-    RaftModelFactory factory = new DefaultRaftModelFactory();
-    models = new Models(factory, seat.ledger(), seat.size());
-    candidacy = new Candidacy(seat.random());
-    time = new LibraryTime(seat.clock(), seat.self(), seat.size(), candidacy);
-    followers = new Followers(seat.self(), seat.size(), seat.retainedEntries(), seat.sharesHost());
-    transport = new LibraryTransport(seat, followers, faults);
+    log = new RaftLog(entries);
+    vigil = new Vigil(seat);
+    election = new Election(seat, log, vigil);
     logClock = new LogClock(seat.clock(), seat.size());
     relief = new Relief(seat);
-    machine =
-        new LibraryMachine(
-            seat, models, time, faults, this::log, this::follower, entries.previous().index());
-    node =
-        (RaftNodeImpl)
-            RaftNode.newBuilder()
-                .setGroupId(seat.ledger())
-                .setRestoredState(models.restored(seat.self(), seat.store().vote(), entries))
-                .setConfig(libraryConfig(seat.retainedEntries(), entries.entries().size()))
-                .setModelFactory(factory)
-                .setExecutor(time)
-                .setClock(time.withZone(ZoneOffset.UTC))
-                .setRandom(new Random(seat.random().nextLong()))
-                .setTransport(transport)
-                .setStore(new LibraryStore(seat.store()::save, this::save, faults))
-                .setStateMachine(machine)
-                .build();
-    state = node.state();
-    log = state.log();
-    state.commitIndex(applied);
-    node.applyLogEntries();
-    machine.clear();
-  }
-
-  private static RaftConfig libraryConfig(int retainedEntries, int restoredEntries) {
-    return RaftConfig.newBuilder()
-        .setLeaderHeartbeatPeriodSecs(1)
-        .setLeaderHeartbeatTimeoutSecs(LEADER_TIMEOUT_MILLIS * LibraryTime.SPEED / 1000)
-        .setLeaderElectionTimeoutMillis(ELECTION_TIMEOUT_MILLIS * LibraryTime.SPEED)
-        .setAppendEntriesRequestBatchSize(APPEND_ENTRIES)
-        // These two also size the library's ring of entries.
-        .setCommitCountToTakeSnapshot(retainedEntries)
-        .setMaxPendingLogEntryCount(4 * APPEND_ENTRIES + restoredEntries)
-        .setTransferSnapshotsFromFollowersEnabled(false)
-        .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
-        .build();
+    committed = applied;
+    polled = applied;
   }
 
   /** Starts at this term or a later one, with its vote spent: a lost disk may have cast it. */
   public void start(int term) {
-    state.toFollower(Math.max(term, term()));
-    if (state.votedEndpoint() == null) {
-      state.grantVote(state.term(), state.localEndpoint());
-    }
-    node.start().join();
+    election.spendVote(term);
   }
 
   public void handle(int from, PeerMessage.Raft message) {
+    long now = now();
+    if (message.term() > term() && !message.isHypothetical()) {
+      leading = null;
+      vigil.giveUp();
+      election.enter(message.term(), now);
+    }
+    boolean current = message.term() == term();
     switch (message) {
-      case PeerMessage.Append m -> {
-        boolean beyond = m.run().previous().index() > log.lastLogOrSnapshotIndex();
-        transport.expectReply(
-            m.wantsReply(), beyond ? log.lastLogOrSnapshotIndex() : state.commitIndex());
-        leaderCommitted = Math.max(leaderCommitted, m.committed());
-        node.handle(models.append(from, m));
-      }
-      case PeerMessage.Appended m -> {
-        heardFrom(from, m.wallMillis());
-        relief.report(from, m.quickDisk());
-        node.handle(models.appended(from, m));
-        sendRest(from);
-      }
-      case PeerMessage.Mismatch m -> {
-        heardFrom(from, m.wallMillis());
-        node.handle(models.mismatch(from, m, skipBack(from, m)));
-      }
-      case PeerMessage.VoteRequest m -> node.handle(models.voteRequest(from, m));
-      case PeerMessage.Invitation m -> {
-        if (m.term() == state.term() && from == leader()) {
-          node.leader(null);
-          node.toCandidate(false);
+      case PeerMessage.Append append -> follow(from, append, now);
+      case PeerMessage.Appended reply -> {
+        if (current && leading != null) {
+          logClock.report(from, reply.wallMillis());
+          relief.report(from, reply.quickDisk());
+          leading.receive(from, reply, now);
+          committed = leading.committed();
         }
       }
-      case PeerMessage.VoteReply m -> {
-        // The library ignores this term, so the replica with the better log could be refused for
-        // ever by the one with the higher term.
-        if (m.trial() && m.term() > state.term() + 1 && state.leader() == null) {
-          node.toFollower(m.term());
+      case PeerMessage.Mismatch reply -> {
+        if (current && leading != null) {
+          logClock.report(from, reply.wallMillis());
+          leading.receive(from, reply, now);
+          committed = leading.committed();
         }
-        if (!m.trial() && m.term() < state.term()) {
-          candidacy.voteCameLate();
-        }
-        node.handle(models.voteReply(from, m));
       }
-    }
-    time.runSubmitted();
-  }
-
-  private void heardFrom(int follower, long wallMillis) {
-    transport.heardFrom(follower);
-    logClock.report(follower, wallMillis);
-  }
-
-  /** After a reply that only confirmed a read, the library leaves new entries for a heartbeat. */
-  private void sendRest(int peer) {
-    FollowerState follower = follower(peer);
-    if (follower != null && log.containsLogEntry(follower.nextIndex())) {
-      node.sendAppendEntriesRequest(models.endpoint(peer));
+      case PeerMessage.Doubt _ -> doubted(from, now);
+      case PeerMessage.VoteRequest request -> answer(from, request, now);
+      case PeerMessage.VoteReply reply -> {
+        if (election.count(from, reply, now)) {
+          lead(now);
+        }
+      }
+      case PeerMessage.Invitation _ -> {
+        if (current && from == leader()) {
+          vigil.giveUp();
+          election.stand(now);
+        }
+      }
     }
   }
 
-  /** The library steps back one entry for each mismatch. This moves it to one past the hint. */
-  private long skipBack(int peer, PeerMessage.Mismatch m) {
-    FollowerState follower = follower(peer);
-    if (follower == null || m.term() != state.term() || m.refused() != follower.nextIndex()) {
-      return m.refused();
+  private void follow(int leader, PeerMessage.Append append, long nowMillis) {
+    Run run = append.run();
+    if (append.term() < term()) {
+      // The reply's term deposes it. Its echo must confirm nothing, should it lead again by then.
+      refuse(leader, run, PeerMessage.Echo.NONE);
+      return;
     }
-    if (m.refused() <= follower.matchIndex() + 1) {
-      return 0; // A late refusal of what has since been accepted: no index to act on.
+    if (leading != null) {
+      throw new IllegalStateException(seat.ledger() + ": two leaders in term " + term());
     }
-    follower.nextIndex(Math.min(m.refused(), Math.max(m.hint(), follower.matchIndex()) + 2));
-    return follower.nextIndex();
+    vigil.heard(leader, append, nowMillis);
+    if (vigil.leader() != Vote.NOBODY) {
+      election.leaderKnown();
+    }
+    leaderCommitted = Math.max(leaderCommitted, append.committed());
+    if (!take(run)) {
+      refuse(leader, run, append.echo());
+      return;
+    }
+    committed = Math.max(committed, Math.min(append.committed(), run.last().index()));
+    if (append.wantsReply()) {
+      long wallMillis = seat.clock().wallMillis();
+      boolean quick = seat.store().health().isQuick();
+      seat.peers()
+          .send(
+              leader,
+              new PeerMessage.Appended(
+                  term(), run.last().index(), append.echo(), wallMillis, quick));
+    }
+  }
+
+  /** Makes the log agree with a run, and returns false if the run does not join on to it. */
+  private boolean take(Run run) {
+    if (run.previous().index() > log.lastIndex() || log.contradicts(run.previous())) {
+      return false;
+    }
+    List<Entry> entries = run.entries();
+    for (int i = 0; i < entries.size(); i++) {
+      Entry entry = entries.get(i);
+      if (entry.index() > log.lastIndex() || log.contradicts(entry.position())) {
+        if (entry.index() <= committed) {
+          return false;
+        }
+        append(new Run(log.position(entry.index() - 1), entries.subList(i, entries.size())));
+        break;
+      }
+    }
+    return true;
+  }
+
+  private void append(Run run) {
+    run.entries().forEach(log::add);
+    seat.store().save(run, committed);
+  }
+
+  private void refuse(int leader, Run run, PeerMessage.Echo echo) {
+    long previous = run.previous().index();
+    long hint = previous > log.lastIndex() ? log.lastIndex() : committed;
+    seat.peers()
+        .send(
+            leader,
+            new PeerMessage.Mismatch(term(), previous + 1, hint, echo, seat.clock().wallMillis()));
+  }
+
+  private void doubted(int by, long nowMillis) {
+    if (leading != null) {
+      leading.follower(by).dueMillis = 0;
+    } else {
+      vigil.doubt(nowMillis);
+    }
+  }
+
+  private void answer(int candidate, PeerMessage.VoteRequest request, long nowMillis) {
+    boolean granted = false;
+    election.noteLog(candidate, request.last());
+    if (!request.trial()) {
+      granted = election.votesFor(candidate, request.term(), request.last(), nowMillis);
+    } else if (leader() == Vote.NOBODY) {
+      granted = election.backs(candidate, request, nowMillis);
+    } else {
+      doubted(candidate, nowMillis);
+    }
+    int term = granted ? request.term() : term();
+    seat.peers().send(candidate, new PeerMessage.VoteReply(request.trial(), term, granted));
+  }
+
+  private void lead(long nowMillis) {
+    leading = new Replication(seat, log, term(), committed, nowMillis);
+    leading.followers().forEach(follower -> follower.next = election.firstLacked(follower.peer));
+    election.leaderKnown();
+    // Clients at any replica may have been waiting for this election.
+    seat.others().forEach(this::attend);
+    // Until an entry of its own term commits, a leader cannot know what else has.
+    propose(EntryBody.blank());
   }
 
   /** Forgets what a follower has acknowledged, because its disk may no longer hold it. */
   public void forget(int peer, long itsLastIndex) {
-    FollowerState follower = follower(peer);
-    if (follower != null) {
-      follower.matchIndex(0);
-      follower.nextIndex(Math.min(itsLastIndex, log.lastLogOrSnapshotIndex()) + 1);
-      follower.resetRequestBackoff();
+    if (leading != null) {
+      leading.follower(peer).forgetAnswers();
+      leading.follower(peer).probeFrom(Math.min(itsLastIndex, log.lastIndex()) + 1);
       attend(peer);
     }
   }
 
   /** Drops the votes and acknowledgements that it holds, because any of them may have been lost. */
   public void recount() {
-    if (isLeader()) {
-      state.leaderState().getFollowerStates().values().forEach(follower -> follower.matchIndex(0));
-    } else if (state.candidateState() != null) {
-      node.toFollower(state.term());
+    election.withdraw();
+    if (leading != null) {
+      leading.followers().forEach(Progress::forgetAnswers);
     }
   }
 
   /** Asks at once where a follower's log ends, if that is not known. */
   public void locate(int peer) {
-    FollowerState follower = follower(peer);
-    if (follower != null && follower.matchIndex() == 0) {
-      follower.resetRequestBackoff();
-      node.sendAppendEntriesRequest(models.endpoint(peer));
+    if (leading != null && leading.follower(peer).match == 0) {
+      leading.follower(peer).probeFrom(leading.follower(peer).next);
     }
   }
 
-  private RaftLog log() {
-    return log;
-  }
-
-  private @Nullable FollowerState follower(int peer) {
-    return isLeader() ? state.leaderState().getFollowerStateOrNull(models.endpoint(peer)) : null;
-  }
-
+  /** Only for a leader. */
   public void propose(byte[] body) {
-    followers.proposed(body.length);
-    if (node.replicate(body).isCompletedExceptionally()) {
-      throw new IllegalStateException(seat.ledger() + ": the library refused an entry");
-    }
-    time.runSubmitted();
+    Objects.requireNonNull(leading);
+    append(new Run(log.last(), List.of(new Entry(term(), log.lastIndex() + 1, body))));
   }
 
   Relief relief() {
@@ -237,8 +228,7 @@ public final class RaftGroup {
   /** Asks a follower to stand for election, if it holds the whole log. Returns whether it does. */
   boolean invite(int peer) {
     attend(peer);
-    FollowerState follower = follower(peer);
-    boolean level = follower != null && follower.matchIndex() == log.lastLogOrSnapshotIndex();
+    boolean level = leading != null && leading.follower(peer).match == log.lastIndex();
     if (level) {
       seat.peers().send(peer, new PeerMessage.Invitation(term()));
     }
@@ -247,110 +237,99 @@ public final class RaftGroup {
 
   /** Calls back, inside a later {@link #handle}, if a majority follows this leader from now on. */
   public void confirmLeadership(Runnable confirmed) {
-    var _ =
-        node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
-            .thenRun(confirmed);
-    time.runSubmitted();
+    Objects.requireNonNull(leading).confirm(confirmed);
   }
 
   /** Keeps a replica up to date for a while, because a client there may be waiting. */
   public void attend(int replica) {
-    followers.attend(replica, seat.clock().monotonicMillis());
+    if (leading != null && replica != seat.self()) {
+      leading.attend(replica, now());
+    }
   }
 
-  public void runTimers(long nowMillis) {
-    if (state.leader() != null) {
-      candidacy.leaderKnown();
+  /** Hears that a client or a neighbour is waiting for the leader, which may be gone. */
+  public void wantLeader() {
+    vigil.want();
+  }
+
+  /**
+   * Acts as if the leader had been asked and had not answered. If it lives after all, it and the
+   * followers that still hear it refuse the trial vote, and its next append puts things back.
+   */
+  public void giveUpOnLeader() {
+    vigil.giveUp();
+  }
+
+  /** Opens a turn. Unless it {@code mayStand}, it only ever follows, or stands when invited. */
+  public void runTimers(long nowMillis, boolean mayStand) {
+    if (leading != null && leading.isAbandoned(nowMillis)) {
+      leading = null;
     }
-    time.runTimers(nowMillis);
+    vigil.runTimers(nowMillis);
+    election.allowStanding(mayStand);
+    if (leader() == Vote.NOBODY) {
+      election.runTimers(nowMillis);
+    }
   }
 
   /** Ends a turn, and returns when {@link #runTimers} is next due. */
   public long flush(long nowMillis) {
-    // The library counts the leader's own log only once it has sent it. A follower may get it in a
-    // copy instead.
-    if (isLeader() && state.leaderState().flushedLogIndex() < log.lastLogOrSnapshotIndex()) {
-      node.submitLeaderFlushTask(state.leaderState());
-      time.runSubmitted();
+    trim(nowMillis);
+    if (leading != null) {
+      return leading.flush(nowMillis);
     }
-
-    long due = isLeader() ? followers.review(state.commitIndex(), nowMillis) : Long.MAX_VALUE;
-    for (int peer = 0; peer < seat.size(); peer++) {
-      if (peer != seat.self()) {
-        update(peer, nowMillis);
-      }
-    }
-    time.runSubmitted();
-    faults.check();
-    return Math.min(due, time.nextDueMillis());
+    return leader() == Vote.NOBODY ? election.dueMillis() : vigil.dueMillis();
   }
 
-  /** Sends a follower the entries and the news that may wait no longer. */
-  private void update(int peer, long nowMillis) {
-    FollowerState follower = follower(peer);
-    if (follower != null && followers.release(peer, nowMillis)) {
-      follower.resetRequestBackoff();
-      node.sendAppendEntriesRequest(models.endpoint(peer));
+  /** Drops old entries from memory. A follower that needs one of them fetches a copy. */
+  private void trim(long nowMillis) {
+    int stride = seat.retainedEntries() / TRIMS;
+    long start = log.start().index();
+    // A follower may be elected, and must then bring up the spare without a copy.
+    long through = polled - Math.max(stride, seat.lagEntries());
+    if (leading != null) {
+      through = Math.min(through, leading.firstNeeded(nowMillis) - 1);
     }
-    boolean awaited = follower != null && followers.awaitsNews(peer);
-    if (follower != null && awaited && follower.matchIndex() > machine.trimmedIndex()) {
-      node.sendAppendEntriesRequest(models.endpoint(peer));
+    through = Math.max(through, polled - seat.retainedEntries());
+    through = through - start >= stride ? through : start;
+    while (log.bytesBetween(through, polled) > RETAINED_BYTES) {
+      through++;
     }
-    transport.flush(peer, awaited);
-  }
-
-  /**
-   * Acts as if the leader had been silent for its whole timeout. If it lives after all, it and the
-   * followers that still hear it refuse the trial vote, and its next append puts things back.
-   */
-  public void giveUpOnLeader() {
-    int rank = Math.floorMod(seat.self() - leader() - 1, seat.size());
-    time.skip(LEADER_TIMEOUT_MILLIS);
-    node.leader(null);
-    time.schedule(
-        node::runPreVote, (rank + 1L) * STAGGER_MILLIS * LibraryTime.SPEED, TimeUnit.MILLISECONDS);
+    if (through > start) {
+      log.dropThrough(through);
+    }
   }
 
   public boolean hasCommitted() {
-    return machine.hasCommitted();
+    return polled < committed;
   }
 
   /** The next entry to apply. */
   public @Nullable Entry pollCommitted() {
-    faults.check();
-    return machine.poll();
+    return hasCommitted() ? log.entry(++polled) : null;
   }
 
   /** The log after a position that it holds, or null if that part has been trimmed. */
   public @Nullable Run after(Position position) {
-    long last = log.lastLogOrSnapshotIndex();
-    if (position.index() < machine.trimmedIndex()) {
+    if (position.index() < log.start().index()) {
       return null;
     }
-    return position.index() >= last
+    return position.index() >= log.lastIndex()
         ? Run.emptyAfter(position)
-        : Models.run(position, log.getLogEntriesBetween(position.index() + 1, last));
+        : new Run(position, log.after(position.index(), Long.MAX_VALUE).entries());
   }
 
   public Position last() {
-    return Models.position(log.lastLogOrSnapshotEntry());
+    return log.last();
   }
 
   public int term() {
-    return Math.max(state.term(), log.lastLogOrSnapshotTerm());
+    return election.term();
   }
 
   /** The leader's number, or {@link Vote#NOBODY}. */
   public int leader() {
-    return Models.number(state.leader());
-  }
-
-  public int size() {
-    return seat.size();
-  }
-
-  public boolean isLeader() {
-    return state.leaderState() != null;
+    return leading != null ? seat.self() : vigil.leader();
   }
 
   /** The highest commit index that any leader has told of. */
@@ -360,23 +339,24 @@ public final class RaftGroup {
 
   /** None unless this replica leads. */
   public List<Vitals.Follower> followerVitals() {
-    List<Vitals.Follower> all = new ArrayList<>();
-    for (int peer = 0; peer < seat.size(); peer++) {
-      FollowerState follower = follower(peer);
-      if (follower != null) {
-        all.add(
-            new Vitals.Follower(
-                peer, last().index() - follower.matchIndex(), logClock.offsetMillis(peer)));
-      }
+    if (leading == null) {
+      return List.of();
     }
-    return all;
+    return leading.followers().stream()
+        .map(follower ->
+            new Vitals.Follower(
+                follower.peer,
+                log.lastIndex() - follower.match,
+                logClock.offsetMillis(follower.peer)))
+        .sorted(Comparator.comparingInt(Vitals.Follower::replica))
+        .toList();
   }
 
   public OptionalLong agreedMillis() {
     return logClock.agreedMillis();
   }
 
-  private void save(List<LogEntry> entries) {
-    seat.store().save(Models.run(last(), entries), state.commitIndex());
+  private long now() {
+    return seat.clock().monotonicMillis();
   }
 }

@@ -1,6 +1,7 @@
 package org.tidewater.replica.consensus;
 
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.store.ReplicaStore;
@@ -19,6 +20,20 @@ public record Seat(
     int retainedEntries,
     boolean sharesHost,
     Clock clock,
+    Stalls stalls,
     RandomGenerator random,
     ReplicaStore store,
-    Peers peers) {}
+    Peers peers) {
+  int majority() {
+    return size / 2 + 1;
+  }
+
+  /** The most entries that are saved up for a spare follower. */
+  int lagEntries() {
+    return Math.min(64, retainedEntries / 4);
+  }
+
+  IntStream others() {
+    return IntStream.range(0, size).filter(peer -> peer != self);
+  }
+}

@@ -1,4 +1,4 @@
-/** Raft, by way of MicroRaft, and the time that a majority agrees on. */
+/** Raft, noticing a silent leader, and the time that a majority agrees on. */
 @NullMarked
 package org.tidewater.replica.consensus;
 

@@ -6,6 +6,7 @@ import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.replica.consensus.RoundTrip;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.wire.LinkFrame;
@@ -24,6 +25,10 @@ public final class LinkEnd {
   private static final int BATCH = 1_024;
 
   private static final int ACK_DELAY_MILLIS = 100;
+
+  /** How much later than usual an acknowledgement may be before the neighbour is asked. */
+  private static final int SLACK_MILLIS = 50;
+
   private static final int RETRY_MILLIS = 300;
   private static final int ACK_LOG_DELAY_MILLIS = 1_000;
   private static final int STALL_MILLIS = 2_000;
@@ -37,8 +42,9 @@ public final class LinkEnd {
   // Outward.
   private long acknowledged;
   private long sent;
+  private final RoundTrip acknowledgement = new RoundTrip();
+  private long awaitedSince = NEVER;
   private long retryAt = NEVER;
-  private long stallAt = NEVER;
   private long logAckAt = NEVER;
   private boolean stalled;
 
@@ -72,6 +78,11 @@ public final class LinkEnd {
 
   public long acknowledged() {
     return acknowledged;
+  }
+
+  /** How long the neighbour may be silent before its other replicas are asked who leads. */
+  public int patienceMillis() {
+    return Math.clamp(acknowledgement.millis(), ACK_DELAY_MILLIS, RETRY_MILLIS) + SLACK_MILLIS;
   }
 
   /** Sends to a leader that may be any replica. */
@@ -140,8 +151,11 @@ public final class LinkEnd {
       acknowledged = position;
       sent = Math.max(sent, position);
       stalled = false;
+      if (awaitedSince != NEVER) {
+        acknowledgement.note(nowMillis - awaitedSince);
+      }
+      awaitedSince = NEVER;
       retryAt = NEVER;
-      stallAt = NEVER;
       logAckAt = Math.min(logAckAt, nowMillis + ACK_LOG_DELAY_MILLIS);
     }
     if (replica != leader) {
@@ -169,7 +183,8 @@ public final class LinkEnd {
       }
     }
     watch(nowMillis);
-    long due = Math.min(ackAt, Math.min(retryAt, stalled ? NEVER : stallAt));
+    long due = Math.min(ackAt, retryAt);
+    due = stalled || awaitedSince == NEVER ? due : Math.min(due, awaitedSince + STALL_MILLIS);
     due = Math.min(due, paths.step(nowMillis));
     return logAckAt > nowMillis ? Math.min(due, logAckAt) : due;
   }
@@ -187,11 +202,11 @@ public final class LinkEnd {
       stalled = false;
       return;
     }
-    if (stallAt == NEVER) {
-      stallAt = nowMillis + STALL_MILLIS;
-      retryAt = nowMillis + RETRY_MILLIS;
+    if (awaitedSince == NEVER) {
+      awaitedSince = nowMillis;
+      retryAt = nowMillis + patienceMillis();
     }
-    stalled |= nowMillis >= stallAt;
+    stalled |= nowMillis - awaitedSince >= STALL_MILLIS;
     if (nowMillis >= retryAt) {
       retryAt = nowMillis + RETRY_MILLIS;
       seekLeader(nowMillis);

@@ -9,6 +9,7 @@ import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.consensus.Seat;
+import org.tidewater.replica.consensus.Stalls;
 import org.tidewater.replica.log.Entry;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.Image;
@@ -80,6 +81,7 @@ public final class Member {
       HostConfig host,
       ReplicaConfig config,
       Ports ports,
+      Stalls stalls,
       ReplicaStore store,
       Route route,
       Listener listener) {
@@ -92,7 +94,9 @@ public final class Member {
     int size = config.members().size();
     int retained = host.tuning().retainedEntries();
     boolean shared = host.replicas().size() > 1;
-    seat = new Seat(config.name(), self, size, retained, shared, clock, random, store, this::send);
+    seat =
+        new Seat(
+            config.name(), self, size, retained, shared, clock, stalls, random, store, this::send);
     sessions = new Sessions(self, route, clock, random, new Greetings());
     rejoin = new Rejoin(size);
     copySource = new CopySource(sessions, random, this::copyAfter);
@@ -123,11 +127,8 @@ public final class Member {
         || (message instanceof PeerMessage.VoteRequest && !rejoin.isVoting())) {
       return;
     }
-    if (message instanceof PeerMessage.Invitation) {
-      if (!caughtUp) {
-        return;
-      }
-      standsFromMillis = 0;
+    if (message instanceof PeerMessage.Invitation && !caughtUp) {
+      return;
     }
     if (message instanceof PeerMessage.Append append && append.term() >= raft.term()) {
       if (raft.term() < append.term()) {
@@ -171,11 +172,7 @@ public final class Member {
   }
 
   public void send(int peer, PeerMessage message) {
-    if (isDiverged()) {
-      return;
-    }
-    if (!(message instanceof PeerMessage.VoteRequest)
-        || (rejoin.isVoting() && now() >= standsFromMillis)) {
+    if (!isDiverged()) {
       sessions.send(peer, message);
     }
   }
@@ -194,11 +191,12 @@ public final class Member {
     if (stage != Stage.RUNNING) {
       return;
     }
-    raft.runTimers(nowMillis);
+    raft.runTimers(nowMillis, rejoin.isVoting() && nowMillis >= standsFromMillis);
     if (!isFollowing()) {
       applyCommitted();
     }
     if (readyLeader() != Vote.NOBODY) {
+      standsFromMillis = 0;
       continuity.sawLeader(nowMillis);
     }
     if (!rejoin.isVoting() && raft.leader() == Vote.NOBODY) {
@@ -230,6 +228,7 @@ public final class Member {
       }
       due = Math.min(due, nextProbeMillis);
     }
+    due = nowMillis < standsFromMillis ? Math.min(due, standsFromMillis) : due;
     due = Math.min(due, Math.max(nowMillis + 1, pages.nextRepairMillis()));
     return fetch == null ? due : Math.min(due, fetch.step(nowMillis));
   }

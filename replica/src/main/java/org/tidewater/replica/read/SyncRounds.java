@@ -92,7 +92,8 @@ final class SyncRounds {
 
   /** A round that stays open may have gone to a replica that no longer leads. */
   private long nextSeekMillis() {
-    return Math.max(soughtMillis, rounds.getFirst().sentMillis) + RETRY_MILLIS;
+    return Math.max(
+        soughtMillis + RETRY_MILLIS, rounds.getFirst().sentMillis + end.patienceMillis());
   }
 
   private void send(long nowMillis) {

@@ -37,8 +37,11 @@ public final class Outgoing {
       @Override
       public void send(int target, Frame frame) {
         frames++;
-        ByteWriter packet =
-            (mayLeaveEarly(frame) ? earlyTargets : syncedTargets).get(target).open();
+        Lane.Destination late = syncedTargets.get(target);
+        // An append that overtook a greeting would reach a peer that cannot yet answer it.
+        boolean waits = !mayLeaveEarly(frame) || (late.greeted && frame instanceof Frame.Peer);
+        late.greeted |= frame instanceof Frame.Hello;
+        ByteWriter packet = (waits ? late : earlyTargets.get(target)).open();
         PacketCodec.write(frame, packet.writeRaw(address, 0, address.length));
       }
     };
@@ -84,6 +87,7 @@ public final class Outgoing {
       for (Destination destination : used) {
         network.send(destination.host, destination.packet.toArray());
         destination.packet.clear();
+        destination.greeted = false;
       }
       used.clear();
     }
@@ -91,6 +95,7 @@ public final class Outgoing {
     private final class Destination {
       private final HostId host;
       private ByteWriter packet = new ByteWriter();
+      private boolean greeted;
 
       Destination(HostId host) {
         this.host = host;

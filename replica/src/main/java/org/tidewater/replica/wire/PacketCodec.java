@@ -11,7 +11,7 @@ import org.tidewater.replica.log.Position;
 
 /** A packet is a version and then envelopes, to its end. */
 public final class PacketCodec {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   private PacketCodec() {}
 

@@ -68,29 +68,35 @@ final class PeerCodec {
     switch (message) {
       case PeerMessage.Append m -> {
         m.run().write(out.writeByte(1).writeInt(m.term()));
-        out.writeLong(m.committed()).writeLong(m.round()).writeLong(m.flow());
-        out.writeBoolean(m.wantsReply()).writeBoolean(m.trimmed());
+        write(m.echo(), out.writeLong(m.committed()));
+        PeerMessage.Pulse pulse = m.pulse();
+        out.writeInt(pulse.nextWithinMillis()).writeInt(pulse.patienceMillis());
+        out.writeBoolean(pulse.stranded()).writeBoolean(m.wantsReply()).writeBoolean(m.trimmed());
       }
       case PeerMessage.Appended m -> {
-        out.writeByte(2).writeInt(m.term()).writeLong(m.index());
-        out.writeLong(m.round()).writeLong(m.flow()).writeLong(m.wallMillis());
-        out.writeBoolean(m.quickDisk());
+        write(m.echo(), out.writeByte(2).writeInt(m.term()).writeLong(m.index()));
+        out.writeLong(m.wallMillis()).writeBoolean(m.quickDisk());
       }
       case PeerMessage.Mismatch m -> {
         out.writeByte(3).writeInt(m.term()).writeLong(m.refused()).writeLong(m.hint());
-        out.writeLong(m.round()).writeLong(m.flow()).writeLong(m.wallMillis());
+        write(m.echo(), out);
+        out.writeLong(m.wallMillis());
       }
+      case PeerMessage.Doubt m -> out.writeByte(14).writeInt(m.term());
       case PeerMessage.VoteRequest m ->
-          m.last()
-              .write(
-                  out.writeByte(4)
-                      .writeBoolean(m.trial())
-                      .writeBoolean(m.invited())
-                      .writeInt(m.term()));
+          m.last().write(out.writeByte(4).writeBoolean(m.trial()).writeInt(m.term()));
       case PeerMessage.Invitation m -> out.writeByte(20).writeInt(m.term());
       case PeerMessage.VoteReply m ->
           out.writeByte(5).writeBoolean(m.trial()).writeInt(m.term()).writeBoolean(m.granted());
     }
+  }
+
+  private static void write(PeerMessage.Echo echo, ByteWriter out) {
+    out.writeLong(echo.round()).writeLong(echo.sentMillis());
+  }
+
+  private static PeerMessage.Echo readEcho(ByteReader in) {
+    return new PeerMessage.Echo(in.readLong(), in.readLong());
   }
 
   static PeerMessage read(ByteReader in) {
@@ -101,29 +107,17 @@ final class PeerCodec {
               in.readInt(),
               Run.read(in),
               in.readLong(),
-              in.readLong(),
-              in.readLong(),
+              readEcho(in),
+              new PeerMessage.Pulse(in.readInt(), in.readInt(), in.readBoolean()),
               in.readBoolean(),
               in.readBoolean());
       case 2 ->
           new PeerMessage.Appended(
-              in.readInt(),
-              in.readLong(),
-              in.readLong(),
-              in.readLong(),
-              in.readLong(),
-              in.readBoolean());
+              in.readInt(), in.readLong(), readEcho(in), in.readLong(), in.readBoolean());
       case 3 ->
           new PeerMessage.Mismatch(
-              in.readInt(),
-              in.readLong(),
-              in.readLong(),
-              in.readLong(),
-              in.readLong(),
-              in.readLong());
-      case 4 ->
-          new PeerMessage.VoteRequest(
-              in.readBoolean(), in.readBoolean(), in.readInt(), Position.read(in));
+              in.readInt(), in.readLong(), in.readLong(), readEcho(in), in.readLong());
+      case 4 -> new PeerMessage.VoteRequest(in.readBoolean(), in.readInt(), Position.read(in));
       case 5 -> new PeerMessage.VoteReply(in.readBoolean(), in.readInt(), in.readBoolean());
       case 6 ->
           new PeerMessage.Forward(
@@ -145,6 +139,7 @@ final class PeerCodec {
               LedgerName.read(in), in.readByte(), LinkCodec.read(in.readByte(), in));
       case 13 ->
           new PeerMessage.Inward(LedgerName.read(in), in.readByte(), LinkCodec.readDetoured(in));
+      case 14 -> new PeerMessage.Doubt(in.readInt());
       case 20 -> new PeerMessage.Invitation(in.readInt());
       case 21 -> new PeerMessage.Gap(in.readInt());
       case 30 -> new PeerMessage.PageRequest(Extent.read(in));

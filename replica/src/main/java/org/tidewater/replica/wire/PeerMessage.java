@@ -13,8 +13,34 @@ import org.tidewater.replica.log.Run;
 /** A message between two replicas of one ledger. */
 @SuppressWarnings("ArrayRecordComponent")
 public sealed interface PeerMessage {
-  /** Raft itself. {@code round} numbers a read confirmation, and {@code flow} a request. */
-  sealed interface Raft extends PeerMessage {}
+  /** Raft itself. */
+  sealed interface Raft extends PeerMessage {
+    int term();
+
+    /** Whether nobody need have reached its term yet. */
+    default boolean isHypothetical() {
+      return false;
+    }
+  }
+
+  /**
+   * What a follower repeats, so that its leader knows which append it answers.
+   *
+   * @param round numbers the leader's confirmations for reads
+   * @param sentMillis on the leader's monotonic clock
+   */
+  record Echo(long round, long sentMillis) {
+    public static final Echo NONE = new Echo(0, 0);
+  }
+
+  /**
+   * What a follower needs to tell a silent leader from an idle one.
+   *
+   * @param nextWithinMillis the leader will send again within this time
+   * @param patienceMillis how long an answer from it may take
+   * @param stranded no majority answers it, so this append is no sign of a working leader
+   */
+  record Pulse(int nextWithinMillis, int patienceMillis, boolean stranded) {}
 
   /**
    * Entries, a heartbeat or news of a commit.
@@ -22,7 +48,13 @@ public sealed interface PeerMessage {
    * @param trimmed the leader no longer has what comes before; a mismatch calls for a copy
    */
   record Append(
-      int term, Run run, long committed, long round, long flow, boolean wantsReply, boolean trimmed)
+      int term,
+      Run run,
+      long committed,
+      Echo echo,
+      Pulse pulse,
+      boolean wantsReply,
+      boolean trimmed)
       implements Raft {}
 
   /**
@@ -30,25 +62,37 @@ public sealed interface PeerMessage {
    *
    * @param quickDisk none of its recent syncs was slow
    */
-  record Appended(int term, long index, long round, long flow, long wallMillis, boolean quickDisk)
+  record Appended(int term, long index, Echo echo, long wallMillis, boolean quickDisk)
       implements Raft {}
 
   /** The follower lacks the entry before {@code refused}; the one at {@code hint} may match. */
-  record Mismatch(int term, long refused, long hint, long round, long flow, long wallMillis)
-      implements Raft {}
+  record Mismatch(int term, long refused, long hint, Echo echo, long wallMillis) implements Raft {}
+
+  /** The sender misses its leader. A leader answers with an append, and a follower asks too. */
+  record Doubt(int term) implements Raft {}
 
   /**
    * Asks for a vote.
    *
    * @param trial a pre-vote, which changes nobody's term
-   * @param invited the leader is handing over, so that it is alive is no reason to refuse
    */
-  record VoteRequest(boolean trial, boolean invited, int term, Position last) implements Raft {}
+  record VoteRequest(boolean trial, int term, Position last) implements Raft {
+    @Override
+    public boolean isHypothetical() {
+      return trial;
+    }
+  }
 
   /** The leader of this term asks a follower that has its whole log to stand at once. */
   record Invitation(int term) implements Raft {}
 
-  record VoteReply(boolean trial, int term, boolean granted) implements Raft {}
+  /** {@code term} is the one asked about if the vote is granted, and otherwise the sender's. */
+  record VoteReply(boolean trial, int term, boolean granted) implements Raft {
+    @Override
+    public boolean isHypothetical() {
+      return trial && granted;
+    }
+  }
 
   /**
    * A client's batch, for the leader of exactly this term.

@@ -33,13 +33,16 @@ class PacketCodecTest {
     Position position = new Position(2, 3);
     Requests requests = Requests.of(List.of(new Command.ClearAlarms(Revision.ANY)));
     Run run = new Run(position, List.of(new Entry(2, 4, new byte[] {5})));
+    PeerMessage.Echo echo = new PeerMessage.Echo(3, 4);
     Stream<Frame> peers =
         Stream.of(
-                new PeerMessage.Append(1, run, 2, 3, 4, true, false),
-                new PeerMessage.Appended(1, 2, 3, 4, 5, true),
-                new PeerMessage.Mismatch(1, 2, 3, 4, 5, 6),
+                new PeerMessage.Append(
+                    1, run, 2, echo, new PeerMessage.Pulse(5, 6, true), true, false),
+                new PeerMessage.Appended(1, 2, echo, 5, true),
+                new PeerMessage.Mismatch(1, 2, 5, echo, 6),
+                new PeerMessage.Doubt(2),
                 new PeerMessage.Invitation(3),
-                new PeerMessage.VoteRequest(true, false, 1, position),
+                new PeerMessage.VoteRequest(true, 1, position),
                 new PeerMessage.VoteReply(false, 1, true),
                 new PeerMessage.Forward(1, 5, 2, 4, 3, requests),
                 new PeerMessage.Gap(5),
@@ -88,13 +91,13 @@ class PacketCodecTest {
         PacketCodec.encode(List.of(new Envelope(BANK, FUND, 2, new LinkFrame.Sync(Tree.CASH, 7))));
     assertThat(HexFormat.of().formatHex(packet))
         .isEqualTo(
-            "01" + "0000000462616e6b" + "010000000466756e64" + "02" + "05010000000000000007");
+            "02" + "0000000462616e6b" + "010000000466756e64" + "02" + "05010000000000000007");
   }
 
   @Test
   void anotherVersionIsRefusedByName() {
-    assertThatThrownBy(() -> PacketCodec.decode(new byte[] {2}))
-        .hasMessage("a packet has version 2, not 1");
+    assertThatThrownBy(() -> PacketCodec.decode(new byte[] {1}))
+        .hasMessage("a packet has version 1, not 2");
   }
 
   @Test

@@ -1,0 +1,92 @@
+package org.tidewater.replica.consensus;
+
+import org.tidewater.replica.wire.PeerMessage;
+
+/** What a leader knows of one follower, and what it has sent there. */
+final class Progress {
+  static final long NEVER = Long.MAX_VALUE;
+
+  final int peer;
+  final RoundTrip roundTrip = new RoundTrip();
+
+  /** Its disk holds the leader's log up to here. */
+  long match;
+
+  /** The next entry to send. Those between {@code match} and this are on their way. */
+  long next;
+
+  /** Its log may not reach {@code next}, so nothing more is sent until it says. */
+  boolean probing;
+
+  /** The latest round of confirmation that it has answered, and that it was sent. */
+  long confirmedRound;
+
+  long sentRound;
+  long toldCommitted;
+
+  /** Commits do not usually wait for it, so it gets its entries in batches. */
+  boolean spare;
+
+  long attendedUntilMillis;
+
+  /** When it must be sent something, if only a heartbeat. */
+  long dueMillis;
+
+  /** Since when it has owed an answer. */
+  long askedMillis = NEVER;
+
+  long lastAskedMillis;
+  long heardMillis;
+
+  /** Whether the probe that is due next should bear entries. */
+  boolean freshProbe;
+
+  Progress(int peer, long next, long nowMillis) {
+    this.peer = peer;
+    this.next = next;
+    this.heardMillis = nowMillis;
+  }
+
+  void probeFrom(long index) {
+    next = index;
+    probing = true;
+    freshProbe = true;
+    dueMillis = 0;
+  }
+
+  void forgetAnswers() {
+    match = 0;
+    confirmedRound = 0;
+    sentRound = 0;
+  }
+
+  void asked(long nowMillis) {
+    askedMillis = Math.min(askedMillis, nowMillis);
+    lastAskedMillis = nowMillis;
+  }
+
+  void answered(PeerMessage.Echo echo, long nowMillis) {
+    roundTrip.note(nowMillis - echo.sentMillis());
+    confirmedRound = Math.max(confirmedRound, echo.round());
+    heardMillis = nowMillis;
+    askedMillis = echo.sentMillis() >= lastAskedMillis ? NEVER : nowMillis;
+  }
+
+  void accepted(long index) {
+    match = Math.max(match, index);
+    probing &= index < next - 1;
+    next = Math.max(next, match + 1);
+  }
+
+  /** All the appends behind a lost one are refused, and only the first refusal is acted on. */
+  void refused(PeerMessage.Mismatch mismatch) {
+    long refused = mismatch.refused();
+    if (refused > match + 1 && (probing ? refused == next : refused <= next)) {
+      probeFrom(Math.clamp(mismatch.hint() + 1, match + 1, refused - 1));
+    }
+  }
+
+  boolean isAheadOf(Progress other) {
+    return match > other.match || confirmedRound > other.confirmedRound;
+  }
+}

@@ -1,0 +1,301 @@
+package org.tidewater.replica.consensus;
+
+import static org.tidewater.replica.consensus.Progress.NEVER;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.tidewater.replica.log.Run;
+import org.tidewater.replica.wire.PeerMessage;
+
+/**
+ * One term's leader: what it sends each follower, and what a majority has answered.
+ *
+ * <p>A commit needs only a majority, so the other followers are <em>spare</em>, and get their
+ * entries in batches. Only a follower with a client is told of commits at once. Raft allows any
+ * message to be late, so neither bears on safety.
+ */
+final class Replication {
+  /** The longest that entries, or news of commits, are saved up. */
+  private static final int LAG_MILLIS = 100;
+
+  private static final int LAG_BYTES = 128 << 10;
+  private static final int HEARTBEAT_MILLIS = 250;
+
+  /** Once a commit has waited this much longer than a spare would take, none is spare. */
+  private static final int STAND_IN_MILLIS = 25;
+
+  /**
+   * Ledgers that share a host should agree on the spare, or both followers' hosts sync in every
+   * turn. So there a follower yields to one later in the order only if it has taken this long.
+   */
+  private static final int SHARED_HANDICAP_MILLIS = 10;
+
+  /** A follower that had a client this recently is likely to have one still. */
+  private static final int ATTEND_MILLIS = 1_000;
+
+  /** A heartbeat is worth a reply once the follower has been quiet for this long. */
+  private static final int QUIET_MILLIS = 125;
+
+  /** No entries are kept for a follower that has been silent for longer. */
+  private static final int ABSENT_MILLIS = 20_000;
+
+  private static final int RESIGN_MILLIS = 1_000;
+  private static final int APPEND_BYTES = 1 << 20;
+  private static final int IN_FLIGHT_BYTES = 4 << 20;
+
+  private record Confirmation(long round, Runnable confirmed) {}
+
+  private final Seat seat;
+  private final RaftLog log;
+  private final int term;
+
+  /** In the order in which they are preferred. */
+  private final List<Progress> followers;
+
+  private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+  private long committed;
+  private long round;
+
+  /** Since when an entry or a confirmation has waited with no progress. */
+  private long waitingSinceMillis = NEVER;
+
+  /** Since when no majority has answered in time. */
+  private long strandedSinceMillis = NEVER;
+
+  Replication(Seat seat, RaftLog log, int term, long committed, long nowMillis) {
+    this.seat = seat;
+    this.log = log;
+    this.term = term;
+    this.committed = committed;
+    this.followers =
+        IntStream.range(1, seat.size())
+            .mapToObj(
+                n -> new Progress((seat.self() + n) % seat.size(), log.lastIndex() + 1, nowMillis))
+            .toList();
+    followers.stream().skip(seat.majority() - 1).forEach(follower -> follower.spare = true);
+  }
+
+  List<Progress> followers() {
+    return followers;
+  }
+
+  Progress follower(int peer) {
+    return followers.get(Math.floorMod(peer - seat.self(), seat.size()) - 1);
+  }
+
+  long committed() {
+    return committed;
+  }
+
+  /** For a while this follower gets everything at once. */
+  void attend(int peer, long nowMillis) {
+    follower(peer).attendedUntilMillis = nowMillis + ATTEND_MILLIS;
+  }
+
+  /** Only answers to appends that leave after this call count towards it. */
+  void confirm(Runnable confirmed) {
+    confirmations.add(new Confirmation(++round, confirmed));
+  }
+
+  void receive(int peer, PeerMessage.Appended reply, long nowMillis) {
+    Progress follower = follower(peer);
+    follower.answered(reply.echo(), nowMillis);
+    follower.accepted(Math.min(reply.index(), log.lastIndex()));
+    promoteIfQuicker(follower, nowMillis);
+    count();
+  }
+
+  void receive(int peer, PeerMessage.Mismatch reply, long nowMillis) {
+    follower(peer).answered(reply.echo(), nowMillis);
+    follower(peer).refused(reply);
+    count();
+  }
+
+  /**
+   * The leader's own disk counts: whatever a follower can have answered was sent in an earlier
+   * turn, which ended with a sync.
+   */
+  private void count() {
+    long held = reachedByMajority(follower -> follower.match);
+    // An earlier term's entry could still be overwritten, until one of this term commits after it.
+    if (held > committed && log.position(held).term() == term) {
+      committed = held;
+      waitingSinceMillis = NEVER;
+    }
+    long confirmedRound = reachedByMajority(follower -> follower.confirmedRound);
+    while (!confirmations.isEmpty() && confirmations.element().round() <= confirmedRound) {
+      confirmations.remove().confirmed().run();
+      waitingSinceMillis = NEVER;
+    }
+  }
+
+  /** The most that enough followers have reached to make a majority with the leader. */
+  private long reachedByMajority(ToLongFunction<Progress> measure) {
+    long best = Long.MIN_VALUE;
+    for (Progress one : followers) {
+      long value = measure.applyAsLong(one);
+      int replicas = 1;
+      for (Progress other : followers) {
+        replicas += measure.applyAsLong(other) >= value ? 1 : 0;
+      }
+      best = replicas >= seat.majority() ? Math.max(best, value) : best;
+    }
+    return best;
+  }
+
+  /** A spare that has overtaken a follower that is counted on takes its place. */
+  private void promoteIfQuicker(Progress quick, long nowMillis) {
+    boolean anyMayYield =
+        !seat.sharesHost() || waitingSinceMillis <= nowMillis - SHARED_HANDICAP_MILLIS;
+    for (int i = followers.size() - 1; i >= 0 && quick.spare; i--) {
+      Progress slow = followers.get(i);
+      if (!slow.spare && quick.isAheadOf(slow) && (anyMayYield || followers.indexOf(quick) < i)) {
+        quick.spare = false;
+        slow.spare = true;
+      }
+    }
+  }
+
+  /** Whether no majority has answered for so long that this replica should stop leading. */
+  boolean isAbandoned(long nowMillis) {
+    return strandedSinceMillis <= nowMillis - RESIGN_MILLIS
+        && nowMillis >= strandsAtMillis(nowMillis);
+  }
+
+  /** The first entry that a follower which is still about may need. */
+  long firstNeeded(long nowMillis) {
+    long first = NEVER;
+    for (Progress follower : followers) {
+      if (nowMillis - follower.heardMillis < ABSENT_MILLIS) {
+        first = Math.min(first, follower.match);
+      }
+    }
+    return first;
+  }
+
+  /** Sends all that may wait no longer, and returns when more will be due. */
+  long flush(long nowMillis) {
+    if (committed < log.lastIndex() || !confirmations.isEmpty()) {
+      waitingSinceMillis = Math.min(waitingSinceMillis, nowMillis);
+    }
+    // A leader that is heard but cannot hear must say so, or nobody would replace it.
+    boolean stranded = nowMillis >= strandsAtMillis(nowMillis);
+    if (stranded != (strandedSinceMillis != NEVER)) {
+      strandedSinceMillis = stranded ? nowMillis : NEVER;
+      followers.forEach(follower -> follower.dueMillis = 0);
+    }
+    long due = NEVER;
+    for (Progress follower : followers) {
+      due = Math.min(due, update(follower, nowMillis));
+    }
+    return Math.min(
+        due, stranded ? strandedSinceMillis + RESIGN_MILLIS : strandsAtMillis(nowMillis));
+  }
+
+  private long strandsAtMillis(long nowMillis) {
+    return reachedByMajority(follower ->
+        follower.askedMillis == NEVER
+            ? NEVER
+            : follower.askedMillis + patienceMillis(follower, nowMillis));
+  }
+
+  private int patienceMillis(Progress follower, long nowMillis) {
+    return seat.stalls().patienceMillis(nowMillis) + follower.roundTrip.millis();
+  }
+
+  private long update(Progress follower, long nowMillis) {
+    boolean attended = nowMillis < follower.attendedUntilMillis;
+    if (hasEntriesFor(follower) || (follower.sentRound < round && !confirmations.isEmpty())) {
+      long heldUntilMillis = attended ? nowMillis : heldUntilMillis(follower, nowMillis);
+      if (nowMillis < heldUntilMillis) {
+        return heldUntilMillis;
+      }
+      do {
+        send(follower, nowMillis);
+      } while (hasEntriesFor(follower));
+    } else if (nowMillis >= follower.dueMillis
+        || (attended && !follower.probing && follower.toldCommitted < committedAt(follower))) {
+      send(follower, nowMillis);
+    }
+    return follower.dueMillis;
+  }
+
+  private boolean hasEntriesFor(Progress follower) {
+    return !follower.probing
+        && follower.next <= log.lastIndex()
+        && log.bytesBetween(follower.match, follower.next - 1) < IN_FLIGHT_BYTES;
+  }
+
+  private long heldUntilMillis(Progress follower, long nowMillis) {
+    long sent = follower.next - 1;
+    if (!follower.spare
+        || log.lastIndex() - sent >= seat.lagEntries()
+        || log.bytesBetween(sent, log.lastIndex()) >= LAG_BYTES) {
+      return nowMillis;
+    }
+    follower.dueMillis = Math.min(follower.dueMillis, nextBeat(nowMillis, LAG_MILLIS));
+    return waitingSinceMillis == NEVER
+        ? follower.dueMillis
+        : Math.min(
+            follower.dueMillis, waitingSinceMillis + STAND_IN_MILLIS + follower.roundTrip.millis());
+  }
+
+  private long committedAt(Progress follower) {
+    return Math.min(committed, follower.next - 1);
+  }
+
+  private void send(Progress follower, long nowMillis) {
+    boolean trimmed = follower.next <= log.start().index();
+    boolean bearsEntries = !trimmed && (follower.freshProbe || hasEntriesFor(follower));
+    Run run =
+        log.after(
+            trimmed ? log.start().index() : follower.next - 1, bearsEntries ? APPEND_BYTES : 0);
+    follower.probing |= trimmed;
+    follower.freshProbe = false;
+    if (!follower.probing) {
+      follower.next = run.last().index() + 1;
+    }
+    boolean wantsReply =
+        bearsEntries
+            || follower.probing
+            || (nowMillis >= follower.dueMillis && follower.match < follower.next - 1)
+            || (follower.confirmedRound < round && !confirmations.isEmpty())
+            || nowMillis - follower.heardMillis >= QUIET_MILLIS;
+    if (wantsReply) {
+      follower.asked(nowMillis);
+    }
+    follower.sentRound = round;
+    follower.toldCommitted = committedAt(follower);
+    follower.dueMillis = nextWordMillis(follower, nowMillis);
+    PeerMessage.Pulse pulse =
+        new PeerMessage.Pulse(
+            (int) (follower.dueMillis - nowMillis),
+            patienceMillis(follower, nowMillis),
+            strandedSinceMillis != NEVER);
+    seat.peers()
+        .send(
+            follower.peer,
+            new PeerMessage.Append(
+                term,
+                run,
+                trimmed ? run.previous().index() : committed,
+                new PeerMessage.Echo(round, nowMillis),
+                pulse,
+                wantsReply,
+                trimmed));
+  }
+
+  /** On common beats, one wake and one sync at a host serve all the ledgers led from here. */
+  private long nextWordMillis(Progress follower, long nowMillis) {
+    if (follower.toldCommitted == log.lastIndex() && confirmations.isEmpty()) {
+      return nextBeat(nowMillis + HEARTBEAT_MILLIS / 5, HEARTBEAT_MILLIS);
+    }
+    return follower.spare ? nextBeat(nowMillis, LAG_MILLIS) : nowMillis + LAG_MILLIS;
+  }
+
+  private static long nextBeat(long afterMillis, int periodMillis) {
+    return afterMillis + periodMillis - Math.floorMod(afterMillis, periodMillis);
+  }
+}

@@ -1,0 +1,113 @@
+package org.tidewater.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.simulator.Scripts.ONE_ATTEMPT_MILLIS;
+import static org.tidewater.simulator.Scripts.PRICE;
+import static org.tidewater.simulator.Scripts.QUANTITY;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.simulator.client.Deal;
+import org.tidewater.simulator.fault.Fault;
+import org.tidewater.simulator.fault.Faults;
+import org.tidewater.simulator.layout.Layout;
+import org.tidewater.simulator.layout.Sketch;
+import org.tidewater.simulator.world.Machine;
+
+/**
+ * Every ledger between the cash root and the deepest fund loses its leader, at the worst moment.
+ */
+class FailoversInTurnTest {
+  private static final List<String> DESCENT =
+      List.of(Sketch.CENTRAL_BANK, Sketch.DEPOSITORY, "upper", "middle", "lower", "alice", "fund");
+
+  enum Failure {
+    PAUSE,
+    POWER_CUT,
+    ISOLATION;
+
+    Fault strike(Faults faults, Machine machine) {
+      return switch (this) {
+        case PAUSE -> faults.pause(machine);
+        case POWER_CUT -> faults.cutPower(machine);
+        case ISOLATION -> faults.isolate(machine);
+      };
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PAUSE, 0", "POWER_CUT, 0", "ISOLATION, 0", "PAUSE, 20", "PAUSE, 60"})
+  void aRefundIsBookedByTheDeadline(Failure failure, int roundTripMillis) {
+    Simulation sim = deepest(roundTripMillis);
+    Deal trade = sell(sim);
+    Attempt attempt = Scripts.awaitAttempt(sim);
+    Fault unpaid = Scripts.clog(sim, "bob", "bob-bank");
+    sim.runUntilSent(Sketch.DEPOSITORY, Message.Locked.class);
+    Scripts.runTo(sim, attempt.cutoff().epochMillis() - 1);
+    assertThat(DESCENT.subList(1, DESCENT.size())).allMatch(name -> sim.health(name).locks() > 0);
+
+    // Each is struck as the outcome leaves for it, so no failover overlaps the next.
+    for (String ledger : DESCENT) {
+      failure.strike(sim.faults(), sim.leader(ledger));
+      sim.runUntil(
+          ledger + " has refunded",
+          () ->
+              ledger.equals(Sketch.CENTRAL_BANK)
+                  ? sim.cluster().books(sim.ledger(ledger)).nowMillis()
+                      >= attempt.cutoff().epochMillis()
+                  : sim.health(ledger).locks() == 0);
+      unpaid.heal();
+    }
+    sim.runUntil("the fund is told", () -> trade.deliverer().outcome().isPresent());
+
+    assertThat(trade.deliverer().outcome()).contains(Status.EXPIRED);
+    sim.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 60})
+  void aTradeInstructedTenSecondsBeforeItsDeadlineSettles(int roundTripMillis) {
+    Simulation sim = deepest(roundTripMillis);
+
+    Deal trade = sell(sim);
+    sim.finish();
+
+    assertThat(trade.isSettled()).isTrue();
+  }
+
+  private static Deal sell(Simulation sim) {
+    Deal trade = sim.agreeTrade("fund", "bob", QUANTITY, PRICE, sim.deadlineIn(ONE_ATTEMPT_MILLIS));
+    sim.clients().instruct(trade);
+    return trade;
+  }
+
+  /** A round trip of zero leaves the wires as they are, at a few milliseconds. */
+  private static Simulation deepest(int roundTripMillis) {
+    Sketch sketch =
+        Sketch.ofInstitutions("bob")
+            .custodian("upper", Sketch.DEPOSITORY)
+            .custodian("middle", "upper")
+            .custodian("lower", "middle")
+            .institution("alice", "lower", "bob-bank")
+            .fund("fund", "alice");
+    Simulation sim = new Simulation(Layout.of(sketch), 1);
+    for (Machine from : sim.cluster().machines()) {
+      for (Machine to : sim.cluster().machines()) {
+        if (roundTripMillis > 0 && !from.equals(to)) {
+          sim.world().wires().between(from.id(), to.id()).setLatency(500 * roundTripMillis, 500);
+        }
+      }
+    }
+    sim.boot();
+    sim.fund("fund", Sketch.SHARES, QUANTITY);
+    sim.fund("bob", Sketch.CASH, PRICE);
+    sim.runFor(15_000);
+    sim.oracle().demandDeadlines();
+    return sim;
+  }
+}
