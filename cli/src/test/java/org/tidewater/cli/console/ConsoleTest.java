@@ -531,6 +531,8 @@ class ConsoleTest {
       browser.fill("#instruct", "amount", amount + Keys.ENTER);
       browser.sees("#instruct .problem", "Amount: a comma may only part thousands");
     }
+    browser.fill("#instruct", "currency", "GBp", "amount", "250,000" + Keys.ENTER);
+    browser.sees("#instruct .problem", "Currency: ");
     browser.fill("#instruct", "currency", "KWD", "amount", "1,010" + Keys.ENTER);
     browser.sees("#instruct .problem", "could be a fraction of KWD");
     browser.fill("#instruct", "currency", "USD", "amount", "1,010.50 USD" + Keys.ENTER);

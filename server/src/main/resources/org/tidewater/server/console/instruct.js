@@ -51,7 +51,7 @@ function request(typed) {
   const number = (name) => text(name) && Number(text(name));
   const action = ACTIONS[typed.action];
   const isin = text('isin')?.toUpperCase();
-  const currency = text('currency')?.toUpperCase();
+  const currency = currencyCode(text('currency'));
   return {
     reference: text('reference'),
     side: action.side,
@@ -70,6 +70,9 @@ function request(typed) {
   };
 }
 
+/** Mixed case is left for the ledger to refuse: `GBp` is pence, a hundredth of `GBP`. */
+const currencyCode = (typed) => (typed === typed?.toLowerCase() ? typed?.toUpperCase() : typed);
+
 /** One account, or a block written as `fund/a=60 fund/b=40`. */
 function accounts(leg, text, asset) {
   if (!text?.includes('=')) return { [`${leg}_account`]: text };
@@ -83,7 +86,7 @@ function accounts(leg, text, asset) {
 /** An amount as the page prints it, such as `1,010.50 USD`, as the API takes it. No other comma is guessed at. */
 function plain(field, typed, asset) {
   const [, number, unit] = typed?.match(/^(\S+)\s+(\S+)$/) ?? [];
-  const text = unit && unit.toUpperCase() === asset ? number : typed;
+  const text = unit && currencyCode(unit) === asset ? number : typed;
   if (!text?.includes(',')) return text;
   if (!/^[1-9]\d{0,2}(,\d{3})+(\.\d+)?$/.test(text)) {
     throw new ApiError({ field, message: 'a comma may only part thousands, as in 1,010.50' });
