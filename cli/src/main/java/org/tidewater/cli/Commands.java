@@ -44,6 +44,7 @@ import org.tidewater.cli.operate.BackupCommand;
 import org.tidewater.cli.operate.ClearAlarmsCommand;
 import org.tidewater.cli.operate.ConditionCommand;
 import org.tidewater.cli.operate.DrainCommand;
+import org.tidewater.cli.operate.ExcuseCommand;
 import org.tidewater.cli.operate.HandOverCommand;
 import org.tidewater.cli.operate.RestartCommand;
 import org.tidewater.cli.operate.RestoreCommand;
@@ -112,6 +113,7 @@ final class Commands {
                   RestoreCommand.class,
                   AuditCommand.class,
                   ClearAlarmsCommand.class,
+                  ExcuseCommand.class,
                   VouchCommand.class)),
           new Group(
               "Change who is in the network, as an operator",

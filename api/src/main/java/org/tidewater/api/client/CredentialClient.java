@@ -32,7 +32,8 @@ public final class CredentialClient {
   /**
    * Lets the bearer of a token from {@link Tokens#draw} call the ledger. Only its hash is sent.
    *
-   * @param client whose references and events it uses, or null for its name
+   * @param client whose references and events it uses, or null for those that its name had, or else
+   *     new ones
    * @param account the sub-tree to which it is limited, or null for the whole ledger
    */
   public CompletableFuture<IssuedCredential> issue(
@@ -47,8 +48,19 @@ public final class CredentialClient {
         ONE);
   }
 
+  /** Names the credential that has this name now, so a late copy spares any that has it next. */
   public CompletableFuture<IssuedCredential> revoke(String name) {
-    return ledger.post("credentials/revoke", new CredentialRequest.Revocation(name), ONE);
+    return list()
+        .thenCompose(all -> {
+          String issuedAt =
+              all.credentials().stream()
+                  .filter(known -> known.name().equals(name))
+                  .map(known -> known.issuedAt().toString())
+                  .findAny()
+                  .orElse(null);
+          return ledger.post(
+              "credentials/revoke", new CredentialRequest.Revocation(name, issuedAt), ONE);
+        });
   }
 
   public CompletableFuture<IssuedCredential.Listing> list() {

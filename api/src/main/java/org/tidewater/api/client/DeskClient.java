@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionPage;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.Json;
@@ -40,8 +41,20 @@ public final class DeskClient {
     return new DeskClient(ledger, otherClient);
   }
 
+  /** Reflects every settlement that either party has been told of, or fails. */
   public CompletableFuture<InstructionState> lookUp(String reference) {
-    return ledger.get(Session.Lane.LOOKUPS, path(reference, ""), STATE);
+    return lookUp(reference, Consistency.FRESH);
+  }
+
+  /** As it stands, it asks no other ledger, and so works while a parent is cut off. */
+  public CompletableFuture<InstructionState> lookUp(String reference, Consistency consistency) {
+    return ledger.get(
+        lane(consistency), query(reference, "").with("consistency", consistency).toString(), STATE);
+  }
+
+  /** A read that may wait for other ledgers must not hold up those that never do. */
+  private static Session.Lane lane(Consistency consistency) {
+    return consistency == Consistency.FRESH ? Session.Lane.BALANCES : Session.Lane.LOOKUPS;
   }
 
   /** Stops new attempts. One that already holds a lock runs to its end, and may settle. */
@@ -77,8 +90,14 @@ public final class DeskClient {
   /** A page of the open instructions that the caller may see, exceptions first. */
   public CompletableFuture<InstructionPage> open(
       InstructionFilter filter, @Nullable String cursor, int limit) {
-    Query query = filter.query().with("cursor", cursor).with("limit", limit);
-    return ledger.get(Session.Lane.LOOKUPS, query.toString(), INSTRUCTIONS);
+    return open(filter, cursor, limit, Consistency.FRESH);
+  }
+
+  public CompletableFuture<InstructionPage> open(
+      InstructionFilter filter, @Nullable String cursor, int limit, Consistency consistency) {
+    Query query =
+        filter.query().with("cursor", cursor).with("limit", limit).with("consistency", consistency);
+    return ledger.get(lane(consistency), query.toString(), INSTRUCTIONS);
   }
 
   /** A page of the locks behind the balances that the request would read. Levels play no part. */
@@ -97,7 +116,7 @@ public final class DeskClient {
       String parameter,
       Function<InstructionState, @Nullable Long> revisionOf,
       Object document) {
-    return lookUp(reference)
+    return lookUp(reference, Consistency.AS_IT_STANDS)
         .thenCompose(found -> {
           Long revision = revisionOf.apply(found);
           return revision == null

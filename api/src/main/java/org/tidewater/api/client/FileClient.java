@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.Wire;
 
 /** A ledger's files: instructions in as CSV or sese.023, and ISO 20022 messages out. */
@@ -62,7 +63,14 @@ public final class FileClient {
 
   /** An instruction's status as a sese.024. */
   public CompletableFuture<Answer> advice(String reference) {
-    return get(DeskClient.instructionPath(reference) + "/advice");
+    return advice(reference, Consistency.FRESH);
+  }
+
+  public CompletableFuture<Answer> advice(String reference, Consistency consistency) {
+    return get(
+        new Query(DeskClient.instructionPath(reference) + "/advice")
+            .with("consistency", consistency)
+            .toString());
   }
 
   /** A settled instruction as a sese.025. */

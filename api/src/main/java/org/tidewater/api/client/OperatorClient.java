@@ -76,6 +76,14 @@ public final class OperatorClient {
                 .thenApply(_ -> found.alarms().keySet()));
   }
 
+  /**
+   * Has a restored ledger's leader try once to go on without this child's answer. {@link
+   * #condition} shows whether it worked.
+   */
+  public CompletableFuture<Done> excuse(String child) {
+    return ledger.post("excuse", new Procedure.Child(child), DONE);
+  }
+
   /** The whole ledger, secrets included. The stream blocks, and throws if it is cut short. */
   public CompletableFuture<InputStream> backUp() {
     return Download.start(session, "backup");

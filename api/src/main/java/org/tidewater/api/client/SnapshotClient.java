@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.BalancePage;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionPage;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.LockPage;
@@ -31,7 +32,12 @@ public final class SnapshotClient {
   }
 
   public InstructionPage instructions(InstructionFilter filter) throws IOException {
-    return all(filter.query(), InstructionPage.class);
+    return instructions(filter, Consistency.FRESH);
+  }
+
+  public InstructionPage instructions(InstructionFilter filter, Consistency consistency)
+      throws IOException {
+    return all(filter.query().with("consistency", consistency), InstructionPage.class);
   }
 
   /** A semt.002, as a stream to be closed. */

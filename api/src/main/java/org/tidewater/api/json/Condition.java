@@ -48,6 +48,7 @@ public record Condition(
    * @param suspensionRevision rises each time that the child is suspended or resumed
    * @param gap absent until the neighbour has answered a ledger that is not serving, or a child has
    *     claimed to be ahead of one that is
+   * @param excused true if a restored ledger does not wait for this child, and otherwise absent
    */
   public record LinkCondition(
       String neighbour,
@@ -57,7 +58,8 @@ public record Condition(
       @Nullable Boolean suspended,
       @Nullable Long suspensionRevision,
       @Nullable Integer openRecords,
-      @Nullable Gap gap) {}
+      @Nullable Gap gap,
+      @Nullable Boolean excused) {}
 
   /** At least how many messages this ledger has forgotten that it sent, and that it received. */
   public record Gap(long sent, long received) {

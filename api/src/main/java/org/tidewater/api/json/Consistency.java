@@ -1,6 +1,6 @@
 package org.tidewater.api.json;
 
-/** How much a balance read promises. */
+/** How much a read promises. */
 public enum Consistency {
   /** It reflects every settlement acknowledged, to either party, before the read began. */
   FRESH,

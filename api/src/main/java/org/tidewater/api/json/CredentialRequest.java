@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks for a credential.
  *
- * @param client whose references and events it uses; its name if left out
+ * @param client whose references and events it uses; if left out, that of the revoked credential of
+ *     this name, or else the name
  * @param account the sub-tree to which it is limited; the whole ledger if left out
  * @param tokenSha256 of a token that the caller drew, which makes sending this again safe; if left
  *     out, the server draws the token and shows it once
@@ -16,6 +17,10 @@ public record CredentialRequest(
     CredentialRole role,
     @Nullable String account,
     @Nullable String tokenSha256) {
-  /** Names the credential to revoke. */
-  public record Revocation(String name) {}
+  /**
+   * Names the credential to revoke.
+   *
+   * @param issuedAt as listed, so that a late copy spares a later credential of that name
+   */
+  public record Revocation(String name, @Nullable String issuedAt) {}
 }

@@ -12,4 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param next the cursor of the next page, absent on the last
  */
 public record InstructionPage(
-    List<InstructionState> instructions, Map<String, Integer> counts, @Nullable String next) {}
+    List<InstructionState> instructions,
+    Map<String, Integer> counts,
+    @Nullable String next,
+    Consistency consistency) {}

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param ticket for a trade's seller and a transfer's receiver
  * @param dueAt while it holds a lock, when it becomes overdue
  * @param event the number of its outcome, once it has one
+ * @param consistency of a look-up or the answer to a control; a listing has one for its whole page
  */
 public record InstructionState(
     String reference,
@@ -33,4 +34,5 @@ public record InstructionState(
     @Nullable InstructionRequest instruction,
     @Nullable MoveRequest move,
     @Nullable SupplyRequest issue,
-    @Nullable SupplyRequest redemption) {}
+    @Nullable SupplyRequest redemption,
+    @Nullable Consistency consistency) {}

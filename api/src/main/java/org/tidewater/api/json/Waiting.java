@@ -1,6 +1,7 @@
 package org.tidewater.api.json;
 
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an open instruction waits for. It never says why the other side is late.
@@ -8,8 +9,16 @@ import java.time.Instant;
  * @param text the same in plain words, with the time left; the wording may change
  * @param expiresAt when it expires, unless an attempt holds a lock then
  * @param millisLeft until then, and never less than 0
+ * @param legToCome only once the trade is decided and one leg is booked here: the other
  */
-public record Waiting(Cause cause, String text, Instant expiresAt, long millisLeft) {
+public record Waiting(
+    Cause cause, String text, Instant expiresAt, long millisLeft, @Nullable Leg legToCome) {
+  /** One half of a trade. */
+  public enum Leg {
+    SECURITIES,
+    CASH
+  }
+
   /** The names are stable. */
   public enum Cause {
     OWN_SECURITIES,

@@ -5,6 +5,7 @@ import org.tidewater.api.client.FileClient;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Wire;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -27,9 +28,14 @@ public final class AdviceCommand extends LedgerCommand {
       description = "In place of REFERENCE: a message for each later outcome, up to 10,000.")
   private @Nullable Long after;
 
+  @Mixin Freshness freshness = new Freshness();
+
   @Override
   protected void checkOptions() {
     refuseIdle("on ISO 20022 messages", "--json");
+    if (confirmation || after != null) {
+      refuseIdle("on outcomes, which never change", "--as-it-stands");
+    }
   }
 
   @Override
@@ -38,7 +44,9 @@ public final class AdviceCommand extends LedgerCommand {
     if (reference != null && after == null) {
       out()
           .print(
-              (confirmation ? files.confirmation(reference) : files.advice(reference))
+              (confirmation
+                      ? files.confirmation(reference)
+                      : files.advice(reference, freshness.consistency()))
                   .join()
                   .text());
     } else if (after != null && reference == null && !confirmation) {

@@ -33,6 +33,6 @@ abstract class BookCommand extends LedgerCommand {
   }
 
   final String caveat() {
-    return freshness.asItStands ? "\nThese are the books as they stand, and may be behind." : "";
+    return freshness.caveat();
   }
 }

@@ -79,7 +79,8 @@ public final class CredentialCommand {
     @Option(
         names = "--client",
         paramLabel = "NAME",
-        description = "Whose references and events it uses (default: its own name).")
+        description =
+            "Whose references and events it uses (default: those that its name had, or else new ones).")
     private @Nullable String owner;
 
     @Option(
@@ -99,7 +100,7 @@ public final class CredentialCommand {
         IssuedCredential issued = Files.exists(file) ? confirm(client) : issueAfresh(client);
         print(issued, table(List.of(issued)));
         if (issued.revokedAt() != null) {
-          note("It has been revoked. Issue another, with a new name and file.");
+          note("It has been revoked. Issue it again with a new file, for a new token.");
         }
         return issued.revokedAt() == null;
       }
@@ -132,14 +133,16 @@ public final class CredentialCommand {
     }
 
     /**
-     * A ledger forgets a revoked token in the end, and to send it then would let a thief back in.
+     * Sends the token only where it can change nothing. A restored ledger may have forgotten that
+     * it was revoked, and to issue it would let a thief back in.
      */
     private IssuedCredential confirm(LedgerClient client) throws IOException {
-      if (client.credentials().list().join().credentials().stream()
-          .noneMatch(known -> known.name().equals(name))) {
-        throw holdsAnotherToken(file);
-      }
-      return send(client, file);
+      IssuedCredential known =
+          client.credentials().list().join().credentials().stream()
+              .filter(credential -> credential.name().equals(name))
+              .findAny()
+              .orElseThrow(() -> holdsAnotherToken(file));
+      return known.revokedAt() == null ? send(client, file) : known;
     }
 
     private IssuedCredential send(LedgerClient client, Path source) throws IOException {

@@ -7,10 +7,14 @@ import picocli.CommandLine.Option;
 public final class Freshness {
   @Option(
       names = "--as-it-stands",
-      description = "Reads one replica's books without proving them fresh.")
+      description = "Reads the ledger's books as they are, without proving them fresh.")
   boolean asItStands;
 
   public Consistency consistency() {
     return asItStands ? Consistency.AS_IT_STANDS : Consistency.FRESH;
+  }
+
+  String caveat() {
+    return asItStands ? "\nThese are the books as they stand, and may be behind." : "";
   }
 }

@@ -18,6 +18,7 @@ import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Json;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -50,16 +51,19 @@ public final class InstructionsCommand extends LedgerCommand {
   @Option(names = "--client", paramLabel = "NAME", description = "Only this client's.")
   private @Nullable String owner;
 
+  @Mixin Freshness freshness = new Freshness();
+
   @Override
   protected boolean run(LedgerClient client) throws IOException {
     InstructionFilter filter = new InstructionFilter(statuses, account, asset, side, owner);
-    InstructionPage all = client.snapshots().instructions(filter);
+    InstructionPage all = client.snapshots().instructions(filter, freshness.consistency());
     print(
         all,
         Lines.table(
-            HEADINGS,
-            all.instructions().stream().map(InstructionsCommand::row).toList(),
-            HEADINGS.size()));
+                HEADINGS,
+                all.instructions().stream().map(InstructionsCommand::row).toList(),
+                HEADINGS.size())
+            + freshness.caveat());
     return true;
   }
 

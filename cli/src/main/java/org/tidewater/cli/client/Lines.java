@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.FileReport;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
@@ -17,7 +18,7 @@ import tools.jackson.databind.JsonNode;
 /** The API's documents as a person reads them. */
 public final class Lines {
   private static final Set<String> IN_HEADLINE =
-      Set.of("reference", "status", "cancel_requested", "waiting");
+      Set.of("reference", "status", "cancel_requested", "waiting", "consistency");
 
   private Lines() {}
 
@@ -62,6 +63,9 @@ public final class Lines {
   static String of(InstructionState state) {
     StringBuilder text = new StringBuilder(headline(state));
     addFields(text, Json.MAPPER.valueToTree(state));
+    if (state.consistency() == Consistency.AS_IT_STANDS) {
+      addField(text, "consistency", Json.name(state.consistency()));
+    }
     return text.toString();
   }
 

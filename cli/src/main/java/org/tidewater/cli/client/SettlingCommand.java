@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
@@ -77,10 +78,14 @@ abstract class SettlingCommand extends InstructingCommand {
     }
     out().flush();
     InstructionState state =
-        Patience.ENDLESS.poll(
-            () -> client.lookUp(reference()).join(), now -> now.status().isFinal());
+        Patience.ENDLESS.poll(() -> lookUp(client), now -> now.status().isFinal());
     print(state, Lines.headline(state));
     return state.status() == InstructionStatus.SETTLED;
+  }
+
+  /** Only terms and outcomes are wanted, which never change, so a cut-off parent is no error. */
+  private InstructionState lookUp(LedgerClient client) {
+    return client.desk().lookUp(reference(), Consistency.AS_IT_STANDS).join();
   }
 
   private String deadline(LedgerClient client) {
@@ -115,7 +120,7 @@ abstract class SettlingCommand extends InstructingCommand {
 
   private @Nullable InstructionState earlier(LedgerClient client) {
     try {
-      return client.lookUp(reference()).join();
+      return lookUp(client);
     } catch (CompletionException e) {
       ApiError error = ApiException.errorOf(e);
       if (error == null || error.retry()) {

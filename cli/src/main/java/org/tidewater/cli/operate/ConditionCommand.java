@@ -73,7 +73,7 @@ public final class ConditionCommand extends LedgerCommand {
           : "MISSING " + gap.sent() + " sent and " + gap.received() + " received";
     }
     if (now.stage() != Condition.Stage.SERVING) {
-      return "no answer yet";
+      return link.excused() == null ? "no answer yet" : "excused";
     }
     return Boolean.TRUE.equals(link.suspended()) ? "suspended" : "open";
   }
@@ -105,7 +105,7 @@ public final class ConditionCommand extends LedgerCommand {
 
   private static String silent(Condition now) {
     return now.links().stream()
-        .filter(link -> link.gap() == null)
+        .filter(link -> link.gap() == null && link.excused() == null)
         .map(Condition.LinkCondition::neighbour)
         .collect(Collectors.joining(", "));
   }

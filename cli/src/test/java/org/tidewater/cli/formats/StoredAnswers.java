@@ -83,7 +83,9 @@ final class StoredAnswers {
     var query =
         new OpenInstructions.Query(Subtree.WHOLE, stages, null, null, null, null, after, PAGE);
     return Listings.instructions(
-        ledger.openInstructions(query, ledger.nowMillis()).finish(), ledger.nowMillis());
+        ledger.openInstructions(query, ledger.nowMillis()).finish(),
+        ledger.nowMillis(),
+        Consistency.FRESH);
   }
 
   static void writeStatement(String name, Ledger ledger, StatementWriter writer)

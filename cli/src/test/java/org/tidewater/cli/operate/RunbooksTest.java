@@ -24,8 +24,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.tidewater.api.json.CredentialRole;
-import org.tidewater.api.text.Tokens;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.live.LiveNetwork;
@@ -177,11 +175,13 @@ class RunbooksTest {
   @Test
   void aCurrentBackupGoesOnOnceEveryNeighbourHasConfirmed()
       throws IOException, InterruptedException {
-    String token = Tokens.draw();
-    live.client(ALDER)
-        .credentials()
-        .issue("clerk", null, CredentialRole.READER, null, token)
-        .join();
+    String issue = "credential issue --ledger alder --role trader --account growth --out";
+    live.succeed(issue, profile("growth-desk"), "growth-desk", "--client", "orders");
+    live.succeed("open --ledger alder growth/a growth/b");
+    String cent = "move --asset USD --amount 0.01 ";
+    live.succeed(cent + "--ledger alder --to growth/a --from", LiveNetwork.ACCOUNT);
+    String move = cent + "--reference once --from growth/a --to growth/b --profile";
+    live.succeed(move, profile("growth-desk"));
     live.succeed("drain --ledger alder --wait");
     follow("restore", "Back up");
     assertThat(live.fail("restore --config", config(), "--from", backup()))
@@ -200,8 +200,8 @@ class RunbooksTest {
         () -> live.run("condition --ledger alder").out().contains("confirmed  "));
     assertThat(live.fail("condition --ledger alder"))
         .contains("confirmed their links: harbor-custody");
+    assertThat(live.fail("excuse --ledger alder --child harbor-custody")).contains("no child");
     assertServesNothing();
-
     assertThat(follow("restore", "Hear from the neighbours"))
         .contains("alder is draining", "alarms: restored", "restored from a backup");
     assertThat(live.client(ALDER).credentials().list().join().credentials())
@@ -209,6 +209,12 @@ class RunbooksTest {
         .hasSize(1);
     assertThat(live.succeed("clear-alarms --ledger alder")).contains("restored");
     live.succeed("resume --ledger alder");
+
+    assertThat(live.fail(issue, profile("renamed"), "renamed")).contains("booked twice", "orders");
+    follow("restore", "Let the desks back in");
+    assertThat(live.succeed(move, profile("growth-desk-restored"))).contains("sent before");
+    assertThat(live.fail(move, profile("growth-desk"))).contains("unauthenticated");
+    live.succeed(cent + "--ledger alder --from growth/b --to", LiveNetwork.ACCOUNT);
     terminal.type("rm -r .tidewater/nodes/alder-*/data.aside");
   }
 
@@ -305,6 +311,10 @@ class RunbooksTest {
   private static long settledLocks(LedgerName ledger) {
     live.succeed("balances --ledger " + ledger);
     return live.client(ledger).status(false).join().work().settledLocks();
+  }
+
+  private static String profile(String name) {
+    return folder.resolve(name + ".json").toString();
   }
 
   private static String backup() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
@@ -76,7 +77,9 @@ public final class Sese024 {
       status(out, "PrcgSts/Canc", "CANI", null);
     } else if (state.status() == InstructionStatus.EXPIRED) {
       status(out, "PrcgSts/Canc", "CANS", "it did not settle by its deadline");
-    } else if (state.cancelRequested() && !state.status().isFinal()) {
+    } else if (state.cancelRequested()
+        && state.waiting() != null
+        && state.waiting().legToCome() == null) {
       status(out, "PrcgSts/PdgCxl", OTHER, "it is cancelled if this attempt fails");
     } else {
       status(out, "PrcgSts/AckdAccptd", note == null ? null : OTHER, note);
@@ -108,7 +111,8 @@ public final class Sese024 {
             case SETTLEMENT_DATE -> "FUTU";
             case OTHER_SIDE, NETWORK -> OTHER;
           };
-      status(out, "SttlmSts/Pdg", code, waiting.text());
+      String mark = state.consistency() == Consistency.AS_IT_STANDS ? "As it stands: " : "";
+      status(out, "SttlmSts/Pdg", code, mark + waiting.text());
     }
   }
 

@@ -1,7 +1,9 @@
 package org.tidewater.harness.check;
 
 import java.util.Objects;
+import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.harness.history.Entry.Queried;
 
 /** Both parties get one outcome, and it stands. */
 record OutcomeChecks(Facts facts, Verdict verdict) {
@@ -12,6 +14,7 @@ record OutcomeChecks(Facts facts, Verdict verdict) {
         stands(operation, outcome);
         if (operation.instruction() != null) {
           bothOrNeither(operation, outcome.status());
+          lookUpsKeepUp(operation);
         }
       }
     }
@@ -27,6 +30,26 @@ record OutcomeChecks(Facts facts, Verdict verdict) {
         "%s, but the other party is %s",
         party,
         other == null ? "absent" : other);
+  }
+
+  /** A cancel is answered from the ledger's own books, so only look-ups count. */
+  private void lookUpsKeepUp(Operation party) {
+    Operation other = party.counterparty();
+    if (other == null || !other.isSettled()) {
+      return;
+    }
+    for (Queried query : party.queries) {
+      InstructionState state = query.state();
+      if (!query.cancel() && state != null && query.call().sent() > other.told()) {
+        verdict.check(
+            Rule.FRESH_STATUS,
+            state.status().isFinal()
+                || (state.waiting() != null && state.waiting().legToCome() != null),
+            "%s, and later %s",
+            other,
+            query);
+      }
+    }
   }
 
   private void stands(Operation operation, Operation.Sighting outcome) {

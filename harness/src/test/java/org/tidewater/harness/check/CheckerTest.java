@@ -41,6 +41,7 @@ import org.tidewater.api.client.BalanceRequest;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.harness.history.Entry;
@@ -83,6 +84,13 @@ class CheckerTest {
     doctor(rule).run();
     assertThat(judge().broken()).contains(rule);
     assertThat(judge().lines().getLast()).startsWith("FAIL").contains(Json.name(rule) + " broken");
+  }
+
+  @Test
+  void aLookUpMustKnowWhatTheOtherPartyWasTold() {
+    InstructionState locked = lookUp(20.5, LOCKED).state();
+    adding(new Queried(call("birch", 0, 20.5), "buy", false, locked)).run();
+    assertThat(judge().broken()).contains(Rule.FRESH_STATUS);
   }
 
   private Runnable doctor(Rule rule) {

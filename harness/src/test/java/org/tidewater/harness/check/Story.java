@@ -208,6 +208,7 @@ final class Story {
             request,
             null,
             null,
+            null,
             null));
   }
 

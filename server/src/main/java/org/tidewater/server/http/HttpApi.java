@@ -32,6 +32,7 @@ import org.tidewater.server.http.control.Neighbourhood;
 import org.tidewater.server.http.control.ProcedureEndpoints;
 import org.tidewater.server.http.read.HistoryEndpoints;
 import org.tidewater.server.http.read.IsoReads;
+import org.tidewater.server.http.read.LookUps;
 import org.tidewater.server.http.read.Overviews;
 import org.tidewater.server.http.read.Reads;
 import org.tidewater.server.http.route.Endpoint;
@@ -158,7 +159,7 @@ public final class HttpApi {
       case ADMIT -> membership.admit(caller, body, reply);
       case PUBLISH_CARD -> membership.publish(body, reply);
       case PEERS -> membership.peers(caller, reply);
-      case LOOK_UP -> Reads.lookUp(request, reply);
+      case LOOK_UP -> new LookUps(request, reply).run(reply::ok);
       case EVENTS -> Reads.events(request, reply);
       case EVENT_STREAM -> Reads.eventStream(request, reply);
       case BALANCES -> Reads.balances(request, reply);
@@ -170,6 +171,7 @@ public final class HttpApi {
       case STATUS -> Reads.status(request, reply);
       case HEALTH -> Reads.health(request, reply);
       case METRICS -> sendMetrics(caller, reply);
+      case EXCUSE -> ProcedureEndpoints.excuse(caller, body, reply);
       case VOUCH -> ProcedureEndpoints.vouch(caller, reply);
     }
   }

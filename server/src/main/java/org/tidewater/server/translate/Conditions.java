@@ -55,7 +55,8 @@ public final class Conditions {
         child ? ledger.closures().isSuspended(neighbour) : null,
         child && fresh ? ledger.closures().of(neighbour).revision().number() : null,
         child ? ledger.recordsOf(neighbour) : null,
-        gap(ledger.recovery(), neighbour));
+        gap(ledger.recovery(), neighbour),
+        ledger.recovery().isExcused(neighbour) ? true : null);
   }
 
   private static Condition.@Nullable Gap gap(Recovery recovery, LedgerName neighbour) {

@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.CredentialRequest;
 import org.tidewater.api.json.CredentialRole;
 import org.tidewater.api.json.IssuedCredential;
+import org.tidewater.api.text.Times;
 import org.tidewater.ledger.access.Credentials;
+import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.CredentialName;
@@ -23,16 +25,25 @@ public final class Grants {
     return Fields.required("name", text, CredentialName::new);
   }
 
-  public static Grant grant(CredentialRequest request, String tokenSha256) {
+  /** A name that is issued again keeps its client, and so its references. */
+  public static Grant grant(CredentialRequest request, String tokenSha256, Credentials known) {
     CredentialName name = name(request.name());
+    Credentials.Issued earlier = known.find(name);
+    String otherwise = earlier == null ? name.value() : earlier.grant().client().value();
     ClientId client =
-        Fields.required(
-            "client", requireNonNullElse(request.client(), name.value()), ClientId::new);
+        Fields.required("client", requireNonNullElse(request.client(), otherwise), ClientId::new);
     Rights rights = Fields.required("role", request.role(), Grants::rights);
     Subtree subtree = new Subtree(Fields.optional("account", request.account(), AccountPath::new));
     String hash = Fields.required("token_sha256", tokenSha256, Grant::checkSha256);
     return Fields.required(
         "account", subtree, within -> new Grant(name, client, rights, within, hash));
+  }
+
+  public static Access.Revoke revocation(CredentialRequest.Revocation request) {
+    Long issuedMillis =
+        Fields.optional("issued_at", request.issuedAt(), text -> Times.parse(text).epochMillis());
+    return new Access.Revoke(
+        name(request.name()), requireNonNullElse(issuedMillis, Access.Revoke.WHICHEVER));
   }
 
   public static IssuedCredential view(Credentials.Issued issued, @Nullable String token) {

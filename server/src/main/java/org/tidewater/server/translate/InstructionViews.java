@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
@@ -48,6 +49,11 @@ public final class InstructionViews {
   }
 
   public static InstructionState state(ClientId client, Instruction instruction, long nowMillis) {
+    return state(client, instruction, nowMillis, null);
+  }
+
+  public static InstructionState state(
+      ClientId client, Instruction instruction, long nowMillis, @Nullable Consistency consistency) {
     String reference = instruction.reference().value();
     Order order = instruction.order();
     Standing standing = instruction.standing();
@@ -73,7 +79,8 @@ public final class InstructionViews {
         order instanceof Order.Issue(var account, var leg) ? supply(reference, account, leg) : null,
         order instanceof Order.Redeem(var account, var leg)
             ? supply(reference, account, leg)
-            : null);
+            : null,
+        consistency);
   }
 
   /** The request that would make this order, with every value in its plainest spelling. */

@@ -32,7 +32,8 @@ public final class Listings {
 
   private Listings() {}
 
-  public static InstructionPage instructions(OpenInstructions page, long nowMillis) {
+  public static InstructionPage instructions(
+      OpenInstructions page, long nowMillis, Consistency consistency) {
     Map<String, Integer> counts = new LinkedHashMap<>();
     for (Stage stage : STAGES) {
       counts.put(Json.name(stage), page.counts().getOrDefault(stage, 0));
@@ -41,7 +42,8 @@ public final class Listings {
         new Converted<>(
             page.rows(), row -> InstructionViews.state(row.client(), row.instruction(), nowMillis)),
         counts,
-        cursor(INSTRUCTION_CURSOR_VERSION, page.next(), Listings::write));
+        cursor(INSTRUCTION_CURSOR_VERSION, page.next(), Listings::write),
+        consistency);
   }
 
   private static void write(OpenInstructions.Cursor cursor, ByteWriter out) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Waiting;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.api.text.SettlementDay;
@@ -14,6 +15,7 @@ import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Timeline;
+import org.tidewater.protocol.value.Tree;
 
 /** Says what an open instruction waits for, from nothing but this side's own state. */
 final class Waits {
@@ -28,24 +30,44 @@ final class Waits {
       return null;
     }
     long leftMillis = Math.max(0, timeline.expiryMillis() - nowMillis);
+    Tree toCome = standing.legToCome();
     String text =
-        instruction.status() == Status.LOCKED
-            ? attempt(instruction, standing, nowMillis)
-            : "Waiting for "
-                + need(standing.cause(), order)
-                + ". "
-                + (leftMillis == 0 ? "No time is" : span(leftMillis))
-                + " left.";
+        toCome != null
+            ? decided(instruction, toCome, nowMillis)
+            : instruction.status() == Status.LOCKED
+                ? attempt(instruction, order, standing, nowMillis)
+                : "Waiting for "
+                    + need(standing.cause(), order)
+                    + ". "
+                    + (leftMillis == 0 ? "No time is" : span(leftMillis))
+                    + " left.";
     return new Waiting(
-        cause(standing.cause()), text, Instant.ofEpochMilli(timeline.expiryMillis()), leftMillis);
+        cause(standing.cause()),
+        text,
+        Instant.ofEpochMilli(timeline.expiryMillis()),
+        leftMillis,
+        toCome == null ? null : toCome == Tree.CASH ? Waiting.Leg.CASH : Waiting.Leg.SECURITIES);
   }
 
-  private static String attempt(Instruction instruction, Standing standing, long nowMillis) {
+  private static String decided(Instruction instruction, Tree toCome, long nowMillis) {
+    return "The trade is decided: its %s leg is booked, and its %s leg is still to come%s."
+        .formatted(
+            Json.name(toCome.other()),
+            Json.name(toCome),
+            instruction.isOverdue(nowMillis)
+                ? ", " + span(nowMillis - instruction.dueMillis()) + " overdue"
+                : "");
+  }
+
+  private static String attempt(
+      Instruction instruction, Order.Settle order, Standing standing, long nowMillis) {
     String outcome =
         instruction.isOverdue(nowMillis)
             ? "the outcome is "
                 + span(nowMillis - instruction.dueMillis())
-                + " overdue, and the lock is kept until it comes."
+                + (order.gives() == null
+                    ? " overdue."
+                    : " overdue, and the lock is kept until it comes.")
             : "an attempt is under way, and its outcome is due within "
                 + span(instruction.dueMillis() - nowMillis)
                 + ".";

@@ -179,7 +179,11 @@ class DeskApiTest {
         409,
         "token_sha256");
     assertRefused(
-        ApiRig.RESERVE, "credentials/revoke", new CredentialRequest.Revocation("x"), 404, "name");
+        ApiRig.RESERVE,
+        "credentials/revoke",
+        new CredentialRequest.Revocation("x", null),
+        404,
+        "name");
   }
 
   @Test
@@ -224,7 +228,7 @@ class DeskApiTest {
       assertThat(new String(stream.getInputStream().readNBytes(12), UTF_8)).endsWith("200");
 
       office.succeed(
-          ApiRig.RESERVE, "credentials/revoke", new CredentialRequest.Revocation("emea"));
+          ApiRig.RESERVE, "credentials/revoke", new CredentialRequest.Revocation("emea", null));
 
       assertThat(new String(stream.getInputStream().readAllBytes(), UTF_8)).doesNotContain("data:");
     }

@@ -10,7 +10,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.client.BalanceRequest;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Secret;
 
 /** Cases in which a plausible answer would mislead the client. */
 class MisleadingAnswersTest extends WithClient {
@@ -58,6 +68,39 @@ class MisleadingAnswersTest extends WithClient {
     assertThat(rig.send(OPERATOR, "POST", "accounts", "{\"account\": \"c\"}").body())
         .contains("unknown_outcome");
     assertThat(rig.send(OPERATOR, "GET", "balances?account=c", "").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void whatASettlementMayHaveChangedIsShownOnlyAsItStandsWhileAParentIsCutOff() throws Exception {
+    Instant deadline = Instant.now().plusSeconds(600);
+    expect("in", 1);
+    Split share = Split.of(SHARES, new Amount(1), new AccountPath("elsewhere"));
+    String ticket =
+        new Order.Settle(
+                Side.RECEIVE,
+                share,
+                null,
+                new Deadline(deadline.toEpochMilli()),
+                Scope.NETWORK,
+                0,
+                null)
+            .ticketFor(new Secret(1, 2, 3, 4).hash())
+            .text();
+    client
+        .instruct(
+            InstructionRequest.deliver("out", deadline).leg(SHARES, 1, "a").ticket(ticket).build())
+        .join();
+    rig.replicas.forEach(replica -> replica.cutOffAbove = true);
+
+    for (String path : List.of("instructions", "instructions/out", "instructions/out/advice")) {
+      assertThat(rig.send(OPERATOR, "GET", path, "").body()).contains("not_fresh");
+      assertThat(rig.send(OPERATOR, "GET", path + "?consistency=as_it_stands", "").body())
+          .contains("your own shares")
+          .containsPattern("as_it_stands|As it stands");
+    }
+    assertThat(client.lookUp("in").join().status()).isEqualTo(InstructionStatus.PENDING);
+    assertThat(client.desk().hold("out").join().held()).isTrue();
+    assertThat(client.lookUp("out").join().consistency()).isEqualTo(Consistency.FRESH);
   }
 
   private void expect(String reference, long quantity) {

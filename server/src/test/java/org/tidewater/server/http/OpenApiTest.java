@@ -181,7 +181,10 @@ class OpenApiTest {
         Endpoint.ISSUE_CREDENTIAL,
         "credentials",
         new CredentialRequest("f", null, CredentialRole.READER, "f", null));
-    call(Endpoint.REVOKE_CREDENTIAL, "credentials/revoke", new CredentialRequest.Revocation("f"));
+    call(
+        Endpoint.REVOKE_CREDENTIAL,
+        "credentials/revoke",
+        new CredentialRequest.Revocation("f", null));
     for (Endpoint endpoint :
         List.of(
             Endpoint.OPEN_INSTRUCTIONS, Endpoint.LOCKS, Endpoint.WHO_AM_I, Endpoint.CREDENTIALS)) {

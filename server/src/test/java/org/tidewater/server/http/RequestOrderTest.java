@@ -69,7 +69,8 @@ class RequestOrderTest extends WithClient {
                 + lookUp.repeat(2)
                 + post("instructions/x/cancel", ""));
 
-    for (int together : List.of(3, 2, 1)) {
+    // A look-up of an open instruction reads twice.
+    for (int together : List.of(3, 2, 2, 1)) {
       assertThat(replica.status().backlog()).isEqualTo(together);
       replica.turn();
       channel.runPendingTasks();

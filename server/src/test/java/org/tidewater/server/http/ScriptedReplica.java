@@ -60,6 +60,9 @@ final class ScriptedReplica implements Replica {
   /** How far this machine's clock is ahead of the ledger's time. */
   volatile long clockErrorMillis;
 
+  /** While true, no other ledger answers a SYNC. */
+  volatile boolean cutOffAbove;
+
   volatile int leader;
 
   private final Ledger ledger;
@@ -116,7 +119,11 @@ final class ScriptedReplica implements Replica {
 
   @Override
   public <T> void readFresh(Set<Tree> trees, Function<Ledger, T> query, Consumer<Answer<T>> done) {
-    call(query, done);
+    if (cutOffAbove && !trees.isEmpty()) {
+      calls.add(() -> done.accept(new Answer.Failed<>(Failure.NOT_FRESH)));
+    } else {
+      call(query, done);
+    }
   }
 
   @Override

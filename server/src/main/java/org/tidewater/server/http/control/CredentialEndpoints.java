@@ -11,10 +11,12 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.CredentialRequest;
+import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.IssuedCredential;
 import org.tidewater.api.json.WhoAmI;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.CredentialName;
@@ -37,9 +39,22 @@ public final class CredentialEndpoints {
   public static void issue(Caller caller, ByteBuf body, Reply reply) {
     CredentialRequest request = Documents.read(CredentialRequest.class, body);
     String token = request.tokenSha256() == null ? Tokens.draw() : null;
+    Credentials known = caller.replica().inspect().credentials();
     Grant grant =
         Grants.grant(
-            request, token != null ? Tokens.sha256(token) : requireNonNull(request.tokenSha256()));
+            request,
+            token != null ? Tokens.sha256(token) : requireNonNull(request.tokenSha256()),
+            known);
+    Grant replaced = request.client() == null ? known.awaitingReplacement(grant) : null;
+    if (replaced != null) {
+      throw new ApiException(
+          ErrorCode.MISSING_FIELD,
+          "client",
+          ("the restore revoked %s, and under a new client its requests would be booked twice if sent again."
+                  + " Issue %1$s again or name its client, %s; for a new desk, name the client %s")
+              .formatted(
+                  replaced.name().value(), replaced.client().value(), grant.client().value()));
+    }
     if (!grant.subtree().isWhole() && caller.ledger().fileClients().contains(grant.client())) {
       throw new ApiException(Refusals.of(Refusal.CLIENT_CONFLICT, Field.CLIENT));
     }
@@ -50,9 +65,9 @@ public final class CredentialEndpoints {
   }
 
   public static void revoke(Caller caller, ByteBuf body, Reply reply) {
-    CredentialName name =
-        Grants.name(Documents.read(CredentialRequest.Revocation.class, body).name());
-    change(caller, new Access.Revoke(name), name, null, reply);
+    Access.Revoke revocation =
+        Grants.revocation(Documents.read(CredentialRequest.Revocation.class, body));
+    change(caller, revocation, revocation.name(), null, reply);
   }
 
   private static void change(

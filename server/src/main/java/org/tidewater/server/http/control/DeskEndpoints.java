@@ -1,9 +1,12 @@
 package org.tidewater.server.http.control;
 
 import io.netty.buffer.ByteBuf;
+import java.util.EnumSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionPage;
 import org.tidewater.api.json.PriorityChange;
 import org.tidewater.api.text.AssetCodes;
@@ -19,6 +22,7 @@ import org.tidewater.ledger.view.Locks;
 import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.OpenInstructions.Stage;
 import org.tidewater.ledger.view.Scan;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.read.BookRead;
@@ -76,12 +80,14 @@ public final class DeskEndpoints {
             request.pageSize());
     boolean all = Whole.isAskedFor(request);
     Lister lister = new Lister(caller);
+    Consistency consistency = request.consistency();
     Reads.fresh(
         caller,
+        consistency == Consistency.FRESH ? EnumSet.allOf(Tree.class) : Set.of(),
         ledger -> {
           long nowMillis = caller.replica().agreedMillis();
           Function<OpenInstructions, InstructionPage> view =
-              found -> Listings.instructions(found, nowMillis);
+              found -> Listings.instructions(found, nowMillis, consistency);
           return lister.<Runnable>begin(() ->
               all
                   ? sendAll(request, reply, ledger.allOpenInstructions(query, nowMillis), view)

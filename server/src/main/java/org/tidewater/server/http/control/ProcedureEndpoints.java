@@ -12,6 +12,7 @@ import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Procedure;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
@@ -22,6 +23,7 @@ import org.tidewater.server.http.write.Write;
 import org.tidewater.server.translate.Conditions;
 import org.tidewater.server.translate.Documents;
 import org.tidewater.server.translate.Fields;
+import org.tidewater.server.translate.Refusals;
 
 /** An operator's procedures on a whole ledger. */
 public final class ProcedureEndpoints {
@@ -57,6 +59,23 @@ public final class ProcedureEndpoints {
           null,
           "this replica found damage on its disk, which may have held an acknowledged write; bring"
               + " the missing replica back, or replace it and accept that loss");
+    }
+    reply.ok(new Done(true));
+  }
+
+  /** An issued credential will not do: the restored books may have forgotten its revocation. */
+  public static void excuse(Caller caller, ByteBuf body, Reply reply) {
+    if (caller.issued() != null) {
+      throw new ApiException(ErrorCode.FORBIDDEN, null, "this needs a token from credentials.json");
+    }
+    LedgerName child = Fields.required("child", child(body), LedgerName::new);
+    Refusal refusal = caller.replica().inspect().recovery().whyNotExcusable(child);
+    if (refusal != null) {
+      throw new ApiException(Refusals.of(refusal, Field.CHILD));
+    }
+    if (!caller.replica().excuse(child)) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE, null, "this replica does not lead; try another");
     }
     reply.ok(new Done(true));
   }

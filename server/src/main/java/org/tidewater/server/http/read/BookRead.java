@@ -1,7 +1,5 @@
 package org.tidewater.server.http.read;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +58,7 @@ public record BookRead(
         request.caller().confine("account", request.parameter("account", AccountPath::new)),
         request.choice("tree", Tree.values()),
         request.parameter("asset", AssetCodes::parse),
-        requireNonNullElse(request.choice("consistency", Consistency.values()), Consistency.FRESH));
+        request.consistency());
   }
 
   /** The trees on whose settlements a fresh answer depends. */

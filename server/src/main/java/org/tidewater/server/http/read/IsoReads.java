@@ -37,10 +37,8 @@ public final class IsoReads {
   private IsoReads() {}
 
   public static void advice(Request request, Reply reply) {
-    Reads.readInstruction(
-        request,
-        reply,
-        state -> {
+    new LookUps(request, reply)
+        .run(state -> {
           if (state.instruction() == null) {
             throw noMessage("only a trade or a transfer has a status advice");
           }
@@ -49,10 +47,8 @@ public final class IsoReads {
   }
 
   public static void confirmation(Request request, Reply reply) {
-    Reads.readInstruction(
-        request,
-        reply,
-        state -> {
+    new LookUps(request, reply)
+        .run(state -> {
           if (!Sese025.confirms(state)) {
             throw noMessage("only securities that have settled have a confirmation");
           }

@@ -7,15 +7,11 @@ import java.util.function.Function;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.ErrorCode;
-import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
-import org.tidewater.ledger.command.Field;
-import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Events;
 import org.tidewater.protocol.value.Tree;
@@ -28,50 +24,27 @@ import org.tidewater.server.http.route.Request;
 import org.tidewater.server.translate.Fields;
 import org.tidewater.server.translate.InstructionViews;
 import org.tidewater.server.translate.LedgerViews;
-import org.tidewater.server.translate.Refusals;
 
 /** The endpoints that change nothing. */
 public final class Reads {
-
-  /** Instructions and events are this ledger's alone, so a fresh read of them asks no other. */
-  private static final Set<Tree> NO_TREES = Set.of();
 
   private Reads() {}
 
   /** Runs a query on fresh books of this ledger alone, against the caller's quota. */
   public static <T> void fresh(
       Caller caller, Function<Ledger, T> query, Reply reply, Consumer<T> next) {
+    fresh(caller, Set.of(), query, reply, next);
+  }
+
+  /** The same, once all that these trees have settled is booked here. */
+  public static <T> void fresh(
+      Caller caller, Set<Tree> trees, Function<Ledger, T> query, Reply reply, Consumer<T> next) {
     caller
         .replica()
         .readFresh(
-            NO_TREES,
+            trees,
             caller.metered(query),
             reply.onAnswer(read -> next.accept(read.orElseThrow(Quota::exceeded))));
-  }
-
-  public static void lookUp(Request request, Reply reply) {
-    readInstruction(request, reply, reply::ok);
-  }
-
-  /** An instruction that the caller may not see is refused just as one that is not there. */
-  static void readInstruction(Request request, Reply reply, Consumer<InstructionState> next) {
-    Caller caller = request.caller();
-    ClientId client = request.client();
-    Reference reference = request.reference();
-    fresh(
-        caller,
-        ledger ->
-            Optional.ofNullable(ledger.lookUp(client, reference))
-                .filter(found -> caller.subtree().covers(found.order())),
-        reply,
-        found -> {
-          if (found.isPresent()) {
-            next.accept(
-                InstructionViews.state(client, found.get(), caller.replica().agreedMillis()));
-          } else {
-            reply.fail(Refusals.of(Refusal.UNKNOWN_REFERENCE, Field.REFERENCE));
-          }
-        });
   }
 
   public static void events(Request request, Reply reply) {

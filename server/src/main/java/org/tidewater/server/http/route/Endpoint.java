@@ -56,6 +56,7 @@ public enum Endpoint {
   PUBLISH_CARD("POST", "card"),
   PEERS("GET", "peers"),
   CLEAR_ALARMS("POST", "alarms/clear"),
+  EXCUSE("POST", "excuse"),
   VOUCH("POST", "vouch");
 
   private static final Endpoint[] ALL = values();
@@ -122,7 +123,7 @@ public enum Endpoint {
       case INTRODUCTION, ADMIT, PUBLISH_CARD, PEERS -> true;
       case AUDIT -> true;
       case CREDENTIALS, ISSUE_CREDENTIAL, REVOKE_CREDENTIAL -> true;
-      case CONDITION, BACKUP, HAND_OVER, SUSPEND, DRAIN, RESUME -> true;
+      case CONDITION, BACKUP, HAND_OVER, SUSPEND, DRAIN, RESUME, EXCUSE -> true;
       case ISSUE, ISSUE_BATCH, REDEEM, REDEEM_BATCH, METRICS, CLEAR_ALARMS, VOUCH -> true;
       default -> false;
     };
@@ -131,7 +132,7 @@ public enum Endpoint {
   /** A file takes many entries of the log, and the procedures named here take none. */
   public RequestOrder.Kind kind() {
     return switch (this) {
-      case UPLOAD, HAND_OVER, VOUCH, PUBLISH_CARD -> RequestOrder.Kind.ALONE;
+      case UPLOAD, HAND_OVER, VOUCH, EXCUSE, PUBLISH_CARD -> RequestOrder.Kind.ALONE;
       default -> method.equals("GET") ? RequestOrder.Kind.READ : RequestOrder.Kind.WRITE;
     };
   }
@@ -162,7 +163,8 @@ public enum Endpoint {
 
   public List<String> parameters() {
     return switch (this) {
-      case LOOK_UP, CANCEL -> List.of("client");
+      case LOOK_UP, ADVICE -> List.of("client", "consistency");
+      case CANCEL, CONFIRMATION -> List.of("client");
       case PRIORITISE -> List.of("client", "priority_revision");
       case SUSPEND -> List.of("suspension_revision");
       case DRAIN -> List.of("drain_revision");
@@ -170,7 +172,16 @@ public enum Endpoint {
       case CLEAR_ALARMS -> List.of("alarm_revision");
       case HOLD, RELEASE -> List.of("client", "hold_revision");
       case OPEN_INSTRUCTIONS ->
-          List.of("status", "account", "asset", "side", "client", "cursor", "limit", "all");
+          List.of(
+              "status",
+              "account",
+              "asset",
+              "side",
+              "client",
+              "cursor",
+              "limit",
+              "all",
+              "consistency");
       case LOCKS -> List.of("account", "asset", "tree", "cursor", "limit", "all", "consistency");
       case EVENTS -> List.of("after", "limit", "client");
       case EVENT_STREAM -> List.of("after", "client");
@@ -178,7 +189,7 @@ public enum Endpoint {
       case BALANCES ->
           List.of("account", "asset", "tree", "levels", "cursor", "limit", "all", "consistency");
       case UPLOAD -> List.of("dry_run", "format", "decimal_mark", "date_order", "zone");
-      case ADVICE, CONFIRMATION -> List.of("client");
+
       case ADVICES -> List.of("after", "limit", "client");
       case HOLDINGS -> List.of("account", "limit");
       case ALIAS -> List.of("account");

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Wire;
@@ -118,6 +119,11 @@ public record Request(
         .filter(constant -> Json.name(constant).equals(text))
         .findAny()
         .orElseThrow(() -> new IllegalArgumentException("must be " + Fields.choices(constants)));
+  }
+
+  public Consistency consistency() {
+    return Objects.requireNonNullElse(
+        choice("consistency", Consistency.values()), Consistency.FRESH);
   }
 
   public boolean flag(String name) {

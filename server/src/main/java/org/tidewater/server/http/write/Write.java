@@ -14,6 +14,7 @@ import java.util.function.Function;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Batch;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.Done;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.ItemResult;
@@ -157,7 +158,8 @@ public final class Write<T> {
       case Result.Accepted accepted ->
           ItemResult.of(
               command instanceof Control control
-                  ? InstructionViews.state(control.client(), accepted.instruction(), nowMillis)
+                  ? InstructionViews.state(
+                      control.client(), accepted.instruction(), nowMillis, Consistency.AS_IT_STANDS)
                   : InstructionViews.receipt(accepted, nowMillis));
       case Result.Done _ ->
           ItemResult.of(

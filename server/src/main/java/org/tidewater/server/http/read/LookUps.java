@@ -1,0 +1,96 @@
+package org.tidewater.server.http.read;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.InstructionState;
+import org.tidewater.api.json.Waiting;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.replica.LookUp;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.caller.Quota;
+import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.http.route.Request;
+import org.tidewater.server.translate.InstructionViews;
+import org.tidewater.server.translate.Refusals;
+
+/** Looks one instruction up. One that the caller may not see is refused as if it were not there. */
+public final class LookUps {
+  private final Caller caller;
+  private final ClientId client;
+  private final Reference reference;
+  private final Consistency consistency;
+  private final Reply reply;
+
+  public LookUps(Request request, Reply reply) {
+    this.caller = request.caller();
+    this.client = request.client();
+    this.reference = request.reference();
+    this.consistency = request.consistency();
+    this.reply = reply;
+  }
+
+  public void run(Consumer<InstructionState> next) {
+    Reads.fresh(
+        caller,
+        ledger ->
+            Optional.ofNullable(ledger.lookUp(client, reference))
+                .filter(found -> caller.subtree().covers(found.order())),
+        reply,
+        found -> {
+          if (found.isEmpty()) {
+            reply.fail(Refusals.of(Refusal.UNKNOWN_REFERENCE, Field.REFERENCE));
+          } else if (consistency == Consistency.AS_IT_STANDS) {
+            next.accept(state(found.get()));
+          } else {
+            freshen(found.get(), next);
+          }
+        });
+  }
+
+  private void freshen(Instruction own, Consumer<InstructionState> next) {
+    Consumer<Answer<Instruction>> done =
+        reply.onAnswer(fresh -> {
+          // Many look-ups may have passed the first read before any of their answers was made.
+          if (!caller.quota().allow(() -> next.accept(state(fresh)))) {
+            throw Quota.exceeded();
+          }
+        });
+    LookUp.freshen(
+        caller.replica(),
+        client,
+        own,
+        answer -> {
+          if (answer instanceof Answer.Failed<Instruction>(Failure failure)
+              && failure == Failure.NOT_FRESH
+              && !caller.isRevoked()) {
+            reply.fail(unsure(own));
+          } else {
+            done.accept(answer);
+          }
+        });
+  }
+
+  private ApiError unsure(Instruction own) {
+    Waiting waiting = state(own).waiting();
+    return ApiError.of(
+        ErrorCode.NOT_FRESH,
+        null,
+        Refusals.of(Failure.NOT_FRESH).message()
+            + "; consistency=as_it_stands (--as-it-stands) shows what this ledger knows."
+            + (waiting != null && own.isDecided() ? " " + waiting.text() : ""));
+  }
+
+  private InstructionState state(Instruction instruction) {
+    return InstructionViews.state(
+        client, instruction, caller.replica().agreedMillis(), consistency);
+  }
+}
