@@ -1,5 +1,7 @@
 package org.tidewater.files.instruct;
 
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import static java.util.Map.entry;
 
 import java.math.BigDecimal;
@@ -25,6 +27,7 @@ final class Sese023 {
   private static final String ROOT = "SctiesSttlmTxInstr";
   private static final String PAYMENT = "SttlmTpAndAddtlParams/Pmt";
   private static final String DIRECTION = "SttlmAmt/CdtDbtInd";
+  private static final String VALUE_DATE = "SttlmAmt/ValDt";
   private static final String NOTES = "TradDtls/SttlmInstrPrcgAddtlDtls";
 
   /** Where each field is. The first path is the usual one, and the rest are other versions'. */
@@ -81,16 +84,21 @@ final class Sese023 {
     set(Column.ISIN, UnaryOperator.identity());
     set(Column.QUANTITY, Sese023::decimal);
     set(Column.SECURITIES_ACCOUNT, Sese023::account);
-    set(Column.SETTLEMENT_DATE, Sese023::day);
+    set(Column.SETTLEMENT_DATE, Sese023::date);
     set(Column.HOLD, Words::flag);
     set(Column.PRIORITY, Sese023::priority);
     refuseOther(Column.QUANTITY, "QtyAndAcctDtls/SttlmQty", "only a number of units can settle");
     refuseOther(Column.SETTLEMENT_DATE, "TradDtls/SttlmDt", "only a stated date can be kept to");
     refuseOther(Column.HOLD, "SttlmParams/HldInd", "say true or false");
+    if ("false".equals(draft.get(Column.HOLD)) && !message.all("SttlmParams/HldInd/Rsn").isEmpty()) {
+      draft.refuse(Column.HOLD, "is false, but Rsn gives a reason to hold it");
+    }
     draft.require(Column.ISIN, Column.QUANTITY, Column.SETTLEMENT_DATE);
     readPayment();
     readNotes();
     refuseLinks();
+    checkValueDate();
+    Sese023Elements.ALL.check(message, draft::refuse);
     if (message.all("SttlmParams").isEmpty()) {
       draft.refuse("parameters", "SttlmParams is missing, and every version requires it");
     }
@@ -104,6 +112,7 @@ final class Sese023 {
       set(Column.CURRENCY, UnaryOperator.identity());
       set(Column.CASH_ACCOUNT, Sese023::account);
       refuseOther(Column.CASH_ACCOUNT, "QtyAndAcctDtls/CshAcct", "name the account there");
+      readCashParties();
       draft.require(Column.AMOUNT, Column.CURRENCY);
       checkDirection();
     } else if (!payment.equals(List.of("FREE"))) {
@@ -113,10 +122,45 @@ final class Sese023 {
     }
   }
 
+  /** A ledger can choose this side's cash account, but the other side chooses its own. */
+  private void readCashParties() {
+    String own = delivers() ? "CshPties/Cdtr/CshAcct" : "CshPties/Dbtr/CshAcct";
+    String other = delivers() ? "CshPties/Dbtr/CshAcct" : "CshPties/Cdtr/CshAcct";
+    for (String named : texts(List.of(own + "/Prtry", own + "/IBAN"))) {
+      String known = draft.get(Column.CASH_ACCOUNT);
+      if (known == null) {
+        draft.set(Column.CASH_ACCOUNT, named, Sese023::account);
+      } else if (!known.equals(named)) {
+        draft.refuse(own, Problems.quote(named) + ": the cash account is also given as " + Problems.quote(known));
+      }
+    }
+    if (message.all(other).stream().anyMatch(Element::hasContent)) {
+      draft.refuse(other, "cannot be honoured, as the other side chooses its own cash account");
+    }
+  }
+
+  /** It may repeat the settlement date, or give the day of a settlement time. */
+  private void checkValueDate() {
+    String due = draft.get(Column.SETTLEMENT_DATE);
+    for (String value : texts(List.of(VALUE_DATE + "/Dt", VALUE_DATE + "/DtTm"))) {
+      try {
+        String stated = date(value);
+        if (due != null && !due.startsWith(stated) && !SettlementDay.parse(due).equals(SettlementDay.parse(stated))) {
+          throw new IllegalArgumentException("must be the settlement date, as both legs settle together");
+        }
+      } catch (IllegalArgumentException e) {
+        draft.refuse(VALUE_DATE, Problems.quote(value) + ": " + e.getMessage());
+      }
+    }
+  }
+
+  private boolean delivers() {
+    return Side.DELIVER.name().equals(draft.get(Column.SIDE));
+  }
+
   private void checkDirection() {
-    String side = draft.get(Column.SIDE);
-    String expected = Side.DELIVER.name().equals(side) ? "CRDT" : "DBIT";
-    if (side != null && !message.texts(DIRECTION).stream().allMatch(expected::equals)) {
+    String expected = delivers() ? "CRDT" : "DBIT";
+    if (draft.get(Column.SIDE) != null && !message.texts(DIRECTION).stream().allMatch(expected::equals)) {
       draft.refuse(
           "payment", DIRECTION + " must be " + expected + ", as cash moves against the securities");
     }
@@ -130,6 +174,9 @@ final class Sese023 {
     Matcher internal = INTERNAL.matcher(notes);
     if (internal.find()) {
       draft.set(Column.INTERNAL, internal.group(), _ -> Words.digit(internal.group(1)));
+      if (internal.find()) {
+        draft.refuse(Column.INTERNAL, "has more than one INTERNAL/");
+      }
     }
     Matcher ticket = TICKET.matcher(internal.replaceAll(" "));
     if (ticket.find()) {
@@ -153,16 +200,21 @@ final class Sese023 {
   }
 
   private void set(Column column, UnaryOperator<String> plain) {
-    for (String path : PATHS.getOrDefault(column, List.of())) {
-      List<String> texts = message.texts(path);
-      if (texts.size() > 1) {
-        draft.refuse(column, "is there more than once");
-      }
-      if (!texts.isEmpty()) {
-        draft.set(column, texts.getFirst(), plain);
-        return;
-      }
+    List<String> texts = texts(PATHS.getOrDefault(column, List.of()));
+    if (texts.size() > 1) {
+      draft.refuse(column, "is there more than once");
     }
+    if (!texts.isEmpty()) {
+      draft.set(column, texts.getFirst(), plain);
+    }
+  }
+
+  /** All but the empty ones. */
+  private List<String> texts(List<String> paths) {
+    List<String> texts = new ArrayList<>(1);
+    paths.forEach(path -> texts.addAll(message.texts(path)));
+    texts.removeIf(String::isEmpty);
+    return texts;
   }
 
   /** Refuses a choice that was made some other way than the one that is read. */
@@ -205,18 +257,18 @@ final class Sese023 {
     return new BigDecimal(text).stripTrailingZeros().toPlainString();
   }
 
-  /** The day as it is written. A time or an offset beside it does not move it. */
-  private static String day(String text) {
+  /** A date is the day as it is written. A time keeps its offset, which says whose day it is. */
+  private static String date(String text) {
     if (text.length() == PLAIN_DATE_LENGTH) {
       return SettlementDay.format(SettlementDay.parse(text)); // Far quicker than a formatter.
     }
     try {
-      return LocalDate.parse(
-              text,
-              text.contains("T") ? DateTimeFormatter.ISO_DATE_TIME : DateTimeFormatter.ISO_DATE)
-          .toString();
+      return text.contains("T")
+          ? OffsetDateTime.parse(text).format(DateTimeFormatter.ISO_OFFSET_DATE_TIME)
+          : LocalDate.parse(text, DateTimeFormatter.ISO_DATE).toString();
     } catch (DateTimeException e) {
-      throw new IllegalArgumentException("expected a date such as 2030-01-31", e);
+      throw new IllegalArgumentException(
+          "expected a date such as 2030-01-31, or a time with an offset such as 2030-01-31T09:00:00Z", e);
     }
   }
 

@@ -34,9 +34,10 @@ record Details(InstructionRequest instruction, Instant instructedAt) {
   }
 
   /** With none stated, it was due from the day on which it was instructed. */
-  LocalDate settlementDate() {
+  void writeSettlementDate(Writer out, String path) {
     String stated = instruction.settlementDate();
-    return SettlementDay.of(stated == null ? instructedAt : SettlementDay.parse(stated));
+    String date = stated == null ? SettlementDay.of(instructedAt).toString() : stated;
+    out.put(path + (date.contains(":") ? "/Dt/DtTm" : "/Dt/Dt"), date);
   }
 
   void writeCash(Writer out, String path) {

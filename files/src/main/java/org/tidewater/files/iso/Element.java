@@ -24,6 +24,11 @@ public record Element(String name, String text, List<Element> children) {
     return texts;
   }
 
+  /** Whether there is any text in it, at any depth. */
+  public boolean hasContent() {
+    return !text.isEmpty() || children.stream().anyMatch(Element::hasContent);
+  }
+
   /** How many elements and attributes it is made of, itself included. */
   public int size() {
     int size = 1;

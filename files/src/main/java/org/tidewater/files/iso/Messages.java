@@ -1,5 +1,7 @@
 package org.tidewater.files.iso;
 
+import javax.xml.XMLConstants;
+import java.util.regex.Pattern;
 import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.exc.WstxLazyException;
 import com.ctc.wstx.stax.WstxInputFactory;
@@ -25,6 +27,7 @@ public final class Messages {
   private static final int MAX_ATTRIBUTES = 32;
   private static final int MAX_TEXT_LENGTH = 16 << 10;
   private static final int MAX_REASON_LENGTH = 200;
+  private static final Pattern BUSINESS_MESSAGE = Pattern.compile(":(?!head)[a-z]{4}\\.\\d{3}\\.\\d{3}\\.\\d{2}$");
 
   private final XMLStreamReader xml;
   private final Problems problems;
@@ -54,20 +57,17 @@ public final class Messages {
 
   private void scan(String kind, String root, BiConsumer<Long, Element> action)
       throws XMLStreamException {
-    String opened = "";
     while (xml.hasNext()) {
       int event = xml.next();
       if (event == XMLStreamConstants.DTD) {
         throw problems.stop(0, "a DOCTYPE is not allowed, as no DTD or entity is ever loaded");
-      } else if (event == XMLStreamConstants.END_ELEMENT) {
-        if (opened.equals("Document")) {
-          problems.add(new Problem(++number, "", "this Document is empty"));
-        }
-        opened = "";
       } else if (event == XMLStreamConstants.START_ELEMENT) {
-        boolean isMessage = opened.equals("Document") || xml.getLocalName().equals(root);
-        opened = isMessage ? "" : xml.getLocalName();
-        if (isMessage) {
+        String name = xml.getLocalName();
+        if (name.equals("Document")) {
+          document(kind, root, action);
+        } else if (Header.NAMES.contains(name) || name.equals(Header.COPY)) {
+          header(kind);
+        } else if (name.equals(root) || isOtherMessage(kind)) {
           offer(kind, root, action);
         }
       }
@@ -75,6 +75,39 @@ public final class Messages {
     if (number == 0) {
       throw problems.stop(0, "there is no " + kind + " message (" + root + ") in this XML");
     }
+  }
+
+  /** All that a Document holds is taken for a message, so none of it is passed over. */
+  private void document(String kind, String root, BiConsumer<Long, Element> action)
+      throws XMLStreamException {
+    long before = number;
+    for (int event = xml.next(); event != XMLStreamConstants.END_ELEMENT; event = xml.next()) {
+      if (event == XMLStreamConstants.START_ELEMENT) {
+        offer(kind, root, action);
+      }
+    }
+    if (number == before) {
+      problems.add(new Problem(++number, "", "this Document is empty"));
+    }
+  }
+
+  /** Its faults go under the next message's number. Any one of them stops the whole file. */
+  private void header(String kind) throws XMLStreamException {
+    elements = 0;
+    Element found = element();
+    // A wrapper may keep the mark of a copy in a header of its own design.
+    boolean bare = found.name().equals(Header.COPY);
+    String above = bare ? "" : found.name() + "/";
+    Header.check(
+        bare ? new Element("", "", List.of(found)) : found,
+        kind,
+        (path, why) -> problems.add(new Problem(number + 1, above + path, why)));
+  }
+
+  /** Such as a request to cancel, standing in a wrapper with no Document around it. */
+  private boolean isOtherMessage(String kind) {
+    String namespace = Objects.requireNonNullElse(xml.getNamespaceURI(), "");
+    return !namespace.contains(kind) && BUSINESS_MESSAGE.matcher(namespace).find();
   }
 
   private void offer(String kind, String root, BiConsumer<Long, Element> action)
@@ -101,6 +134,9 @@ public final class Messages {
     String name = xml.getLocalName();
     List<Element> children = new ArrayList<>();
     for (int i = 0; i < xml.getAttributeCount(); i++) {
+      if (XMLConstants.W3C_XML_SCHEMA_INSTANCE_NS_URI.equals(xml.getAttributeNamespace(i))) {
+        continue;
+      }
       children.add(
           new Element(
               "@" + xml.getAttributeLocalName(i), xml.getAttributeValue(i).strip(), List.of()));

@@ -122,7 +122,7 @@ public final class Sese024 {
     out.put("FinInstrmId/ISIN", instruction.isin());
     out.put("SttlmQty/Qty/Unit", instruction.quantity());
     details.writeCash(out, "SttlmAmt");
-    out.put("SttlmDt/Dt/Dt", details.settlementDate());
+    details.writeSettlementDate(out, "SttlmDt");
     out.put("SctiesMvmntTp", details.movement());
     out.put("Pmt", details.payment());
     Details.writeTransactionType(out);

@@ -30,7 +30,7 @@ public final class Sese025 {
           out.put("TxIdDtls/AcctOwnrTxId", details.reference());
           out.put("TxIdDtls/SctiesMvmntTp", details.movement());
           out.put("TxIdDtls/Pmt", details.payment());
-          out.put("TradDtls/SttlmDt/Dt/Dt", details.settlementDate());
+          details.writeSettlementDate(out, "TradDtls/SttlmDt");
           out.put("TradDtls/FctvSttlmDt/Dt/DtTm", state.finishedAt());
           out.put("FinInstrmId/ISIN", instruction.isin());
           out.put("QtyAndAcctDtls/SttldQty/Qty/Unit", instruction.quantity());
