@@ -1,13 +1,13 @@
 package org.tidewater.files.instruct;
 
-import java.time.OffsetDateTime;
-import java.util.ArrayList;
 import static java.util.Map.entry;
 
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -90,7 +90,8 @@ final class Sese023 {
     refuseOther(Column.QUANTITY, "QtyAndAcctDtls/SttlmQty", "only a number of units can settle");
     refuseOther(Column.SETTLEMENT_DATE, "TradDtls/SttlmDt", "only a stated date can be kept to");
     refuseOther(Column.HOLD, "SttlmParams/HldInd", "say true or false");
-    if ("false".equals(draft.get(Column.HOLD)) && !message.all("SttlmParams/HldInd/Rsn").isEmpty()) {
+    if ("false".equals(draft.get(Column.HOLD))
+        && !message.all("SttlmParams/HldInd/Rsn").isEmpty()) {
       draft.refuse(Column.HOLD, "is false, but Rsn gives a reason to hold it");
     }
     draft.require(Column.ISIN, Column.QUANTITY, Column.SETTLEMENT_DATE);
@@ -131,7 +132,9 @@ final class Sese023 {
       if (known == null) {
         draft.set(Column.CASH_ACCOUNT, named, Sese023::account);
       } else if (!known.equals(named)) {
-        draft.refuse(own, Problems.quote(named) + ": the cash account is also given as " + Problems.quote(known));
+        draft.refuse(
+            own,
+            Problems.quote(named) + ": the cash account is also given as " + Problems.quote(known));
       }
     }
     if (message.all(other).stream().anyMatch(Element::hasContent)) {
@@ -145,8 +148,11 @@ final class Sese023 {
     for (String value : texts(List.of(VALUE_DATE + "/Dt", VALUE_DATE + "/DtTm"))) {
       try {
         String stated = date(value);
-        if (due != null && !due.startsWith(stated) && !SettlementDay.parse(due).equals(SettlementDay.parse(stated))) {
-          throw new IllegalArgumentException("must be the settlement date, as both legs settle together");
+        if (due != null
+            && !due.startsWith(stated)
+            && !SettlementDay.parse(due).equals(SettlementDay.parse(stated))) {
+          throw new IllegalArgumentException(
+              "must be the settlement date, as both legs settle together");
         }
       } catch (IllegalArgumentException e) {
         draft.refuse(VALUE_DATE, Problems.quote(value) + ": " + e.getMessage());
@@ -160,7 +166,8 @@ final class Sese023 {
 
   private void checkDirection() {
     String expected = delivers() ? "CRDT" : "DBIT";
-    if (draft.get(Column.SIDE) != null && !message.texts(DIRECTION).stream().allMatch(expected::equals)) {
+    if (draft.get(Column.SIDE) != null
+        && !message.texts(DIRECTION).stream().allMatch(expected::equals)) {
       draft.refuse(
           "payment", DIRECTION + " must be " + expected + ", as cash moves against the securities");
     }
@@ -268,7 +275,8 @@ final class Sese023 {
           : LocalDate.parse(text, DateTimeFormatter.ISO_DATE).toString();
     } catch (DateTimeException e) {
       throw new IllegalArgumentException(
-          "expected a date such as 2030-01-31, or a time with an offset such as 2030-01-31T09:00:00Z", e);
+          "expected a date such as 2030-01-31, or a time with an offset such as 2030-01-31T09:00:00Z",
+          e);
     }
   }
 

@@ -3,7 +3,6 @@ package org.tidewater.files.iso;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
-import java.time.LocalDate;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Side;
 import org.tidewater.api.json.InstructionState;

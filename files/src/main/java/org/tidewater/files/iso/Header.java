@@ -28,7 +28,8 @@ final class Header {
     for (Element child : header.children()) {
       boolean namesKind = child.name().equals("MsgDefIdr") || child.name().equals("MsgName");
       if (child.name().equals(COPY) && child.hasContent()) {
-        faults.accept(COPY, Problems.quote(child.text()) + " marks the message as sent for information only");
+        faults.accept(
+            COPY, Problems.quote(child.text()) + " marks the message as sent for information only");
       } else if (namesKind && child.hasContent() && !child.text().contains(kind)) {
         faults.accept(child.name(), Problems.quote(child.text()) + ": expected a " + kind);
       }

@@ -1,7 +1,5 @@
 package org.tidewater.files.iso;
 
-import javax.xml.XMLConstants;
-import java.util.regex.Pattern;
 import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.exc.WstxLazyException;
 import com.ctc.wstx.stax.WstxInputFactory;
@@ -10,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
+import javax.xml.XMLConstants;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
@@ -27,7 +27,8 @@ public final class Messages {
   private static final int MAX_ATTRIBUTES = 32;
   private static final int MAX_TEXT_LENGTH = 16 << 10;
   private static final int MAX_REASON_LENGTH = 200;
-  private static final Pattern BUSINESS_MESSAGE = Pattern.compile(":(?!head)[a-z]{4}\\.\\d{3}\\.\\d{3}\\.\\d{2}$");
+  private static final Pattern BUSINESS_MESSAGE =
+      Pattern.compile(":(?!head)[a-z]{4}\\.\\d{3}\\.\\d{3}\\.\\d{2}$");
 
   private final XMLStreamReader xml;
   private final Problems problems;

@@ -1,7 +1,5 @@
 package org.tidewater.server.translate;
 
-import org.tidewater.api.json.InstructionRequest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -19,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.files.FileException;
 import org.tidewater.files.Problem;
 import org.tidewater.files.instruct.Conventions;
@@ -75,7 +75,9 @@ class Sese023Test {
                 "\uFEFF<?xml version='1.0'?>\n" + prefixed,
                 SALE.replace("R&amp;D-1", "<![CDATA[R&D]]><!-- note -->-1"),
                 SALE.replace("<Dt>2030-01-31</Dt>", "<Dt>2030-01-31+13:00</Dt>"),
-                SALE.replace("<TxId>", "<TxId xmlns:i='http://www.w3.org/2001/XMLSchema-instance' i:type='Max35Text'>"),
+                SALE.replace(
+                    "<TxId>",
+                    "<TxId xmlns:i='http://www.w3.org/2001/XMLSchema-instance' i:type='Max35Text'>"),
                 early))
         .allSatisfy(text -> assertThat(read(text)).isEqualTo(read(SALE)));
     assertThat(rows(SALE.getBytes(UTF_16))).isEqualTo(rows(SALE.getBytes(UTF_8)));
@@ -163,119 +165,137 @@ class Sese023Test {
     String sale = with(SALE, "CshPties/Cdtr/CshAcct/Prtry=f/cash");
 
     assertThat(instruction(sale).cashAccount()).isEqualTo("f/cash");
-    assertThat(instruction(with(purchase, "CshPties/Dbtr/CshAcct/IBAN=DE02")).cashAccount()).isEqualTo("DE02");
+    assertThat(instruction(with(purchase, "CshPties/Dbtr/CshAcct/IBAN=DE02")).cashAccount())
+        .isEqualTo("DE02");
     assertThat(read(with(sale, "QtyAndAcctDtls/CshAcct/Prtry=f/cash"))).isEqualTo(read(sale));
     assertThatThrownBy(() -> read(with(sale, "QtyAndAcctDtls/CshAcct/Prtry=f/other")))
         .hasMessageContainingAll("CshPties/Cdtr/CshAcct", "f/cash", "f/other");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-"SttlmTpAndAddtlParams/CmonId=C-1",
-"SttlmTpAndAddtlParams/RcncltnInd=false",
-"Lnkgs/PrcgPos/Cd=INFO",
-"Lnkgs/Ref/PoolId=P",
-"NbCounts/CurInstrNb=001",
-"TradDtls/TradId=T-1",
-"TradDtls/DealPric/Val/Amt=187.5",
-"TradDtls/PlcOfTrad/MktTpAndId/Tp/Cd=EXCH",
-"TradDtls/TradTxCond/Cd=XDIV",
-"TradDtls/MtchgSts/Cd=MACH",
-"FinInstrmId/Desc=Shares",
-"FinInstrmAttrbts/DnmtnCcy=USD",
-"QtyAndAcctDtls/AcctOwnr/Id/AnyBIC=ALDRGB2L",
-"SttlmParams/PrtlSttlmInd=NPAR",
-"SttlmParams/PrtlSttlmInd=PART",
-"SttlmParams/SttlmTxCond/Cd=NOMC",
-"SttlmParams/BnfclOwnrsh/Ind=true",
-"SttlmParams/SctiesRTGS/Ind=true",
-"DlvrgSttlmPties/Pty1/SfkpgAcct/Id=omnibus",
-"DlvrgSttlmPties/Dpstry/Id/AnyBIC=MERIGB2L",
-"CshPties/Dbtr/Id/AnyBIC=BIRCGB2L",
-"SttlmAmt/ValDt/Dt=2030-01-31",
-"SttlmAmt/ValDt/DtTm=2030-01-31T00:00:00Z",
-"OthrAmts/ChrgsFees/Amt=2",
-"OthrBizPties/Brkr/LEI=L",
-"SplmtryData/Envlp=",
-})
+  @ValueSource(
+      strings = {
+        "SttlmTpAndAddtlParams/CmonId=C-1",
+        "SttlmTpAndAddtlParams/RcncltnInd=false",
+        "Lnkgs/PrcgPos/Cd=INFO",
+        "Lnkgs/Ref/PoolId=P",
+        "NbCounts/CurInstrNb=001",
+        "TradDtls/TradId=T-1",
+        "TradDtls/DealPric/Val/Amt=187.5",
+        "TradDtls/PlcOfTrad/MktTpAndId/Tp/Cd=EXCH",
+        "TradDtls/TradTxCond/Cd=XDIV",
+        "TradDtls/MtchgSts/Cd=MACH",
+        "FinInstrmId/Desc=Shares",
+        "FinInstrmAttrbts/DnmtnCcy=USD",
+        "QtyAndAcctDtls/AcctOwnr/Id/AnyBIC=ALDRGB2L",
+        "SttlmParams/PrtlSttlmInd=NPAR",
+        "SttlmParams/PrtlSttlmInd=PART",
+        "SttlmParams/SttlmTxCond/Cd=NOMC",
+        "SttlmParams/BnfclOwnrsh/Ind=true",
+        "SttlmParams/SctiesRTGS/Ind=true",
+        "DlvrgSttlmPties/Pty1/SfkpgAcct/Id=omnibus",
+        "DlvrgSttlmPties/Dpstry/Id/AnyBIC=MERIGB2L",
+        "CshPties/Dbtr/Id/AnyBIC=BIRCGB2L",
+        "SttlmAmt/ValDt/Dt=2030-01-31",
+        "SttlmAmt/ValDt/DtTm=2030-01-31T00:00:00Z",
+        "OthrAmts/ChrgsFees/Amt=2",
+        "OthrBizPties/Brkr/LEI=L",
+        "SplmtryData/Envlp=",
+      })
   void passesOverWhatOnlyDescribes(String element) {
     assertThat(instruction(with(SALE, element))).isEqualTo(instruction(SALE));
   }
 
   /** What follows a colon is the part of the path that the refusal need not name. */
   @ParameterizedTest
-  @ValueSource(strings = {
-"SttlmTpAndAddtlParams/RcncltnInd=true",
-"SttlmTpAndAddtlParams/RcncltnInd=1",
-"Lnkgs/LkdQty:/PairdOffQty/Unit=5",
-"TradDtls/LateDlvryDt:/Dt=2030-02-05",
-"TradDtls/CcyToBuyOrSell:/CcyToBuy=EUR",
-"TradDtls/FxAddtlDtls=Sell",
-"TradDtls/Rptg:/Cd=REGU",
-"TradDtls/TradTxCond/Cd=GTDL",
-"QtyAndAcctDtls/QtyBrkdwn:/LotNb/Id=7",
-"QtyAndAcctDtls/BlckChainAdrOrWllt:/Id=W",
-"QtyAndAcctDtls/SttlmQty/Qty/FaceAmt=5",
-"SttlmParams/Prty/Prtry:/Id=HIGH",
-"SttlmParams/Prty=0001",
-"SttlmParams/SctiesTxTp/Cd=PAIR",
-"SttlmParams/SctiesTxTp/Prtry:/Id=TEST",
-"SttlmParams/SttlmTxCond/Cd=PHYS",
-"SttlmParams/SttlmTxCond/Cd=SPST",
-"SttlmParams/SttlmTxCond/Prtry:/Id=COND",
-"SttlmParams/BlckTrad:/Cd=BLPA",
-"SttlmParams/CshClrSys/Cd=NETS",
-"SttlmParams/FxStgInstr/Ind=true",
-"SttlmParams/Regn/Cd=YREG",
-"SttlmParams/RpTp:/Cd=RATE",
-"SttlmParams/LglRstrctns/Cd=RSTR",
-"SttlmParams/SctiesRTGS/Ind=false",
-"SttlmParams/SttlmSysMtd/Cd=YSET",
-"SttlmParams/AutomtcBrrwg/Cd=YBOR",
-"SttlmParams/RtrLeg=true",
-"SttlmParams/ModCxlAllwd/Ind=false",
-"SttlmParams/DlvrgSctiesSubBalTp:/Id=BLOK",
-"SttlmParams/CshSubBalTp:/Id=RSVD",
-"StgSttlmInstrDtls:/SttlmStgInstrDB/Cd=INTE",
-"CshPties/Dbtr/CshAcct:/Prtry=theirs",
-"CshPties/CdtrAgt/CshAcct:/Prtry=agent",
-"CshPties/Cdtr/ChrgsAcct:/Prtry=f/fees",
-"SttlmAmt/ValDt:/Dt=2030-02-05",
-"SttlmAmt/ValDt:/Dt=2030-01-30",
-"SttlmAmt/ValDt:/DtTm=2030-01-31T20:00:00Z",
-"SttlmAmt/FXDtls:/QtdCcy=EUR",
-"DgtlNtwkFee:/NtwkFeeQty=1",
-"AddtlPhysOrRegnDtls:/CertfctnId=C",
-"SplmtryData:/Envlp/Hold=Y",
-"HldInd=true",
-})
+  @ValueSource(
+      strings = {
+        "SttlmTpAndAddtlParams/RcncltnInd=true",
+        "SttlmTpAndAddtlParams/RcncltnInd=1",
+        "Lnkgs/LkdQty:/PairdOffQty/Unit=5",
+        "TradDtls/LateDlvryDt:/Dt=2030-02-05",
+        "TradDtls/CcyToBuyOrSell:/CcyToBuy=EUR",
+        "TradDtls/FxAddtlDtls=Sell",
+        "TradDtls/Rptg:/Cd=REGU",
+        "TradDtls/TradTxCond/Cd=GTDL",
+        "QtyAndAcctDtls/QtyBrkdwn:/LotNb/Id=7",
+        "QtyAndAcctDtls/BlckChainAdrOrWllt:/Id=W",
+        "QtyAndAcctDtls/SttlmQty/Qty/FaceAmt=5",
+        "SttlmParams/Prty/Prtry:/Id=HIGH",
+        "SttlmParams/Prty=0001",
+        "SttlmParams/SctiesTxTp/Cd=PAIR",
+        "SttlmParams/SctiesTxTp/Prtry:/Id=TEST",
+        "SttlmParams/SttlmTxCond/Cd=PHYS",
+        "SttlmParams/SttlmTxCond/Cd=SPST",
+        "SttlmParams/SttlmTxCond/Prtry:/Id=COND",
+        "SttlmParams/BlckTrad:/Cd=BLPA",
+        "SttlmParams/CshClrSys/Cd=NETS",
+        "SttlmParams/FxStgInstr/Ind=true",
+        "SttlmParams/Regn/Cd=YREG",
+        "SttlmParams/RpTp:/Cd=RATE",
+        "SttlmParams/LglRstrctns/Cd=RSTR",
+        "SttlmParams/SctiesRTGS/Ind=false",
+        "SttlmParams/SttlmSysMtd/Cd=YSET",
+        "SttlmParams/AutomtcBrrwg/Cd=YBOR",
+        "SttlmParams/RtrLeg=true",
+        "SttlmParams/ModCxlAllwd/Ind=false",
+        "SttlmParams/DlvrgSctiesSubBalTp:/Id=BLOK",
+        "SttlmParams/CshSubBalTp:/Id=RSVD",
+        "StgSttlmInstrDtls:/SttlmStgInstrDB/Cd=INTE",
+        "CshPties/Dbtr/CshAcct:/Prtry=theirs",
+        "CshPties/CdtrAgt/CshAcct:/Prtry=agent",
+        "CshPties/Cdtr/ChrgsAcct:/Prtry=f/fees",
+        "SttlmAmt/ValDt:/Dt=2030-02-05",
+        "SttlmAmt/ValDt:/Dt=2030-01-30",
+        "SttlmAmt/ValDt:/DtTm=2030-01-31T20:00:00Z",
+        "SttlmAmt/FXDtls:/QtdCcy=EUR",
+        "DgtlNtwkFee:/NtwkFeeQty=1",
+        "AddtlPhysOrRegnDtls:/CertfctnId=C",
+        "SplmtryData:/Envlp/Hold=Y",
+        "HldInd=true",
+      })
   void refusesAllElseByName(String element) {
     assertThatExceptionOfType(FileException.class)
         .isThrownBy(() -> read(with(SALE, element.replace(":/", "/"))))
-        .satisfies(e -> assertThat(e.problems()).map(Problem::field).contains(element.split("[:=]", -1)[0]));
+        .satisfies(e ->
+            assertThat(e.problems()).map(Problem::field).contains(element.split("[:=]", -1)[0]));
   }
 
   @ParameterizedTest
   @CsvSource({
-    "CpyDplct, COPY", "CpyDplct, CODU", "CpyDplct, DUPL", "BizPrcgDt, 2030-02-05T00:00:00Z", "MsgDefIdr, sese.020.001.07", "Test, true"
+    "CpyDplct, COPY",
+    "CpyDplct, CODU",
+    "CpyDplct, DUPL",
+    "BizPrcgDt, 2030-02-05T00:00:00Z",
+    "MsgDefIdr, sese.020.001.07",
+    "Test, true"
   })
   void aHeaderThatChangesTheMessageIsRefusedWhereverItStands(String name, String value) {
     String header = HEADER.replace("</AppHdr>", element(name + "=" + value) + "</AppHdr>");
     String second = SALE.replace("D-1", "D-2");
 
-    assertThatThrownBy(() -> read(HEADER + SALE + header + second)).hasMessageContaining("row 2, AppHdr/" + name);
-    assertThatThrownBy(() -> read("<Msg>" + SALE + header + "</Msg>")).hasMessageContaining("AppHdr/" + name);
+    assertThatThrownBy(() -> read(HEADER + SALE + header + second))
+        .hasMessageContaining("row 2, AppHdr/" + name);
+    assertThatThrownBy(() -> read("<Msg>" + SALE + header + "</Msg>"))
+        .hasMessageContaining("AppHdr/" + name);
   }
 
   @Test
   void aHeaderMayDescribeItsMessageAndAWrapperHidesNothing() {
-    String described = element("MsgDefIdr=sese.023.001.11") + element("PssblDplct=true") + element("Rltd/CpyDplct=COPY");
+    String described =
+        element("MsgDefIdr=sese.023.001.11")
+            + element("PssblDplct=true")
+            + element("Rltd/CpyDplct=COPY");
     String cancel = "<SctiesTxCxlReq xmlns='urn:iso:std:iso:20022:tech:xsd:sese.020.001.07'/>";
 
-    assertThat(read(HEADER.replace("</AppHdr>", described + "</AppHdr>") + SALE)).isEqualTo(read(SALE));
-    assertThatThrownBy(() -> read(element("Hdr/CpyDplct=COPY") + SALE)).hasMessageContaining("CpyDplct");
-    assertThatThrownBy(() -> read("<All>" + SALE + cancel + "</All>")).hasMessageContaining("SctiesTxCxlReq");
-    assertThatThrownBy(() -> read(SALE.replace("</Document>", element("Hold=Y") + "</Document>"))).hasMessageContaining("Hold");
+    assertThat(read(HEADER.replace("</AppHdr>", described + "</AppHdr>") + SALE))
+        .isEqualTo(read(SALE));
+    assertThatThrownBy(() -> read(element("Hdr/CpyDplct=COPY") + SALE))
+        .hasMessageContaining("CpyDplct");
+    assertThatThrownBy(() -> read("<All>" + SALE + cancel + "</All>"))
+        .hasMessageContaining("SctiesTxCxlReq");
+    assertThatThrownBy(() -> read(SALE.replace("</Document>", element("Hold=Y") + "</Document>")))
+        .hasMessageContaining("Hold");
   }
 
   /** The message with one more element, given as {@code A/B=text}. */
