@@ -126,6 +126,15 @@ class ArchitectureTest {
   }
 
   @Test
+  void noScaleComesFromTheJvm() {
+    noClasses()
+        .should()
+        .dependOnClassesThat()
+        .haveFullyQualifiedName("java.util.Currency")
+        .check(PRODUCT);
+  }
+
+  @Test
   void packagesHaveNoCycles() {
     slices().matching("org.tidewater.(**)").should().beFreeOfCycles().check(PRODUCT);
   }

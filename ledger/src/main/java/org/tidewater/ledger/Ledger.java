@@ -29,6 +29,7 @@ import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.digest.RunningDigest;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.operate.Recovery;
@@ -69,6 +70,7 @@ import org.tidewater.protocol.wire.ByteWriter;
 public final class Ledger {
   private static final int CHUNK_BYTES = 1 << 20;
 
+  private final RunningDigest digest = new RunningDigest();
   private final Context context;
   private final Links links;
   private final Book book;
@@ -89,7 +91,7 @@ public final class Ledger {
   public Ledger(LedgerConfig config, Shelf shelf) {
     this.shelf = shelf;
     context = new Context(config);
-    links = new Links(config.neighbours());
+    links = new Links(config.neighbours(), digest);
     book = new Book(this::freed, this::posted);
     journal = new Journal(context, book, shelf);
     trees = new Trees(context, links, book);
@@ -112,6 +114,7 @@ public final class Ledger {
 
   private void posted(Account account, Asset asset, long amount, Cause cause) {
     journal.post(account, asset, amount, cause);
+    digest.posted(account.path().value().hashCode(), asset, amount);
   }
 
   /** Runs the timers that are due, then the command. An exception means a broken invariant. */
@@ -136,6 +139,7 @@ public final class Ledger {
     }
     context.runErrands();
     journal.upkeep();
+    digest.answered(result, archive.added());
     return result;
   }
 
@@ -174,6 +178,11 @@ public final class Ledger {
 
   public LedgerConfig config() {
     return context.config();
+  }
+
+  /** Of all that it has given out. Replicas that have applied the same entries have the same. */
+  public long digest() {
+    return digest.value();
   }
 
   /** The log's clock, which never goes back. */
@@ -375,7 +384,7 @@ public final class Ledger {
     journal.write(live);
 
     List<byte[]> chunks = new ArrayList<>();
-    chunks.add(new SnapshotHeader(live.size(), extents()).toBytes());
+    chunks.add(new SnapshotHeader(live.size(), extents(), digest()).toBytes());
     for (ByteBuffer rest = live.view(); rest.hasRemaining(); ) {
       chunks.add(new byte[Math.min(CHUNK_BYTES, rest.remaining())]);
       rest.get(chunks.getLast());
@@ -400,6 +409,7 @@ public final class Ledger {
     ledger.trees.restore(in, ledger.parties::get);
     ledger.archive.restore(in);
     ledger.journal.restore(in);
+    ledger.digest.resumeAt(header.digest());
     in.expectEnd();
     return ledger;
   }

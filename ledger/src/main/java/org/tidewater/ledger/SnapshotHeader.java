@@ -10,12 +10,13 @@ import org.tidewater.protocol.wire.ByteWriter;
  *
  * @param version the layout of the rest, which each part learns from {@link
  *     ByteReader#isVersionOne}
+ * @param digest the running digest, which even a refusal moves, and so is no part of the books
  */
-record SnapshotHeader(int version, int liveBytes, List<Extent> extents) {
+record SnapshotHeader(int version, int liveBytes, List<Extent> extents, long digest) {
   private static final int VERSION = 2;
 
-  SnapshotHeader(int liveBytes, List<Extent> extents) {
-    this(VERSION, liveBytes, extents);
+  SnapshotHeader(int liveBytes, List<Extent> extents, long digest) {
+    this(VERSION, liveBytes, extents, digest);
   }
 
   byte[] toBytes() {
@@ -23,12 +24,14 @@ record SnapshotHeader(int version, int liveBytes, List<Extent> extents) {
         .writeByte(version)
         .writeInt(liveBytes)
         .writeList(extents, Extent::write)
+        .writeLong(digest)
         .toArray();
   }
 
   static SnapshotHeader read(byte[] chunk) {
     ByteReader in = new ByteReader(chunk);
     int version = in.readVersion(VERSION, "the ledger's snapshot");
-    return new SnapshotHeader(version, in.readInt(), in.readList(Extent::read));
+    return new SnapshotHeader(
+        version, in.readInt(), in.readList(Extent::read), version == 1 ? 0 : in.readLong());
   }
 }

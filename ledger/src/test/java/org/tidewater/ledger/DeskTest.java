@@ -44,11 +44,16 @@ class DeskTest {
 
   private void assertRefused(String ledger, Order order, Refusal reason, Field field) {
     net.apply(ledger, new Command.Tick());
-    Object[] before = net.ledgers.get(ledger).snapshot().toArray();
+    Object[] before = books(net.ledgers.get(ledger)).toArray();
     assertThat(net.submit(ledger, order)).isEqualTo(new Result.Refused(reason, field));
-    assertThat(Arrays.deepEquals(net.ledgers.get(ledger).snapshot().toArray(), before))
+    assertThat(Arrays.deepEquals(books(net.ledgers.get(ledger)).toArray(), before))
         .as("nothing changed")
         .isTrue();
+  }
+
+  /** Without the snapshot's header, whose running digest takes in every answer. */
+  private static List<byte[]> books(Ledger ledger) {
+    return ledger.snapshot().stream().skip(1).toList();
   }
 
   private Order.Settle sale(AccountPath account, long millisLeft, Scope scope) {

@@ -1,24 +1,16 @@
 package org.tidewater.api.text;
 
-import java.util.Currency;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.apache.commons.validator.routines.checkdigit.ISINCheckDigit;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.CurrencyScales;
 
 /** The checks on an asset's code that go beyond its shape. */
 public final class AssetCodes {
   private static final int ISIN_LENGTH = 12;
   private static final int CURRENCY_LENGTH = 3;
 
-  /** Leaves out codes such as XAU and XXX, for which ISO 4217 defines no minor unit. */
-  private static final Map<Asset, Integer> CURRENCY_SCALES =
-      Currency.getAvailableCurrencies().stream()
-          .filter(currency -> currency.getDefaultFractionDigits() >= 0)
-          .collect(
-              Collectors.toUnmodifiableMap(
-                  currency -> Asset.of(currency.getCurrencyCode()),
-                  Currency::getDefaultFractionDigits));
+  private static final Map<Asset, Integer> CURRENCY_SCALES = Map.copyOf(CurrencyScales.ALL);
 
   private AssetCodes() {}
 

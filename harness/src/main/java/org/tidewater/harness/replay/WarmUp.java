@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Currency;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tidewater.api.text.AssetCodes;
 import org.tidewater.harness.drive.Clients;
 import org.tidewater.harness.funding.Funding;
 import org.tidewater.harness.generate.Instruments;
@@ -28,6 +28,7 @@ import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.CurrencyScales;
 import org.tidewater.protocol.value.LedgerName;
 
 /**
@@ -67,11 +68,7 @@ public final class WarmUp {
         firstUnused(IntStream.iterate(999_999_999, n -> n - 1).mapToObj(Instruments::isin), used);
     currency =
         firstUnused(
-            Currency.getAvailableCurrencies().stream()
-                .filter(candidate -> candidate.getDefaultFractionDigits() == 2)
-                .map(candidate -> Asset.of(candidate.getCurrencyCode()))
-                .sorted(),
-            used);
+            CurrencyScales.ALL.keySet().stream().filter(code -> AssetCodes.scale(code) == 2), used);
   }
 
   /** Long enough to matter for a workload of this size, and no longer than twenty seconds. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.digest.RunningDigest;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageCodec;
 import org.tidewater.protocol.value.LedgerName;
@@ -17,6 +18,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 public final class Link {
   private final LedgerName neighbour;
+  private final RunningDigest digest;
   private final List<Message> outbox = new ArrayList<>();
 
   /** Acknowledged messages at the front of the outbox, removed in bulk. */
@@ -26,8 +28,9 @@ public final class Link {
   private long received;
   private boolean stalled;
 
-  Link(LedgerName neighbour) {
+  Link(LedgerName neighbour, RunningDigest digest) {
     this.neighbour = neighbour;
+    this.digest = digest;
   }
 
   public LedgerName neighbour() {
@@ -77,6 +80,7 @@ public final class Link {
 
   public void send(Message message) {
     outbox.add(message);
+    digest.sent(neighbour, message);
   }
 
   /** Returns the messages of a delivery that are new, and counts them as applied. */

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.digest.RunningDigest;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -16,13 +17,15 @@ import org.tidewater.protocol.wire.MalformedException;
 /** All of a ledger's links, by neighbour. */
 public final class Links {
   private final Map<LedgerName, Link> links = new LinkedHashMap<>();
+  private final RunningDigest digest;
 
-  public Links(SortedSet<LedgerName> neighbours) {
+  public Links(SortedSet<LedgerName> neighbours, RunningDigest digest) {
+    this.digest = digest;
     neighbours.forEach(this::add);
   }
 
   public void add(LedgerName neighbour) {
-    links.put(neighbour, new Link(neighbour));
+    links.put(neighbour, new Link(neighbour, digest));
   }
 
   public @Nullable Link find(LedgerName name) {

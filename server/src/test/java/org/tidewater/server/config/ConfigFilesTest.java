@@ -92,6 +92,20 @@ class ConfigFilesTest {
     assertThat(changed.digestFor(neighbour)).isEqualTo(first.digestFor(neighbour));
   }
 
+  @Test
+  void soAreTheRules() throws IOException {
+    FixedSettings today = fixed(Examples.CUSTODIAN);
+    FixedSettings earlier =
+        new FixedSettings(1, "0123456789abcdef", today.ladder(), today.limits(), today.ledgers());
+    Path recorded = Files.writeString(folder.resolve("harbor-0.json"), ConfigFiles.toJson(earlier));
+    HostId replica = new HostId("harbor-1");
+    HostId neighbour = new HostId("alder-1");
+
+    assertThatThrownBy(() -> today.checkAgainst(recorded)).hasMessageContaining("rules: ");
+    assertThat(today.digestFor(replica)).isNotEqualTo(earlier.digestFor(replica));
+    assertThat(today.digestFor(neighbour)).isEqualTo(earlier.digestFor(neighbour));
+  }
+
   private FixedSettings fixed(String text) throws IOException {
     NodeConfig config = read(text);
     return FixedSettings.of(config, config.loops().getFirst());
