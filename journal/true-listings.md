@@ -22,7 +22,8 @@ The cursors of locks and balances already held only what cannot change.
 
 Pages of a statement would have to share a copy, with the same trouble as above. So a semt.002 is one message, and the commands ask for `all=true`.
 The ledger gives the whole figure in one call, and another thread formats it. An answer that fits in a page is an ordinary reply, since a download needs HTTP/1.1
-and has only a few places. The first version sent its answer twice: the lister took "no reply yet" for "more steps to go".
+and has only a few places. That one call, as first written, held the loop for 0.2 to 0.4 s with 100,000 accounts five levels deep, and 2.2 s with a million, on a busy machine.
+The first version sent its answer twice: the lister took "no reply yet" for "more steps to go".
 
 ## What an advice says
 
