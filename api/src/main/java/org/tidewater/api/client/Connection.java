@@ -44,6 +44,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final List<FullHttpRequest> unsent = new ArrayList<>();
   private Supplier<Duration> patience;
   private @Nullable Channel channel;
+  private long quietNanos = Long.MAX_VALUE;
+  private Runnable onQuiet = () -> {};
   private boolean secured;
   private boolean closed;
   private boolean watching;
@@ -84,6 +86,16 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   void allowSilence(Duration allowed) {
     patience = () -> allowed;
+  }
+
+  /** Tells {@code listener} now and then, for as long as a request waits in so long a silence. */
+  void onQuiet(Duration quiet, Runnable listener) {
+    quietNanos = quiet.toNanos();
+    onQuiet = listener;
+  }
+
+  boolean isQuiet() {
+    return !waiting.isEmpty() && System.nanoTime() - heardNanos >= quietNanos;
   }
 
   /** Back-pressure: what is not read stays with the sender. */
@@ -201,9 +213,14 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     Duration allowed = patience.get();
-    long leftNanos = heardNanos + allowed.toNanos() - System.nanoTime();
+    long silentNanos = System.nanoTime() - heardNanos;
+    long leftNanos = allowed.toNanos() - silentNanos;
     if (leftNanos > 0) {
-      var _ = loop.schedule(this::watch, leftNanos, TimeUnit.NANOSECONDS);
+      long nextNanos = Math.min(leftNanos, quietNanos - silentNanos % quietNanos);
+      var _ = loop.schedule(this::watch, nextNanos, TimeUnit.NANOSECONDS);
+      if (silentNanos >= quietNanos) {
+        onQuiet.run();
+      }
     } else {
       close(new IOException("no answer for " + allowed.toMillis() + " ms"));
     }

@@ -30,12 +30,17 @@ final class Session {
     WRITES,
     BALANCES,
     LOOKUPS,
-    FILES
+    FILES,
+    LOOKOUT
   }
 
   private record Route(int replica, Lane lane) {}
 
   private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** How overdue a reply or a heartbeat may be before another replica is asked who leads. */
+  private static final Duration QUIET = Duration.ofMillis(150);
+
   private static final int MAX_PATIENCE_FACTOR = 5;
   private static final long FIRST_BACKOFF_MILLIS = 25;
   private static final long MAX_BACKOFF_MILLIS = 400;
@@ -50,6 +55,7 @@ final class Session {
   private final int replicas;
   private final long[] shunnedUntilNanos;
   private final Set<Subscription> subscriptions = new HashSet<>();
+  private final Lookout lookout = new Lookout(this);
   private int current;
   private int failuresInARow;
   private boolean closed;
@@ -101,6 +107,10 @@ final class Session {
 
   /** A POST if it has a body, and otherwise a GET. */
   FullHttpRequest request(String path, byte @Nullable [] body) {
+    return request(current, path, body);
+  }
+
+  FullHttpRequest request(int replica, String path, byte @Nullable [] body) {
     FullHttpRequest request =
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1,
@@ -109,7 +119,7 @@ final class Session {
             body == null ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(body));
     request
         .headers()
-        .add(HttpHeaderNames.HOST, profile.addresses().get(current))
+        .add(HttpHeaderNames.HOST, profile.addresses().get(replica))
         .add(HttpHeaderNames.AUTHORIZATION, authorization)
         .add(Wire.HEARTBEAT_HEADER, "on");
     if (body != null) {
@@ -123,20 +133,64 @@ final class Session {
 
   /** The shared connection to the current replica. */
   Connection connection(Lane lane) {
-    Route route = new Route(current, lane);
+    return connection(current, lane);
+  }
+
+  Connection connection(int replica, Lane lane) {
+    Route route = new Route(replica, lane);
     Connection connection = connections.get(route);
     if (connection == null || connection.isClosed()) {
-      connection = connect();
+      connection = connect(replica);
       connections.put(route, connection);
+      if (isWatched(lane)) {
+        connection.onQuiet(QUIET, () -> lookOut(replica));
+      }
     }
     return connection;
   }
 
+  /** A file takes long by its nature, and is costly to send again. */
+  private static boolean isWatched(Lane lane) {
+    return lane != Lane.FILES && lane != Lane.LOOKOUT;
+  }
+
   /** A new connection to the current replica, which the caller closes. */
   Connection connect() {
-    Connection connection = new Connection(loop, this::patience);
-    connection.connect(tls, ClientProfile.socketAddress(profile.addresses().get(current)));
+    return connect(current);
+  }
+
+  /** The same, for a stream that has heartbeats. */
+  Connection connectStream() {
+    int replica = current;
+    Connection connection = connect(replica);
+    connection.onQuiet(QUIET.plusMillis(Wire.HEARTBEAT_MILLIS), () -> lookOut(replica));
     return connection;
+  }
+
+  private Connection connect(int replica) {
+    Connection connection = new Connection(loop, this::patience);
+    connection.connect(tls, ClientProfile.socketAddress(profile.addresses().get(replica)));
+    return connection;
+  }
+
+  private void lookOut(int silent) {
+    if (mayRoam() && !closed) {
+      lookout.ask(silent);
+    }
+  }
+
+  /** Leaves a replica that is still silent for the one that leads, and sends its calls again. */
+  void abandon(int silent, int leader) {
+    List<Connection> waiting =
+        connections.entrySet().stream()
+            .filter(open -> open.getKey().replica() == silent && isWatched(open.getKey().lane()))
+            .map(Map.Entry::getValue)
+            .filter(Connection::isQuiet)
+            .toList();
+    if (silent == current && leader >= 0 && leader < replicas) {
+      moveTo(leader);
+    }
+    waiting.forEach(open -> open.close(new IOException("it is silent, and does not lead")));
   }
 
   /** Follows a follower's hint to the leader, which saves forwarding every write. */
@@ -174,12 +228,16 @@ final class Session {
 
   /** Grows while every replica fails, so that a slow ledger is not buried in handshakes. */
   private Duration patience() {
-    if (!options.retries() || options.pinned().isPresent()) {
+    if (!mayRoam()) {
       return options.timeout();
     }
     return options
         .silence()
         .multipliedBy(Math.min(MAX_PATIENCE_FACTOR, 1 + failuresInARow / replicas));
+  }
+
+  private boolean mayRoam() {
+    return options.retries() && options.pinned().isEmpty();
   }
 
   private void moveTo(int replica) {

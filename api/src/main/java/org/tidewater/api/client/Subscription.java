@@ -68,7 +68,7 @@ public final class Subscription implements AutoCloseable {
     session.subscriptions().add(this);
     FullHttpRequest request = session.request("events/stream", null);
     request.headers().add(Wire.LAST_EVENT_HEADER, last);
-    stream = new Stream(session.current(), session.connect());
+    stream = new Stream(session.current(), session.connectStream());
     stream.connection.send(request, stream);
   }
 

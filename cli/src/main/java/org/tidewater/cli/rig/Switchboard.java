@@ -31,6 +31,17 @@ public final class Switchboard implements Routing, Closeable {
     return () -> wires.forEach(Wire::mend);
   }
 
+  /** Cuts the wires between two groups of processes, both ways. */
+  public Runnable cut(List<NodeProcess> one, List<NodeProcess> other, boolean reset) {
+    List<String> these = one.stream().map(NodeProcess::name).toList();
+    List<String> those = other.stream().map(NodeProcess::name).toList();
+    return cut(
+        (from, to) ->
+            (these.contains(from) && those.contains(to))
+                || (those.contains(from) && these.contains(to)),
+        reset);
+  }
+
   /** Delays what crosses the wires between the chosen pairs of processes, for good. */
   public void slow(BiPredicate<String, String> chosen, Duration delay) {
     wires(chosen).forEach(wire -> wire.slow(delay));

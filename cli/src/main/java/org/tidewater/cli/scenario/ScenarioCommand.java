@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       Margins.class,
       LostSecrets.class,
       StalledCustodian.class,
+      FailoversInTurn.class,
       TimingLeak.class,
       Unmatched.class
     })

@@ -8,8 +8,10 @@ import static org.tidewater.server.http.ApiRig.code;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -104,6 +106,24 @@ class ClientFailoverTest extends WithClient {
     client.ready().join();
 
     assertThat(client.status(false).join().replica()).isEqualTo(2);
+  }
+
+  @Test
+  void leavesASilentReplicaOnceAnotherLeadsHoweverPatientItIs() {
+    Duration patience = Duration.ofMinutes(5);
+    LedgerClient patient =
+        client(new ClientOptions(Duration.ofSeconds(30), patience, true, OptionalInt.empty()));
+    patient.issue(issue(1)).join();
+    Semaphore resume = new Semaphore(0);
+    rig.loops.getFirst().executor().execute(resume::acquireUninterruptibly);
+    rig.replicas.forEach(replica -> replica.leader = 2);
+
+    try {
+      assertThat(patient.issue(issue(2)).join().created()).isTrue();
+      assertThat(patient.status(false).join().replica()).isEqualTo(2);
+    } finally {
+      resume.release();
+    }
   }
 
   @Test

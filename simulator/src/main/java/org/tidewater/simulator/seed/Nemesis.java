@@ -19,7 +19,7 @@ import org.tidewater.simulator.world.Machine;
 
 /** Draws a seeded run's faults, and when each starts and ends. */
 final class Nemesis {
-  /** The ladder allows for two failovers in one descent, so waves of them come no closer. */
+  /** The ladder allows for two slow failovers in one descent, so waves come no closer. */
   private static final int WAVE_GAP_MILLIS = 3_000;
 
   private static final int AMBUSH_MILLIS = 1_000;
@@ -56,6 +56,11 @@ final class Nemesis {
   /** Never leaves a ledger without a caught-up majority. Returns how long it goes on. */
   int strikeMinorities(int lastDeadlineMillis) {
     skewClocks((int) cluster.layout().ladder().skewMillis() / 2);
+    if (dice.percent(25)) {
+      long endMicros = simulation.world().timeline().micros() + 1_000L * lastDeadlineMillis;
+      simulation.oracle().transcript().listen(sent -> silenceAhead(sent, endMicros));
+      return lastDeadlineMillis;
+    }
     List<Function<Machine, Fault>> repertoire = someOf(strikes.onOneMachine());
     int gapMillis = WAVE_GAP_MILLIS + AMBUSH_MILLIS;
     int at = dice.nextInt(2_000);
@@ -70,6 +75,23 @@ final class Nemesis {
       ambush(at, ledger -> wave(ledger, brief));
     }
     return lastDeadlineMillis;
+  }
+
+  /** Each leader falls silent just before an outcome reaches it, so a route fails over in turn. */
+  private void silenceAhead(Sent sent, long endMicros) {
+    boolean outcome =
+        sent.message() instanceof Message.Decided
+            || sent.message() instanceof Message.Settled
+            || sent.message() instanceof Message.Refunded;
+    Machine leader = cluster.leader(sent.to()).orElse(null);
+    if (outcome
+        && simulation.world().timeline().micros() < endMicros
+        && leader != null
+        && !faults.hasFailed(leader)
+        && cluster.tolerates(leader, faults::hasFailed)) {
+      Fault silence = dice.nextBoolean() ? faults.pause(leader) : faults.isolate(leader);
+      healAfter(silence, dice.between(1_500, 6_000));
+    }
   }
 
   /** Returns how long it goes on. */

@@ -12,6 +12,8 @@ import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.rig.LocalNetwork;
 import org.tidewater.cli.rig.Switchboard;
+import org.tidewater.cli.scenario.route.Parties;
+import org.tidewater.cli.scenario.route.Route;
 import org.tidewater.harness.topology.Topology;
 import org.tidewater.replica.config.Tuning;
 import picocli.CommandLine.Command;

@@ -2,6 +2,7 @@ package org.tidewater.cli.scenario.secrets;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.tidewater.cli.scenario.route.Route;
 import org.tidewater.protocol.value.LedgerName;
 
 /**

@@ -1,21 +1,21 @@
 package org.tidewater.cli.scenario.secrets;
 
-import static org.tidewater.cli.scenario.secrets.Route.DEEP;
-import static org.tidewater.cli.scenario.secrets.Route.NEAR;
+import static org.tidewater.cli.scenario.route.Route.DEEP;
+import static org.tidewater.cli.scenario.route.Route.NEAR;
 
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.cli.rig.LocalNetwork;
 import org.tidewater.cli.rig.NodeProcess;
 import org.tidewater.cli.rig.Switchboard;
+import org.tidewater.cli.scenario.route.Parties;
+import org.tidewater.cli.scenario.route.Route;
 import org.tidewater.cli.scenario.secrets.Trial.Crash;
 import org.tidewater.cli.scenario.secrets.Trial.Moment;
 import org.tidewater.protocol.ladder.Ladder;
@@ -159,16 +159,6 @@ final class TrialRun {
   }
 
   private Runnable cut(LedgerName one, LedgerName other, boolean hangUp) {
-    Set<String> these = processNames(one);
-    Set<String> those = processNames(other);
-    return links.cut(
-        (from, to) ->
-            (these.contains(from) && those.contains(to))
-                || (those.contains(from) && these.contains(to)),
-        hangUp);
-  }
-
-  private Set<String> processNames(LedgerName ledger) {
-    return network.processesOf(ledger).stream().map(NodeProcess::name).collect(Collectors.toSet());
+    return links.cut(network.processesOf(one), network.processesOf(other), hangUp);
   }
 }

@@ -1,8 +1,8 @@
-package org.tidewater.cli.scenario.secrets;
+package org.tidewater.cli.scenario.route;
 
 import static java.util.Objects.requireNonNull;
-import static org.tidewater.cli.scenario.secrets.Route.DEEP;
-import static org.tidewater.cli.scenario.secrets.Route.NEAR;
+import static org.tidewater.cli.scenario.route.Route.DEEP;
+import static org.tidewater.cli.scenario.route.Route.NEAR;
 
 import java.util.List;
 import java.util.Map;
@@ -27,13 +27,13 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Ticket;
 
 /** The two parties' clients. Each trial moves one share, and a trade moves one cent against it. */
-final class Parties {
+public final class Parties {
   private static final String ACCOUNT = "main";
   private static final Asset SHARE = Instruments.isin(1);
   private static final long OPENING = 1_000;
   private static final int ALL_EVENTS = 1_000;
 
-  static final List<Holding> HOLDINGS =
+  public static final List<Holding> HOLDINGS =
       List.of(
           holding(DEEP, SHARE),
           holding(NEAR, SHARE),
@@ -43,7 +43,7 @@ final class Parties {
   private final LocalNetwork network;
   private final Map<LedgerName, LedgerClient> clients;
 
-  Parties(LocalNetwork network, Connector connector) {
+  public Parties(LocalNetwork network, Connector connector) {
     this.network = network;
     this.clients =
         Map.of(
@@ -58,7 +58,8 @@ final class Parties {
   }
 
   /** Returns the instruction's ticket, whichever party was given it. */
-  Ticket instruct(LedgerName party, InstructionRequest.Builder builder, boolean againstPayment) {
+  public Ticket instruct(
+      LedgerName party, InstructionRequest.Builder builder, boolean againstPayment) {
     builder.leg(SHARE, 1, ACCOUNT);
     InstructionRequest request =
         (againstPayment ? builder.leg(Instruments.CURRENCY, 1, ACCOUNT) : builder).build();
@@ -67,7 +68,7 @@ final class Parties {
   }
 
   /** Waits on the party's events, because a look-up must be fresh and its links may be cut. */
-  void expect(LedgerName party, String reference, InstructionStatus expected) {
+  public void expect(LedgerName party, String reference, InstructionStatus expected) {
     await(party + " has its outcome", () -> outcome(party, reference).isPresent());
     outcome(party, reference)
         .filter(status -> status != expected)
@@ -84,7 +85,7 @@ final class Parties {
   }
 
   /** Waits until no ledger has anything open, then checks both parties' fresh balances. */
-  void expectAtRest(long sales, long transfers) {
+  public void expectAtRest(long sales, long transfers) {
     for (LedgerName ledger : network.profiles().keySet()) {
       await(
           ledger + " has nothing open",
@@ -117,18 +118,18 @@ final class Parties {
     return page.totals().getFirst().balanceUnits();
   }
 
-  boolean leaderSays(LedgerName ledger, Predicate<LedgerStatus> test) {
+  public boolean leaderSays(LedgerName ledger, Predicate<LedgerStatus> test) {
     return requireNonNull(network.survey().ask(List.of(ledger)).get(ledger))
         .leader()
         .filter(test)
         .isPresent();
   }
 
-  private LedgerClient client(LedgerName party) {
+  public LedgerClient client(LedgerName party) {
     return requireNonNull(clients.get(party));
   }
 
-  static void await(String what, BooleanSupplier condition) {
+  public static void await(String what, BooleanSupplier condition) {
     if (!Patience.KEEN.poll(condition::getAsBoolean, holds -> holds)) {
       throw new IllegalStateException("gave up waiting until " + what);
     }

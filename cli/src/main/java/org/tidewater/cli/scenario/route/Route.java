@@ -1,4 +1,4 @@
-package org.tidewater.cli.scenario.secrets;
+package org.tidewater.cli.scenario.route;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -9,14 +9,14 @@ import org.tidewater.harness.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
 
 /** One party six deep in both trees, and another directly under the roots. */
-final class Route {
-  static final LedgerName DEEP = new LedgerName("deep-party");
-  static final LedgerName NEAR = new LedgerName("near-party");
+public final class Route {
+  public static final LedgerName DEEP = new LedgerName("deep-party");
+  public static final LedgerName NEAR = new LedgerName("near-party");
 
   /** From the root down to {@link #DEEP}, as is {@link #CASH}. */
-  static final List<LedgerName> SECURITIES = path("depository", "custodian");
+  public static final List<LedgerName> SECURITIES = path("depository", "custodian");
 
-  static final List<LedgerName> CASH = path("central-bank", "bank");
+  public static final List<LedgerName> CASH = path("central-bank", "bank");
 
   private Route() {}
 
@@ -26,7 +26,7 @@ final class Route {
         .toList();
   }
 
-  static Topology topology() {
+  public static Topology topology() {
     List<Member> members = new ArrayList<>();
     members.add(new Member(SECURITIES.getFirst(), LedgerKind.DEPOSITORY, null, null));
     members.add(new Member(CASH.getFirst(), LedgerKind.CENTRAL_BANK, null, null));

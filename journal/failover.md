@@ -1,0 +1,42 @@
+# Failing over in a quarter of a second
+
+**Problem.** With seven leaders on one route paused a second apart, a fund booked two refunds 160 and 245 ms after their deadlines. A silent leader cost 1 to 1.25 s, and the
+ladder allowed for two. Seven failovers must fit into a descent that still lets a ten-second trade settle. The same timeout raised p99 from 0.35 to 1.7 s when the cash root's leader was cut off.
+
+## A core of our own
+
+We had [chosen MicroRaft](consensus-library.md) so that elections and log matching would rest on code that others had run. By now its adapter was 1,105 lines, and reached into its state to
+mend pre-vote, rewind followers, thin its messages, trim its log, bend its clock and catch the exceptions that it swallowed.
+
+| Needed | With the library | With our own |
+|---|---|---|
+| A timeout that follows the round trip, and starts when work is waiting | Whole seconds of a scaled clock, checked on the heartbeat. We would skip its clock and call its pre-vote by hand | `Vigil` |
+| No split vote when both followers give up together | A stagger, paid on every failover | A tie-break in the trial |
+| Several entries in flight | One append at a time for each follower. We would replace its sender | `Replication` |
+| An idle group that rests | Its heartbeat and timeout are fixed for good | Each append says when the next is due |
+
+That would have left the library only its vote counting. We wrote the core in the manner of etcd/raft, with no thread or I/O, behind the adapter's methods. The risk is a new bug in
+old ground. Against it stand the module's tests, the simulator's judges of elections, durability and recovery, and the planted bugs, all of which predate it.
+
+## Noticing
+
+| Option | Verdict |
+|---|---|
+| A shorter fixed timeout, with faster heartbeats | Idle ledgers pay, and every collector pause is an election. Not built |
+| Stand as soon as a neighbour complains | A neighbour could unseat a leader. Not built |
+| **Ask the leader when there is cause, and give up if that goes unanswered** | Kept. A false alarm costs a few small frames |
+| Step down as soon as a majority is late | A follower's hiccup would cost an election. The leader marks its appends instead, and the followers decide |
+| Widen the ladder | It costs every trade its last seconds, and changes what running networks have agreed. Not needed |
+
+In the simulator, seven pauses in turn now take 1.7 s of the 5.75 s descent; 2.7 s with replicas 20 ms apart, and 4.6 s at 60 ms.
+
+The wait follows each host's own stalls. At first each stall could only double it, and replicas that stalled for 350 ms every three seconds held seven elections before they
+had learnt. It may now grow fourfold, and a stall of over a second teaches nothing, or a run of real pauses would slow every later failover.
+
+The Java client gave a silent replica 1.2 s. A shorter wait would have sent every call again whenever a server was merely busy. It now asks a second replica who leads, and moves when the group has.
+
+## What went wrong on the way
+
+- A follower kept too few entries to bring up the spare, so a new leader sent it a copy. Followers now keep at least a spare's batch.
+- An append leaves before the sync and a greeting after it. So the first append to a restarted follower overtook the greeting that let it answer, and cost 100 ms.
+- Tests that held a leader silent for 400 to 700 ms had relied on no election in that time. They now block the votes. A single sync of 700 ms, which a leader used to outlast, now costs it the lead.
