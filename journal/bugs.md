@@ -124,3 +124,5 @@ These were found by reading our code against [its sources](../docs/assumptions.m
 | One fast clock called an open statement final, with two different closings. One slow clock refused a period that had begun. | Reviewing a change to the outside check; `StatementApiTest` | `2ac603f` |
 | One wrong clock also made a dry run refuse sound rows, and misjudged which locks were overdue. | The outside check; `WrongClockTest` | `c4fa615` |
 | The console refused a token that had only just been issued, if its replica was a follower that had not heard yet. It did not try again when told to. | One failure of `ConsoleTest` on a busy machine, then forced | `5fcb3bd` |
+| Unknown columns, stray quotes and separators, joined files, `GBp` and two-digit years each [changed or lost instructions](misread-files.md) with no error. | Trying ordinary files; `CsvMeaningTest` | `f25cbc1` |
+| Two references became one under the `C` locale, and one became two between JSON and CSV. Another `--deadline`, or an idle option, was accepted and dropped. | The same; `ReleaseIT`, `ClientCommandsTest`, `IdleOptionsTest` | `44caf0f` |

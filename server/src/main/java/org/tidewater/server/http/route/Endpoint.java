@@ -188,7 +188,8 @@ public enum Endpoint {
       case BALANCE_TREE -> List.of("account", "asset", "open", "cursor", "limit", "consistency");
       case BALANCES ->
           List.of("account", "asset", "tree", "levels", "cursor", "limit", "all", "consistency");
-      case UPLOAD -> List.of("dry_run", "format", "decimal_mark", "date_order", "zone");
+      case UPLOAD ->
+          List.of("dry_run", "format", "decimal_mark", "date_order", "zone", "ignore_columns");
 
       case ADVICES -> List.of("after", "limit", "client");
       case HOLDINGS -> List.of("account", "limit");
