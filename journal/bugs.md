@@ -126,3 +126,5 @@ These were found by reading our code against [its sources](../docs/assumptions.m
 | The console refused a token that had only just been issued, if its replica was a follower that had not heard yet. It did not try again when told to. | One failure of `ConsoleTest` on a busy machine, then forced | `5fcb3bd` |
 | Unknown columns, stray quotes and separators, joined files, `GBp` and two-digit years each [changed or lost instructions](misread-files.md) with no error. | Trying ordinary files; `CsvMeaningTest` | `f25cbc1` |
 | Two references became one under the `C` locale, and one became two between JSON and CSV. Another `--deadline`, or an idle option, was accepted and dropped. | The same; `ReleaseIT`, `ClientCommandsTest`, `IdleOptionsTest` | `44caf0f` |
+| A listing missed rows whose status changed between pages, and a semt.002 marked complete was pieced together from different moments. | Changing the books between pages; `ListingTest`, `SnapshotsTest` | `271286b` |
+| A sese.024 guessed at matching, a repo was confirmed as `TRAD`, and a statement to 9999-12-31 was refused. | Ordinary use; `FilesTest`, `StatementApiTest` | `271286b` |
