@@ -23,10 +23,10 @@ public final class Blur {
    * A counterparty sees only its own credits, and a parent can fake a busy ledger. So however
    * frequent credits are, the window takes this part of the time that is not urgent.
    */
-  private static final int LEAST_PARTS = 10;
+  private static final int LEAST_PARTS = 6;
 
   private static final long URGENT_MILLIS = 30_000;
-  private static final long LEAST_AT_MOST_MILLIS = 45_000;
+  private static final long LEAST_AT_MOST_MILLIS = 60_000;
 
   /** It takes at most this part of the time left, so that a chain of short trades still settles. */
   private static final int MOST_PARTS = 4;
