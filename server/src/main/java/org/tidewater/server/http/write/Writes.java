@@ -9,6 +9,7 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.SupplyRequest;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
@@ -45,11 +46,14 @@ public final class Writes {
         longBatches,
         (client, document) -> {
           Reference reference = Orders.reference(references.apply(document));
-          Order order = orders.apply(document);
-          boolean needsSecret = order instanceof Order.Settle settle && settle.holdsSecret();
-          return new Command.Instruct(
-              client, reference, order, needsSecret ? drawSecret() : null, random.nextLong());
+          return instruct(client, reference, orders.apply(document));
         });
+  }
+
+  Command.Instruct instruct(ClientId client, Reference reference, Order order) {
+    boolean needsSecret = order instanceof Order.Settle settle && settle.holdsSecret();
+    return new Command.Instruct(
+        client, reference, order, needsSecret ? drawSecret() : null, random.nextLong());
   }
 
   private Secret drawSecret() {

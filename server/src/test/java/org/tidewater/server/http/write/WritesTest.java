@@ -1,0 +1,32 @@
+package org.tidewater.server.http.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Scope;
+
+class WritesTest {
+  @ParameterizedTest
+  @EnumSource(Side.class)
+  void everyInstructionBringsFreshEntropyWhetherOrNotItHasASecret(Side side) {
+    Split cash = Split.of(Asset.of("EUR"), new Amount(1), new AccountPath("main"));
+    Order order = new Order.Settle(side, null, cash, new Deadline(1), Scope.NETWORK, 0, null);
+    assertThat(
+            Stream.generate(Writes::new)
+                .limit(3)
+                .map(writes -> writes.instruct(new ClientId("desk"), new Reference("r"), order)))
+        .extracting(command -> command.entropy())
+        .doesNotHaveDuplicates();
+  }
+}
