@@ -39,6 +39,7 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 | `audit verify` passed forged exports with a sound chain: a block that changed asset, value from a parent that the ledger lacks, value made and later destroyed, sums that wrapped, and balances restated after the auditor's head. Its verdict also hid partial coverage. | Reading; `ForgedJournalTest` | `1a2fdfd` |
 | Under three times its capacity, a fast network settled 76 to 86% of it. Refusals were parsed on the busiest loop, and two seconds of work stayed open. | `scenario squeeze`; `SurgeTest` | `0e34468`, `f00c94e`, `d969e16` |
 | When a stall ended, all its lapsed attempts were retried at once, and other trades waited for seconds. | `scenario stalled-custodian`; `SurgeTest` | `f00c94e` |
+| A short trade followed the credit that funded it within milliseconds, so a custodian could [measure a sub-account](timing-leak.md). | Reading a custodian's statement; `PauseTest`, `TimingLeakTest` | `e1ef301` |
 
 ## Replication and links
 
