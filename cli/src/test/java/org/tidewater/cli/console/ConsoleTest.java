@@ -275,9 +275,12 @@ class ConsoleTest {
       browser.sees("#detail", "Locks", "As they stand", Trading.REFERENCE, SHARES.code());
       browser.sees("#accounts", "As they stand", "background");
       browser.sees("#health", "Trades through harbor are held up");
+      browser.sees("#instructions", "As they stand");
       browser.sees("#instructions tbody", "Overdue", Trading.REFERENCE);
       browser.click("#instructions", browser.text("#instructions tbody .link"));
-      browser.sees("#detail", "Overdue", "Cut-off", "Rung", "Locked for");
+      browser.sees("#detail", "Overdue", "As they stand", "Cut-off", "Rung");
+      browser.eventually(
+          () -> assertThat(browser.text("#detail")).containsAnyOf("Locked for", " leg"));
       browser.photograph("cut-off");
     } finally {
       resume(custodian);

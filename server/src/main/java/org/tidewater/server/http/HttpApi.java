@@ -48,7 +48,6 @@ public final class HttpApi {
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
   private final Router router;
-  private final Neighbourhood neighbourhood;
   private final MembershipEndpoints membership;
   private final Function<LedgerName, String> metrics;
   private final Writes writes = new Writes();
@@ -70,7 +69,6 @@ public final class HttpApi {
       Neighbourhood neighbourhood,
       long descriptors) {
     this.room = new ConnectionRoom(Math.clamp(descriptors, 1, MAX_CONNECTIONS));
-    this.neighbourhood = neighbourhood;
     this.membership = new MembershipEndpoints(neighbourhood);
     this.router = new Router(replicas, credentials);
     this.metrics = metrics;
@@ -165,7 +163,7 @@ public final class HttpApi {
       case BALANCES -> Reads.balances(request, reply);
       case BALANCE_TREE -> Overviews.balanceTree(request, reply);
       case SENDERS -> Overviews.senders(request, reply);
-      case NEIGHBOURS -> Overviews.neighbours(caller, neighbourhood, reply);
+      case NEIGHBOURS -> membership.neighbours(caller, reply);
       case STATEMENT -> HistoryEndpoints.statement(request, reply);
       case AUDIT -> HistoryEndpoints.auditExport(request, reply);
       case STATUS -> Reads.status(request, reply);

@@ -38,8 +38,9 @@ export class Activity {
     const share = Math.ceil((this.#lastRoundAt ? EVENTS_PER_ROUND : LOOK_UPS_PER_ROUND) / busy.length);
     const news = await Promise.all(busy.map((client) => this.#newsOf(client, me.last_events[client], share)));
     const newest = news.flatMap(({ events }) => events).sort(newestFirst).slice(0, LOOK_UPS_PER_ROUND);
+    // An outcome is final, so no other ledger need be asked about it.
     const states = await Promise.all(newest.map(({ client, reference }) =>
-      this.#session.ledger.get(instructionPath(reference), { client }).catch(ifForgotten([]))));
+      this.#session.ledger.get(instructionPath(reference), { client, consistency: 'as_it_stands' }).catch(ifForgotten([]))));
     return { at, news, settledLocks, states: states.flat() };
   }
 

@@ -3,6 +3,7 @@
 import { instructionPath } from './api.js';
 import { download, el, link, quoted, redraw, say } from './dom.js';
 import { badge, grouped, leg, summary } from './format.js';
+import { doubt, freshIfPossible } from './freshness.js';
 import { timeline } from './timeline.js';
 
 const PRIORITIES = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9];
@@ -33,14 +34,14 @@ export class InstructionView {
     this.#reference = reference;
   }
 
-  load() {
-    return this.#session.ledger.get(instructionPath(this.#reference), { client: this.#client });
-  }
+  load = freshIfPossible((consistency) =>
+    this.#session.ledger.get(instructionPath(this.#reference), { client: this.#client, consistency }));
 
   draw(state) {
     this.#state = state;
     this.#notePriority(state);
-    redraw(this.#heading, el('div', { class: 'title' }, el('h2', {}, quoted(state.reference)), badge(state.status)), waiting(state));
+    redraw(this.#heading, el('div', { class: 'title' }, el('h2', {}, quoted(state.reference)), badge(state.status)),
+      !state.finished_at && el('div', { class: 'actions' }, doubt(state)), waiting(state));
     redraw(this.#terms, terms(state));
     this.#drawActions();
     redraw(this.#ticket, state.ticket && !state.finished_at && this.#ticketToCopy(state.ticket));

@@ -3,6 +3,7 @@
 import { byId, el, emptyRow, link, quoted, redraw } from './dom.js';
 import { drawFigure } from './figure.js';
 import { badge, capitalised, duration, grouped, leg, summary } from './format.js';
+import { doubt, freshIfPossible } from './freshness.js';
 import { Pager } from './pager.js';
 import { Panel } from './panel.js';
 
@@ -26,7 +27,7 @@ export class Instructions {
 
   constructor(session) {
     this.#session = session;
-    this.refresh = new Panel(byId('instructions'), session, () => this.#load(), (page) => this.#draw(page)).refresh;
+    this.refresh = new Panel(byId('instructions'), session, freshIfPossible((consistency) => this.#read(consistency)), (page) => this.#draw(page)).refresh;
   }
 
   narrowTo(account, status) {
@@ -36,12 +37,13 @@ export class Instructions {
     this.refresh();
   }
 
-  #load() {
-    const query = { status: this.#status, account: this.#account, cursor: this.#pager.cursor, limit: PAGE_SIZE };
+  #read(consistency) {
+    const query = { status: this.#status, account: this.#account, cursor: this.#pager.cursor, limit: PAGE_SIZE, consistency };
     return this.#session.ledger.get('instructions', query);
   }
 
-  #draw({ instructions, counts, next }) {
+  #draw({ instructions, counts, next, consistency }) {
+    redraw(byId('instructions-doubt'), doubt({ consistency }));
     this.#drawCount('exceptions', 'Exceptions', EXCEPTIONS, counts);
     this.#drawCount('open', 'On course', ON_COURSE, counts);
     const statuses = [...EXCEPTIONS, ...ON_COURSE].filter((status) => counts[status] > 0 || status === this.#status);
@@ -86,7 +88,7 @@ export class Instructions {
       el('td', { class: 'number' }, leg(securities)),
       el('td', { class: 'number' }, leg(cash)),
       el('td', { class: 'clipped', title: account }, account),
-      el('td', { title: state.waiting.text }, CAUSES[state.waiting.cause]),
+      el('td', { title: state.waiting.text }, state.waiting.leg_to_come ? `Its ${state.waiting.leg_to_come} leg` : CAUSES[state.waiting.cause]),
       el('td', { class: 'number' }, duration(state.waiting.millis_left)));
   }
 }

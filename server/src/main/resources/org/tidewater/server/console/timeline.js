@@ -31,7 +31,8 @@ export function timeline(state) {
 function attempt(state, times) {
   const [locked, cutoff, rung] = [times.locked_at, times.cutoff_at, times.rung_at].map(Date.parse);
   const isOpen = state.status === 'locked' || state.status === 'overdue';
-  if (!isOpen && state.status !== 'settled') return null;
+  // Once one leg is booked, this side's lock may be gone.
+  if ((!isOpen && state.status !== 'settled') || state.waiting?.leg_to_come) return null;
   const end = isOpen ? Date.now() : Date.parse(state.finished_at);
   const x = (time) => Math.max(3, (WIDTH * (time - locked)) / (Math.max(rung, end) - locked));
   const caption = `${isOpen ? 'Locked for' : 'Was locked for'} ${duration(end - locked)}, of the ${duration(rung - locked)} to its rung`;

@@ -2,15 +2,19 @@ package org.tidewater.server.http.control;
 
 import io.netty.buffer.ByteBuf;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Neighbours;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Introduction;
 import org.tidewater.api.operator.JoinRequest;
+import org.tidewater.api.operator.Peers;
 import org.tidewater.api.operator.PublicFiles;
+import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
@@ -102,5 +106,30 @@ public final class MembershipEndpoints {
 
   private static <T> T read(Class<T> type, ByteBuf body) {
     return type.cast(Documents.read(PublicFiles.readerFor(type), body));
+  }
+
+  public void neighbours(Caller caller, Reply reply) {
+    caller.requireWholeLedger();
+    Ledger ledger = caller.replica().inspect();
+    neighbourhood.dial(caller.replica().name());
+    List<Peers.Host> hosts = neighbourhood.peers(caller.replica().name()).hosts();
+    reply.ok(
+        new Neighbours(
+            ledger.closures().isDraining(),
+            ledger.links().all().stream()
+                .map(link -> neighbour(ledger, link.neighbour(), hosts))
+                .toList()));
+  }
+
+  private static Neighbours.Neighbour neighbour(
+      Ledger ledger, LedgerName name, List<Peers.Host> hosts) {
+    List<Peers.Host> its =
+        hosts.stream().filter(host -> host.ledger().equals(name.value())).toList();
+    return new Neighbours.Neighbour(
+        name.value(),
+        !ledger.config().trusts(name),
+        ledger.closures().isSuspended(name),
+        its.size(),
+        (int) its.stream().filter(Peers.Host::connected).count());
   }
 }

@@ -10,10 +10,8 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.BalanceTree;
-import org.tidewater.api.json.Neighbours;
 import org.tidewater.api.json.Senders;
 import org.tidewater.api.json.Wire;
-import org.tidewater.api.operator.Peers;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
@@ -21,10 +19,8 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.BalanceQuery;
-import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
-import org.tidewater.server.http.control.Neighbourhood;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.translate.Fields;
 
@@ -94,30 +90,5 @@ public final class Overviews {
       }
     }
     return new Senders(senders);
-  }
-
-  public static void neighbours(Caller caller, Neighbourhood neighbourhood, Reply reply) {
-    caller.requireWholeLedger();
-    Ledger ledger = caller.replica().inspect();
-    neighbourhood.dial(caller.replica().name());
-    List<Peers.Host> hosts = neighbourhood.peers(caller.replica().name()).hosts();
-    reply.ok(
-        new Neighbours(
-            ledger.closures().isDraining(),
-            ledger.links().all().stream()
-                .map(link -> neighbour(ledger, link.neighbour(), hosts))
-                .toList()));
-  }
-
-  private static Neighbours.Neighbour neighbour(
-      Ledger ledger, LedgerName name, List<Peers.Host> hosts) {
-    List<Peers.Host> its =
-        hosts.stream().filter(host -> host.ledger().equals(name.value())).toList();
-    return new Neighbours.Neighbour(
-        name.value(),
-        !ledger.config().trusts(name),
-        ledger.closures().isSuspended(name),
-        its.size(),
-        (int) its.stream().filter(Peers.Host::connected).count());
   }
 }
