@@ -143,7 +143,7 @@ class ConsoleTest {
             "<img src=x onerror=alert(1)>",
             "\"]'></bdi><script>alert(2)</script>",
             "../a b+c%2F?client=x#&amp;",
-            "\u202Egnp.exe " + "W".repeat(110));
+            "a\u202Egnp.exe " + "W".repeat(110));
     references.forEach(reference -> sell(reference, "odd/main", 1));
     signIn(ALDER, token(ALDER, CredentialRole.TRADER, "odd"));
     browser.sees("#instructions", references.subList(0, 3).toArray(String[]::new));
