@@ -154,6 +154,7 @@ final class HostedReplica implements Replica {
       case PeerMessage.CopyRequest request -> member.receive(peer, request);
       case PeerMessage.CopyPart part -> member.receive(part);
       case PeerMessage.Pages pages -> member.receive(peer, pages);
+      case PeerMessage.Digest digest -> member.crossCheck().receive(peer, digest);
       case PeerMessage.Overloaded refusal -> submissions.receive(refusal);
       case PeerMessage.Gap gap -> submissions.receive(gap);
       case PeerMessage.Barrier barrier -> reads.receive(barrier);
@@ -204,7 +205,7 @@ final class HostedReplica implements Replica {
     long due = submissions.step(member, peers, nowMillis);
     due = Math.min(due, reads.step(member, peers, nowMillis));
     Leadership leading = leadership();
-    if (leading != null) {
+    if (leading != null && !member.crossCheck().isDisputed()) {
       due = Math.min(due, leading.step(nowMillis));
     }
     tellClients();
@@ -341,6 +342,9 @@ final class HostedReplica implements Replica {
   }
 
   private ReplicaStatus.Phase phase() {
+    if (member.isDiverged()) {
+      return ReplicaStatus.Phase.DIVERGED;
+    }
     if (!member.isCaughtUp()) {
       return member.isProbing() ? ReplicaStatus.Phase.PROBING : ReplicaStatus.Phase.CATCHING_UP;
     }

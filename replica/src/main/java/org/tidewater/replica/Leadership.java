@@ -153,7 +153,7 @@ final class Leadership {
 
   /** In an entry of their own, which lets no time pass. */
   private void logFindings() {
-    body.begin(ledger.nowMillis());
+    body.begin(ledger.config().rules(), ledger.nowMillis());
     guard.contribute(body);
     raft.propose(body.finish());
   }
@@ -170,7 +170,7 @@ final class Leadership {
     if (!commands && timeMillis < timerMillis) {
       return nowMillis + (timerMillis - agreed.getAsLong());
     }
-    body.begin(timeMillis);
+    body.begin(ledger.config().rules(), timeMillis);
     if (commands) {
       links.contribute(body, nowMillis);
 

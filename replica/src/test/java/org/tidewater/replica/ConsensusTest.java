@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.config.Rules;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.answer.Failure;
@@ -292,7 +293,10 @@ class ConsensusTest {
   @Test
   void anEntryThatCannotBeAppliedHaltsTheHost() {
     ReplicaStatus status = first.status();
-    Entry poison = new Entry(status.term(), status.lastIndex() + 1, new byte[] {99});
+    EntryBody body = new EntryBody();
+    body.begin(Rules.UNSTAMPED, rig.wallMillis());
+    byte[] withUnknownItem = Arrays.copyOf(body.finish(), body.finish().length + 1);
+    Entry poison = new Entry(status.term(), status.lastIndex() + 1, withUnknownItem);
     Run run = new Run(new Position(status.term(), status.lastIndex()), List.of(poison));
 
     rig.forge(leader, first, committing(run));

@@ -6,11 +6,12 @@ import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommandCodec;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.config.Rules;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
 
-/** Builds and applies an entry's body: one time, and every command that was waiting. */
+/** Builds and applies an entry's body: its rules, one time, and every command that was waiting. */
 public final class EntryBody {
   /** A leader stops adding to a body of this size. */
   public static final int FULL_BYTES = 512 << 10;
@@ -31,9 +32,9 @@ public final class EntryBody {
     return new byte[0];
   }
 
-  public void begin(long timeMillis) {
+  public void begin(Rules rules, long timeMillis) {
     out.clear();
-    out.writeByte(VERSION).writeLong(timeMillis);
+    out.writeByte(VERSION).writeLong(rules.stamp()).writeLong(timeMillis);
   }
 
   public void add(Command command) {
@@ -56,8 +57,7 @@ public final class EntryBody {
     if (body.length == 0) {
       return;
     }
-    ByteReader in = new ByteReader(body);
-    in.expectVersion(VERSION, "a log entry");
+    ByteReader in = open(body, ledger);
     long timeMillis = in.readLong();
     while (in.remaining() > 0) {
       switch (in.readByte()) {
@@ -66,6 +66,28 @@ public final class EntryBody {
         default -> throw new MalformedException("unknown item in a log entry");
       }
     }
+  }
+
+  /** Throws {@link MalformedException} unless this ledger's rules wrote every entry. */
+  public static void checkRules(Run run, Ledger ledger) {
+    for (Entry entry : run.entries()) {
+      if (entry.body().length > 0) {
+        var _ = open(entry.body(), ledger);
+      }
+    }
+  }
+
+  private static ByteReader open(byte[] body, Ledger ledger) {
+    ByteReader in = new ByteReader(body);
+    in.expectVersion(VERSION, "a log entry");
+    long stamp = in.readLong();
+    Rules own = ledger.config().rules();
+    if (stamp != own.stamp()) {
+      throw new MalformedException(
+          "a log entry was written under the rules %s, and this release has %s; see docs/runbooks/upgrade.md"
+              .formatted(new Rules(stamp), own));
+    }
+    return in;
   }
 
   private static List<Result> applyRequests(ByteReader in, long timeMillis, Ledger ledger) {

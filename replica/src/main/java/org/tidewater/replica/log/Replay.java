@@ -36,6 +36,7 @@ public final class Replay {
    * @return whether any of its entries was taken
    */
   public boolean add(Run run, long committed) {
+    EntryBody.checkRules(run, ledger);
     boolean taken = false;
     Position previous = run.previous();
     for (Entry entry : run.entries()) {

@@ -64,6 +64,7 @@ public final class Member {
   private final Rejoin rejoin;
   private final CopySource copySource;
   private final PageExchange pages;
+  private final CrossCheck crossCheck;
   private final Listener listener;
   private final Continuity continuity = new Continuity();
   private Stage stage = Stage.PROBING;
@@ -101,6 +102,7 @@ public final class Member {
     rejoin = new Rejoin(size);
     copySource = new CopySource(sessions, random, this::copyAfter);
     pages = new PageExchange(sessions, seat, this::ledger, observer);
+    crossCheck = new CrossCheck(seat, observer, this::diverge);
     adopt(store.open(this::freeze));
   }
 
@@ -108,6 +110,7 @@ public final class Member {
     ledger = replay.ledger();
     applied = replay.applied();
     lineage = replay.lineage();
+    crossCheck.startAt(applied, ledger.digest());
     raft = new RaftGroup(seat, replay.log(), applied.index());
   }
 
@@ -134,6 +137,7 @@ public final class Member {
       if (raft.term() < append.term()) {
         applyCommitted();
       }
+      EntryBody.checkRules(append.run(), ledger);
       if (Fork.isShownBy(append.run(), applied)) {
         diverge(Fork.REASON);
         return;
@@ -194,6 +198,10 @@ public final class Member {
     raft.runTimers(nowMillis, rejoin.isVoting() && nowMillis >= standsFromMillis);
     if (!isFollowing()) {
       applyCommitted();
+    }
+    crossCheck.step(nowMillis);
+    if (isDiverged()) {
+      return;
     }
     if (readyLeader() != Vote.NOBODY) {
       standsFromMillis = 0;
@@ -269,6 +277,7 @@ public final class Member {
     EntryBody.apply(entry.body(), ledger, listener);
     lineage = lineage.advance(applied, entry.position());
     applied = entry.position();
+    crossCheck.applied(applied, ledger.digest());
   }
 
   /** A copy may lack pages of history, and the last way to make them may be from this log. */
@@ -392,7 +401,11 @@ public final class Member {
   }
 
   public boolean isCaughtUp() {
-    return caughtUp;
+    return caughtUp && !crossCheck.isDisputed();
+  }
+
+  public CrossCheck crossCheck() {
+    return crossCheck;
   }
 
   public boolean isProbing() {
@@ -441,6 +454,7 @@ public final class Member {
     public void answered(int peer, int round, Standing standing) {
       rejoin.report(peer, round, standing, now());
       raft.locate(peer);
+      crossCheck.reportSoon();
       if (standing.assured()) {
         continuity.assure();
       }

@@ -29,6 +29,10 @@ final class PeerCodec {
             .writeLong(m.since());
         m.requests().write(out);
       }
+      case PeerMessage.Digest m -> {
+        m.applied().write(out.writeByte(40));
+        out.writeLong(m.value()).writeBoolean(m.disputed());
+      }
       case PeerMessage.Gap m -> out.writeByte(21).writeInt(m.round());
       case PeerMessage.Overloaded m -> out.writeByte(7).writeInt(m.term()).writeLong(m.id());
       case PeerMessage.BarrierRequest m -> {
@@ -146,6 +150,7 @@ final class PeerCodec {
       case 31 ->
           new PeerMessage.PageRun(
               in.readEnum(Series.values()), in.readLong(), in.readList(ByteReader::readBytes));
+      case 40 -> new PeerMessage.Digest(Position.read(in), in.readLong(), in.readBoolean());
       default -> throw new MalformedException("no such peer message: " + tag);
     };
   }

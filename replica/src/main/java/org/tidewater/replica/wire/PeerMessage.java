@@ -122,6 +122,13 @@ public sealed interface PeerMessage {
   /** What replica {@code far} of a neighbour gave the sender for its leader. */
   record Inward(LedgerName neighbour, int far, Frame.Detoured detoured) implements PeerMessage {}
 
+  /**
+   * The sender's running digest when it had applied that entry.
+   *
+   * @param disputed it has heard of another, and wants the receiver's at once
+   */
+  record Digest(Position applied, long value, boolean disputed) implements PeerMessage {}
+
   /** Asks for one part of a copy of all that follows {@code applied}. */
   record CopyRequest(long id, Position applied, int part) implements PeerMessage {}
 

@@ -46,6 +46,7 @@ class PacketCodecTest {
                 new PeerMessage.VoteReply(false, 1, true),
                 new PeerMessage.Forward(1, 5, 2, 4, 3, requests),
                 new PeerMessage.Gap(5),
+                new PeerMessage.Digest(new Position(3, 9), -7, true),
                 new PeerMessage.Overloaded(1, 2),
                 new PeerMessage.BarrierRequest(1, Set.of(Tree.CASH)),
                 new PeerMessage.Barrier(1, 2, 3),

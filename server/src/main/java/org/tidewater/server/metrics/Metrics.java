@@ -57,6 +57,7 @@ public record Metrics(
   private static void addReplica(Page page, ReplicaStatus status) {
     page.flag("replica.leader", status.isLeader());
     page.flag("replica.caught.up", status.isCaughtUp());
+    page.flag("replica.diverged", status.phase() == ReplicaStatus.Phase.DIVERGED);
     page.flag("replica.knows.leader", status.leader().isPresent());
     page.gauge("replica.term", status.term());
     page.gauge("replica.last.index", status.lastIndex());

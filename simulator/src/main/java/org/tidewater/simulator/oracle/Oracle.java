@@ -18,6 +18,7 @@ public final class Oracle {
   private final PrivacyJudge privacy;
   private final JournalJudge journals;
   private final Ending ending;
+  private final DigestJudge digests = new DigestJudge();
 
   public Oracle(Cluster cluster, History history) {
     this.history = history;
@@ -33,6 +34,7 @@ public final class Oracle {
     transcript.listen(omnibuses::hear);
     cluster.watch(transcript);
     cluster.watch(privacy);
+    cluster.watch(digests);
     cluster.watch(new ElectionJudge());
     cluster.watch(new RecoveryJudge());
     history.listen(durability);
@@ -55,6 +57,11 @@ public final class Oracle {
    */
   public void demandDeadlines() {
     outcomes.demandDeadlines();
+  }
+
+  /** For a script that tampers with a replica's books. */
+  public void expectDigestsToDiffer() {
+    digests.excuse();
   }
 
   /** Runs the healed network until every deal has ended and no record is left. */

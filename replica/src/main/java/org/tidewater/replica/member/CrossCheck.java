@@ -1,0 +1,159 @@
+package org.tidewater.replica.member;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.replica.consensus.Seat;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.port.Observer;
+import org.tidewater.replica.wire.PeerMessage;
+
+/**
+ * Compares this replica's running digest with its peers'. A majority decides, not the leader, whose
+ * books may be the wrong ones. Until one has, a replica that knows of a difference serves nobody.
+ *
+ * <p>It needs no timer: heartbeats and elections bring turns often enough.
+ */
+public final class CrossCheck {
+  /** A peer that is further behind than this many entries does the comparing itself. */
+  private static final int REMEMBERED = 1_024;
+
+  private static final int REPORT_MILLIS = 500;
+  private static final int IDLE_REPORT_MILLIS = 5_000;
+  private static final int DISPUTE_REPORT_MILLIS = 20;
+  private static final long NEVER = -1;
+
+  private static final class Witness {
+    PeerMessage.@Nullable Digest unjudged;
+    long agreedAt = NEVER;
+    long differedAt = NEVER;
+  }
+
+  private final Seat seat;
+  private final Observer observer;
+  private final Consumer<String> outvoted;
+  private final long[] digests = new long[REMEMBERED];
+  private final int[] terms = new int[REMEMBERED];
+  private List<Witness> witnesses = List.of();
+  private long firstIndex;
+  private Position applied = Position.START;
+  private long reportedIndex = NEVER;
+  private long reportedMillis;
+  private boolean asked;
+  private boolean news;
+  private boolean disputed;
+
+  CrossCheck(Seat seat, Observer observer, Consumer<String> outvoted) {
+    this.seat = seat;
+    this.observer = observer;
+    this.outvoted = outvoted;
+  }
+
+  /** For books that come from a disk or a copy. What was known of the last ones is void. */
+  void startAt(Position position, long digest) {
+    witnesses = Stream.generate(Witness::new).limit(seat.size()).toList();
+    disputed = false;
+    firstIndex = position.index();
+    applied(position, digest);
+  }
+
+  void applied(Position position, long digest) {
+    applied = position;
+    digests[slot(position)] = digest;
+    terms[slot(position)] = position.term();
+  }
+
+  public void receive(int peer, PeerMessage.Digest report) {
+    Witness witness = witnesses.get(peer);
+    // A replica that is always a little behind would never reach the newest report.
+    if (witness.unjudged == null || report.applied().index() <= applied.index()) {
+      witness.unjudged = report;
+    }
+    // Two that are both in dispute report often anyway, and must not set each other off.
+    asked |= report.disputed() && !disputed;
+  }
+
+  void reportSoon() {
+    asked = true;
+  }
+
+  /** Whether a peer has other books, and no majority is yet known to have these. */
+  public boolean isDisputed() {
+    return disputed;
+  }
+
+  void step(long nowMillis) {
+    witnesses.forEach(this::judge);
+    if (news) {
+      news = false;
+      countVotes();
+    }
+    int gapMillis =
+        disputed
+            ? DISPUTE_REPORT_MILLIS
+            : applied.index() == reportedIndex ? IDLE_REPORT_MILLIS : REPORT_MILLIS;
+    if (asked || nowMillis - reportedMillis >= gapMillis) {
+      report(nowMillis);
+    }
+  }
+
+  private void judge(Witness witness) {
+    PeerMessage.Digest report = witness.unjudged;
+    if (report == null || report.applied().index() > applied.index()) {
+      return;
+    }
+    witness.unjudged = null;
+    Position at = report.applied();
+    if (at.index() < Math.max(firstIndex, applied.index() - REMEMBERED + 1)
+        || terms[slot(at)] != at.term()) {
+      return;
+    }
+    if (digests[slot(at)] == report.value()) {
+      witness.agreedAt = Math.max(witness.agreedAt, at.index());
+    } else if (witness.differedAt == NEVER) {
+      witness.differedAt = at.index();
+    }
+    news |= disputed || witness.differedAt != NEVER;
+  }
+
+  private void countVotes() {
+    int differing = 0;
+    for (Witness witness : witnesses) {
+      long index = witness.differedAt;
+      long withThis = 1 + witnesses.stream().filter(other -> other.agreedAt >= index).count();
+      if (witness.agreedAt >= index || withThis > seat.size() / 2) {
+        witness.differedAt = NEVER;
+      } else {
+        differing++;
+      }
+    }
+    if (differing > seat.size() / 2) {
+      outvoted.accept("its running digest differs from a majority's by index " + applied.index());
+    } else if (differing > 0 && !disputed) {
+      asked = true;
+      observer.warn(
+          seat.ledger()
+              + ": a peer's running digest differs; serving nobody until a majority has decided");
+    } else if (differing == 0 && disputed) {
+      observer.notice(seat.ledger() + ": a majority has the same books as this replica");
+    }
+    disputed = differing > 0;
+  }
+
+  private void report(long nowMillis) {
+    asked = false;
+    reportedMillis = nowMillis;
+    reportedIndex = applied.index();
+    PeerMessage report = new PeerMessage.Digest(applied, digests[slot(applied)], disputed);
+    for (int peer = 0; peer < seat.size(); peer++) {
+      if (peer != seat.self()) {
+        seat.peers().send(peer, report);
+      }
+    }
+  }
+
+  private static int slot(Position position) {
+    return (int) (position.index() % REMEMBERED);
+  }
+}
