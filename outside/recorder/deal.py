@@ -22,8 +22,8 @@ class Side:
     async def control(self, action: str, body: Json | None = None, query: Query | None = None) -> Call:
         return await self.client.insist(action, f"instructions/{self.request['reference']}/{action}", body or {}, query)
 
-    async def look_up(self) -> Call:
-        return await self.client.insist("look-up", f"instructions/{self.request['reference']}", timeout=5)
+    async def look_up(self, query: Query | None = None) -> Call:
+        return await self.client.insist("look-up", f"instructions/{self.request['reference']}", None, query, timeout=5)
 
     def use(self, account: str) -> None:
         self.request |= {field: account for field in self.request if field.endswith("_account")}

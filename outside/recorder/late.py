@@ -16,7 +16,7 @@ async def late_control(market: Market) -> None:
     holds = [("hold", {}), ("release", {}), ("hold", {})][: draw.randint(2, 3)]
     priorities = [("priority", {"priority": priority}) for priority in draw.sample(range(10), 2)]
     revision, controls = draw.choice([("hold_revision", holds), ("priority_revision", priorities)])
-    sent, state = [], await seller.look_up()
+    sent, state = [], await seller.look_up({"consistency": "as_it_stands"})
     for action, body in controls:
         if not state.ok or revision not in state.reply:
             return

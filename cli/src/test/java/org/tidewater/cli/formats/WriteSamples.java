@@ -23,6 +23,7 @@ import org.tidewater.api.client.BalanceRequest;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.InstructionFilter;
 import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Json;
 import org.tidewater.cli.layout.NetworkFolder;
@@ -163,7 +164,9 @@ class WriteSamples {
     instruct("birch", "locked", "--side buy --ticket " + ticket + TERMS + ACCOUNT);
     LiveNetwork.await(
         "both legs are locked",
-        () -> live.client(BIRCH).lookUp("locked").join().status() == InstructionStatus.LOCKED);
+        () ->
+            live.client(BIRCH).desk().lookUp("locked", Consistency.AS_IT_STANDS).join().status()
+                == InstructionStatus.LOCKED);
   }
 
   private void saveReplicas() throws IOException {
