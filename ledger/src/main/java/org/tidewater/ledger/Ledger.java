@@ -36,8 +36,11 @@ import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.operate.Restrictions;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.posting.Postings;
+import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.roster.Roster;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.HeapShelf;
 import org.tidewater.ledger.tape.Shelf;
@@ -83,18 +86,18 @@ public final class Ledger {
   private final Recovery recovery;
   private final Reception reception;
 
-  /** A ledger with no disk, whose history stays on the heap. */
+  /** A ledger with no disk, whose history stays on the heap, and no secret salt. */
   public Ledger(LedgerConfig config) {
-    this(config, new HeapShelf());
+    this(config, new HeapShelf(), Salt.NONE);
   }
 
-  public Ledger(LedgerConfig config, Shelf shelf) {
+  public Ledger(LedgerConfig config, Shelf shelf, Salt salt) {
     this.shelf = shelf;
-    context = new Context(config);
+    context = new Context(config, salt);
     links = new Links(config.neighbours(), digest);
     book = new Book(this::freed, this::posted);
     journal = new Journal(context, book, shelf);
-    trees = new Trees(context, links, book);
+    trees = new Trees(context, links, book, this::owner);
     archive = new Archive(context, shelf);
     parties = new Parties(context, book, archive, trees::relay);
     roster =
@@ -102,6 +105,10 @@ public final class Ledger {
     recovery = new Recovery(context, links, trees, this::confirmed);
     Restrictions restrictions = new Restrictions(context, links, recovery, trees::withdrawExpects);
     reception = new Reception(context, restrictions, book, parties, archive, roster);
+  }
+
+  private Holder.Owner owner(int slot) {
+    return parties.at(slot);
   }
 
   private void confirmed() {
@@ -150,9 +157,9 @@ public final class Ledger {
     }
     link.acknowledge(delivery.acknowledged());
     long position = link.received();
-    for (Message message : link.accept(delivery)) {
+    for (Message message : link.accept(delivery).decode(context.hasher())) {
       context.setMessagePosition(++position);
-      trees.receive(delivery.from(), message);
+      trees.receive(link, message);
       context.runErrands();
     }
   }
@@ -371,34 +378,44 @@ public final class Ledger {
    * change them, so any thread may read them.
    */
   public List<byte[]> snapshot() {
-    ByteWriter live = new ByteWriter();
-    context.write(live);
-    recovery.write(live);
-    roster.write(live);
-    links.write(live);
-    book.write(live);
-    parties.write(live);
-    credentials().write(live);
-    trees.write(live);
-    archive.write(live);
-    journal.write(live);
+    return freeze().get();
+  }
 
-    List<byte[]> chunks = new ArrayList<>();
-    chunks.add(new SnapshotHeader(live.size(), extents(), digest()).toBytes());
-    for (ByteBuffer rest = live.view(); rest.hasRemaining(); ) {
-      chunks.add(new byte[Math.min(CHUNK_BYTES, rest.remaining())]);
-      rest.get(chunks.getLast());
-    }
-    return chunks;
+  /** A {@link #snapshot} of this moment. It returns at once, and one other thread does the work. */
+  public Supplier<List<byte[]>> freeze() {
+    Parties.Snapshot open = parties.freeze();
+    Frozen state =
+        Frozen.inOrder(
+            Frozen.copyOf(context::write),
+            Frozen.copyOf(recovery::write),
+            Frozen.copyOf(roster::write),
+            Frozen.copyOf(links::write),
+            Frozen.copyOf(book::write),
+            open.state(),
+            Frozen.copyOf(credentials()::write),
+            trees.freeze(open.numbers()),
+            Frozen.copyOf(archive::write),
+            Frozen.copyOf(journal::write));
+    long sum = digest();
+    List<Extent> extents = extents();
+    return () -> {
+      List<byte[]> chunks = new ArrayList<>();
+      ByteWriter out = ByteWriter.inChunks(CHUNK_BYTES, chunks::add);
+      state.writeTo(out);
+      chunks.add(out.toArray());
+      int bytes = chunks.stream().map(chunk -> chunk.length).reduce(0, Math::addExact);
+      chunks.addFirst(new SnapshotHeader(bytes, extents, sum).toBytes());
+      return chunks;
+    };
   }
 
   /** Rebuilds a ledger from a {@link #snapshot}, and a shelf that holds the pages that it names. */
-  public static Ledger restore(LedgerConfig config, List<byte[]> chunks, Shelf shelf) {
+  public static Ledger restore(LedgerConfig config, List<byte[]> chunks, Shelf shelf, Salt salt) {
     SnapshotHeader header = SnapshotHeader.read(chunks.getFirst());
     ByteBuffer live = ByteBuffer.allocate(header.liveBytes());
     chunks.stream().skip(1).forEach(live::put);
     ByteReader in = new ByteReader(live.array()).ofVersion(header.version());
-    Ledger ledger = new Ledger(config, shelf);
+    Ledger ledger = new Ledger(config, shelf, salt);
     ledger.context.restore(in);
     ledger.recovery.restore(in);
     ledger.roster.restore(in);

@@ -8,6 +8,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +28,10 @@ import org.tidewater.ledger.match.CashVenue;
 import org.tidewater.ledger.match.SecuritiesVenue;
 import org.tidewater.ledger.match.Venue;
 import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.ledger.relay.FrozenRecords;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.relay.Relay;
+import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Exposure;
 import org.tidewater.ledger.view.Health;
@@ -36,7 +40,6 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /** A ledger's part in each tree that it is in, and the routing of neighbours' messages to them. */
 final class Trees implements Recovery.Children {
@@ -45,7 +48,7 @@ final class Trees implements Recovery.Children {
   private final Map<Tree, Relay> relays = new EnumMap<>(Tree.class);
   private final Map<Tree, Venue> venues = new EnumMap<>(Tree.class);
 
-  Trees(Context context, Links links, Book book) {
+  Trees(Context context, Links links, Book book, IntFunction<Holder.Owner> owners) {
     this.context = context;
     this.book = book;
     LedgerConfig config = context.config();
@@ -55,7 +58,14 @@ final class Trees implements Recovery.Children {
         continue;
       }
       Relay relay =
-          new Relay(context, tree, branch, links, book, message -> venue(tree).fromRelay(message));
+          new Relay(
+              context,
+              tree,
+              branch,
+              links,
+              book,
+              owners,
+              message -> venue(tree).fromRelay(message));
       relays.put(tree, relay);
       if (config.role().isRoot() || config.role() == Role.INSTITUTION) {
         Bridge bridge =
@@ -79,7 +89,8 @@ final class Trees implements Recovery.Children {
     return requireNonNull(venues.get(tree), "this ledger decides nothing");
   }
 
-  void receive(LedgerName sender, Message message) {
+  /** Null stands for a message that could not be read. */
+  void receive(Link sender, @Nullable Message message) {
     LedgerConfig config = context.config();
     switch (message) {
       case Message.Up up when relays.containsKey(up.tree()) ->
@@ -88,10 +99,10 @@ final class Trees implements Recovery.Children {
           relay(down.tree()).fromParent(sender, down);
       case Message.Allowance allowance when relays.containsKey(allowance.tree()) ->
           relay(allowance.tree()).fromParent(sender, allowance);
-      case Message.Across across when sender.equals(config.otherRoot()) ->
+      case Message.Across across when sender.neighbour().equals(config.otherRoot()) ->
           venue(config.role() == Role.DEPOSITORY ? Tree.SECURITIES : Tree.CASH)
               .fromOtherVenue(across);
-      default -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+      case null, default -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     }
   }
 
@@ -199,9 +210,16 @@ final class Trees implements Recovery.Children {
     return nextMillis;
   }
 
-  void write(ByteWriter out) {
-    relays.values().forEach(relay -> relay.write(out));
-    venues.values().forEach(venue -> venue.write(out));
+  Frozen freeze(IntToLongFunction partyNumbers) {
+    Map<Tree, FrozenRecords> records = new EnumMap<>(Tree.class);
+    List<Frozen> parts = new ArrayList<>();
+    relays.forEach((tree, relay) -> {
+      FrozenRecords frozen = relay.records().freeze();
+      records.put(tree, frozen);
+      parts.add(relay.freeze(frozen, partyNumbers));
+    });
+    venues.forEach((tree, venue) -> parts.add(venue.freeze(requireNonNull(records.get(tree)))));
+    return Frozen.inOrder(parts.toArray(Frozen[]::new));
   }
 
   void restore(ByteReader in, LongFunction<Holder> owners) {

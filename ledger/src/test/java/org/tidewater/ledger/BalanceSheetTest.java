@@ -19,6 +19,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.value.Amount;
@@ -53,7 +54,7 @@ class BalanceSheetTest {
     }
     if (random.nextBoolean()) {
       Ledger live = net.ledgers.get("C");
-      net.ledgers.put("C", Ledger.restore(live.config(), live.snapshot(), live.shelf()));
+      net.ledgers.put("C", Ledger.restore(live.config(), live.snapshot(), live.shelf(), Salt.NONE));
     }
     AccountPath top =
         random.nextBoolean()

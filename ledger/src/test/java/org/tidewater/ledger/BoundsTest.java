@@ -23,6 +23,7 @@ import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.HashLock;
@@ -68,7 +69,7 @@ class BoundsTest {
     long newest = net.instruct("C", issue).first.event();
 
     assertThat(far.status()).isEqualTo(Status.CANCELLED);
-    Ledger restored = Ledger.restore(root().config(), root().snapshot(), root().shelf());
+    Ledger restored = Ledger.restore(root().config(), root().snapshot(), root().shelf(), Salt.NONE);
     for (Ledger ledger : List.of(root(), restored)) {
       assertThat(ledger.lookUp(CLIENT, far.first.reference())).isEqualTo(far.now());
       assertThat(ledger.events(CLIENT, 0, 10).expired()).isTrue();

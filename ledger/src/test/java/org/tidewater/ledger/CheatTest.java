@@ -5,6 +5,7 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,11 +20,13 @@ import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageRun;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Terms;
@@ -92,9 +95,24 @@ class CheatTest {
   @Test
   void aWrongSecretGoesNoFurther() {
     Message.Lock lock = tradeUntil(Message.Lock.class);
+    // A claim names its lock by the secret's hash, so this one is for a lock that does not exist.
     net.forge("gamma", "bank1", new Message.Claim(Tree.CASH, lock.attempt(), net.drawSecret()));
     net.run();
+    assertThat(net.hops.getLast()).hasToString("gamma>bank1 Claim");
+    assertTradeSettles();
+  }
+
+  @Test
+  void aMessageThatCannotBeReadRaisesAnAlarmAndStopsNothing() {
+    byte[] noSuchTree = {11, 2, 0, 0, 0, 0, 0, 0, 0, 0};
+    long next = net.ledgers.get("bank1").links().get(new LedgerName("gamma")).received() + 1;
+    net.forge("gamma", "bank1", new Message.Withdraw(Tree.CASH, net.drawSecret().hash()));
+    net.apply(
+        "bank1",
+        new Command.Deliver(
+            new LedgerName("gamma"), next, MessageRun.wrap(Arrays.copyOf(noSuchTree, 34), 1), 0));
     assertThat(net.health("bank1").alarms()).containsOnlyKeys(Alarm.NEIGHBOUR_MISBEHAVED);
+    tradeUntil(Message.Lock.class);
     assertTradeSettles();
   }
 

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Leg;
 
@@ -52,6 +53,6 @@ class DigestTest {
     day.accept(network);
     network.fund("alpha", EURO, 100);
     Ledger ledger = network.ledgers.get("alpha");
-    return Ledger.restore(ledger.config(), ledger.snapshot(), ledger.shelf()).digest();
+    return Ledger.restore(ledger.config(), ledger.snapshot(), ledger.shelf(), Salt.NONE).digest();
   }
 }

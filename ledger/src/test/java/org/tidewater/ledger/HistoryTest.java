@@ -25,6 +25,7 @@ import org.tidewater.ledger.posting.Line;
 import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.posting.StatementQuery;
 import org.tidewater.ledger.posting.StatementReader;
+import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.HeapShelf;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
@@ -41,7 +42,7 @@ class HistoryTest {
   private final CountingShelf shelf = new CountingShelf();
   private final LedgerConfig config = TestNetwork.standard(LIMITS).ledgers.get("C").config();
   private final Random random = new Random(7);
-  private Ledger ledger = new Ledger(config, shelf);
+  private Ledger ledger = new Ledger(config, shelf, Salt.NONE);
   private long nowMillis = 1_800_000_000_000L;
   private int references;
 
@@ -77,7 +78,8 @@ class HistoryTest {
     assertThat(shelf.reads).isLessThan(count / 1_000);
     assertThat(ledger.snapshot().stream().mapToInt(chunk -> chunk.length).sum()).isLessThan(4_096);
 
-    for (Ledger books : List.of(ledger, Ledger.restore(config, ledger.snapshot(), shelf))) {
+    for (Ledger books :
+        List.of(ledger, Ledger.restore(config, ledger.snapshot(), shelf, Salt.NONE))) {
       told.forEach((client, outcomes) -> {
         assertThat(books.events(client, 0, count).outcomes()).isEqualTo(outcomes);
         for (Instruction outcome : outcomes) {
@@ -102,7 +104,7 @@ class HistoryTest {
       }
       changeSomething(accounts, changes);
       if (step % 499 == 0) {
-        ledger = Ledger.restore(config, ledger.snapshot(), shelf);
+        ledger = Ledger.restore(config, ledger.snapshot(), shelf, Salt.NONE);
       }
     }
     Postings postings = ledger.postings();

@@ -15,6 +15,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
@@ -79,7 +80,7 @@ class JoiningTest {
     assertThat(net.apply("c2", admit("new", Role.INSTITUTION, 3, 0, Ladder.DEFAULT)))
         .isInstanceOf(Result.Refused.class);
     Ledger live = net.ledgers.get("c2");
-    Ledger restored = Ledger.restore(live.config(), live.snapshot(), live.shelf());
+    Ledger restored = Ledger.restore(live.config(), live.snapshot(), live.shelf(), Salt.NONE);
     assertThat(restored.joined()).isEqualTo(live.joined()).hasSize(1);
     assertThat(restored.links().find(new LedgerName("new"))).isNotNull();
   }

@@ -25,6 +25,7 @@ import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.ledger.view.Health;
@@ -167,7 +168,12 @@ final class TestNetwork {
         .as("%s and its restored twin agree", ledger)
         .isTrue();
     twins.put(
-        ledger, Ledger.restore(ledgers.get(ledger).config(), snapshot, twins.get(ledger).shelf()));
+        ledger,
+        Ledger.restore(
+            ledgers.get(ledger).config(),
+            snapshot,
+            twins.get(ledger).shelf(),
+            new Salt(nowMillis)));
   }
 
   /** Links stop at the first message that matches, until another test replaces this one. */

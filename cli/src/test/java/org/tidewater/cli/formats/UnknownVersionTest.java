@@ -19,6 +19,7 @@ import org.tidewater.api.client.ClientProfile;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.live.CommandRun;
 import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Page;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.replica.log.EntryBody;
@@ -79,7 +80,7 @@ class UnknownVersionTest {
     Ledger ledger = Samples.recover(today);
     List<byte[]> chunks = ledger.snapshot();
     chunks.getFirst()[0] = LATER;
-    assertThatThrownBy(() -> Ledger.restore(ledger.config(), chunks, ledger.shelf()))
+    assertThatThrownBy(() -> Ledger.restore(ledger.config(), chunks, ledger.shelf(), Salt.NONE))
         .hasMessageContaining("the ledger's snapshot has version 99");
   }
 

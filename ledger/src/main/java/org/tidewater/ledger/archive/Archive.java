@@ -13,7 +13,6 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Timeline;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
@@ -43,7 +42,7 @@ public final class Archive {
   }
 
   private final Context context;
-  private final Keys keys = new Keys();
+  private final Keys keys;
   private final Map<ClientId, Client> clients = new LinkedHashMap<>();
   private final Outcomes recent;
 
@@ -58,11 +57,9 @@ public final class Archive {
   /** When they took their first instruction after that, or 0 until they have. */
   private long resumedMillis;
 
-  /** A move is looked up as soon as it is added, to answer its client. */
-  private @Nullable Outcome newest;
-
   public Archive(Context context, Shelf shelf) {
     this.context = context;
+    this.keys = new Keys(context.salt());
     int pageBytes = context.limits().pageBytes();
     ByteWriter scratch = new ByteWriter();
     recent = new Outcomes(Series.OUTCOMES, shelf, pageBytes, keys, scratch);
@@ -70,42 +67,35 @@ public final class Archive {
   }
 
   /** Records an outcome as the client's next event. */
-  public Instruction add(
-      ClientId id,
-      Reference reference,
-      Order order,
-      @Nullable HashLock hash,
-      Status status,
-      boolean cancelRequested,
-      @Nullable Timeline timeline) {
+  public void add(ClientId id, Ending ending) {
     Client client = clientCalled(id);
     long nowMillis = context.nowMillis();
     long event = ++client.lastEvent;
-    Instruction instruction =
-        new Instruction(
-            reference, order, hash, status, cancelRequested, 0, event, nowMillis, timeline, null);
-    newest = new Outcome(client.number, instruction);
-    long page = store(newest);
+    long keepMillis = context.limits().keepMillis();
+    long forgetAfterMillis = Math.max(nowMillis, ending.deadlineMillis()) + keepMillis;
+    if (ending.deadlineMillis() > nowMillis + keepMillis) {
+      lasting.add(client.number, event, ending, nowMillis, forgetAfterMillis);
+      forgetAfterMillis = nowMillis + keepMillis;
+    }
+    long page = recent.add(client.number, event, ending, nowMillis, forgetAfterMillis);
     if (page != client.lastPage) {
       client.lastPage = page;
       client.firstOnLastPage = event;
     }
     added++;
-    return instruction;
+  }
+
+  /** Records a move, an issue or a redemption, and returns it as its client sees it. */
+  public Instruction addDone(ClientId id, Reference reference, Order order) {
+    add(id, Ending.local(reference, order));
+    long event = clientCalled(id).lastEvent;
+    return new Instruction(
+        reference, order, null, Status.SETTLED, false, 0, event, context.nowMillis(), null, null);
   }
 
   private Client clientCalled(ClientId id) {
-    return clients.computeIfAbsent(id, _ -> new Client(clients.size()));
-  }
-
-  private long store(Outcome outcome) {
-    long keepMillis = context.limits().keepMillis();
-    long soonestMillis = context.nowMillis() + keepMillis;
-    if (outcome.relevantMillis() <= soonestMillis) {
-      return recent.add(outcome, outcome.relevantMillis() + keepMillis);
-    }
-    lasting.add(outcome, outcome.relevantMillis() + keepMillis);
-    return recent.add(outcome, soonestMillis);
+    Client known = clients.get(id);
+    return known != null ? known : clients.computeIfAbsent(id, _ -> new Client(clients.size()));
   }
 
   public @Nullable Instruction find(ClientId id, Reference reference) {
@@ -113,11 +103,7 @@ public final class Archive {
     if (client == null) {
       return null;
     }
-    if (newest != null
-        && newest.client() == client.number
-        && newest.instruction().reference().equals(reference)) {
-      return newest.instruction();
-    }
+
     Outcome found =
         find(
             keys.ofReference(client.number, reference),
@@ -189,7 +175,7 @@ public final class Archive {
 
   /** Forgets what has been kept long enough, and returns the weight of what remains. */
   public long trim() {
-    newest = null;
+
     if (backupMillis != 0 && resumedMillis == 0) {
       resumedMillis = context.nowMillis();
     }

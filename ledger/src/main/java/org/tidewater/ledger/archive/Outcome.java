@@ -32,36 +32,28 @@ record Outcome(int client, Instruction instruction) {
     return instruction.order() instanceof Order.Settle settle && settle.holdsSecret();
   }
 
-  /** The hash that rule 10 must remember. A ticket may be used again after a cancellation. */
   @Nullable HashLock usedHash() {
-    return heldSecret() || instruction.status() != Status.CANCELLED ? instruction.hash() : null;
+    return usedHash(instruction.hash(), heldSecret(), instruction.status());
   }
 
-  /** The later of its outcome and its deadline, from which its keeping time counts. */
-  long relevantMillis() {
-    return instruction.order() instanceof Order.Settle settle
-        ? Math.max(instruction.finishedMillis(), settle.deadline().epochMillis())
-        : instruction.finishedMillis();
+  /** The hash that rule 10 must remember. A ticket may be used again after a cancellation. */
+  static @Nullable HashLock usedHash(@Nullable HashLock hash, boolean heldSecret, Status status) {
+    return heldSecret || status != Status.CANCELLED ? hash : null;
   }
 
-  void write(ByteWriter out) {
+  static void write(int client, long event, Ending ending, long finishedMillis, ByteWriter out) {
     Compact.writeNumber(client, out);
-    Compact.writeNumber(instruction.event(), out);
-    Compact.writeText(instruction.reference().value(), out);
-    // A ticket that was accepted only repeats the order's terms and the hash.
-    boolean impliesTicket =
-        instruction.order() instanceof Order.Settle settle
-            && settle.ticket() != null
-            && settle.ticket().equals(instruction.ticket());
-    OrderCodec.write(
-        impliesTicket ? ((Order.Settle) instruction.order()).withTicket(null) : instruction.order(),
-        out);
-    out.writeNullable(instruction.hash(), HashLock::write).writeBoolean(impliesTicket);
-    out.writeEnum(instruction.status()).writeBoolean(instruction.cancelRequested());
-    long finishedMillis = instruction.finishedMillis();
+    Compact.writeNumber(event, out);
+    out.writeRaw(ending.stored(), 0, ending.stored().length);
+    boolean impliesTicket = ending.hash() != null && !ending.heldSecret();
+    out.writeNullable(ending.hash(), HashLock::write).writeBoolean(impliesTicket);
+    out.writeEnum(ending.status()).writeBoolean(ending.cancelRequested());
     Compact.writeNumber(finishedMillis, out);
-    out.writeNullable(
-        instruction.timeline(), (timeline, _) -> write(timeline, finishedMillis, out));
+    Timeline timeline = ending.timeline();
+    out.writeBoolean(timeline != null);
+    if (timeline != null) {
+      write(timeline, finishedMillis, out);
+    }
   }
 
   static @Nullable Outcome read(ByteReader in, Filter filter) {

@@ -3,12 +3,11 @@ package org.tidewater.ledger.archive;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
@@ -31,7 +30,7 @@ final class Outcomes {
   private final PageIndex index = new PageIndex();
 
   /** Only a client's first event on each page is indexed, and these have theirs on the newest. */
-  private final Set<Integer> clientsOnPage = new LinkedHashSet<>();
+  private final BitSet clientsOnPage = new BitSet();
 
   private long newestPage;
 
@@ -43,29 +42,31 @@ final class Outcomes {
   }
 
   /** Returns the page on which it starts. */
-  long add(Outcome outcome, long forgetAfterMillis) {
-    Instruction instruction = outcome.instruction();
+  long add(int client, long event, Ending ending, long nowMillis, long forgetAfterMillis) {
     scratch.clear();
-    outcome.write(scratch);
+    Outcome.write(client, event, ending, nowMillis, scratch);
     long page = tape.append(scratch);
-    spans.add(
-        tape.end(), instruction.order().weight(), instruction.finishedMillis(), forgetAfterMillis);
-    index(outcome, page);
+    spans.add(tape.end(), ending.weight(), nowMillis, forgetAfterMillis);
+    indexEvent(client, event, ending.reference(), page);
+    indexHash(ending.usedHash(), ending.heldSecret(), page);
     return page;
   }
 
-  private void index(Outcome outcome, long page) {
-    index.add(keys.ofReference(outcome.client(), outcome.instruction().reference()), page);
-    HashLock hash = outcome.usedHash();
-    if (hash != null) {
-      index.add(keys.ofHash(hash, outcome.heldSecret()), page);
-    }
+  private void indexEvent(int client, long event, Reference reference, long page) {
+    index.add(keys.ofReference(client, reference), page);
     if (page != newestPage) {
       newestPage = page;
       clientsOnPage.clear();
     }
-    if (clientsOnPage.add(outcome.client())) {
-      index.add(keys.ofEvent(outcome.client(), outcome.instruction().event()), page);
+    if (!clientsOnPage.get(client)) {
+      clientsOnPage.set(client);
+      index.add(keys.ofEvent(client, event), page);
+    }
+  }
+
+  private void indexHash(@Nullable HashLock hash, boolean heldSecret, long page) {
+    if (hash != null) {
+      index.add(keys.ofHash(hash, heldSecret), page);
     }
   }
 
@@ -134,7 +135,10 @@ final class Outcomes {
     spans.restore(in);
     for (TapeReader records = tape.readAll(); records.hasNext(); ) {
       long page = records.nextPage();
-      index(requireNonNull(Outcome.read(records.next(), (_, _, _) -> true)), page);
+      Outcome outcome = requireNonNull(Outcome.read(records.next(), (_, _, _) -> true));
+      indexEvent(
+          outcome.client(), outcome.instruction().event(), outcome.instruction().reference(), page);
+      indexHash(outcome.usedHash(), outcome.heldSecret(), page);
     }
   }
 }

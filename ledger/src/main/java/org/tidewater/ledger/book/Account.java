@@ -6,11 +6,18 @@ import org.tidewater.protocol.value.Asset;
 
 /** A leaf account, or a child's omnibus. Groups are only prefixes of paths. */
 public final class Account {
+  private final int id;
   private final AccountPath path;
   private final Positions positions = new Positions();
 
-  Account(AccountPath path) {
+  Account(int id, AccountPath path) {
+    this.id = id;
     this.path = path;
+  }
+
+  /** Names it in this replica's memory only, for {@link Book#account}. */
+  public int id() {
+    return id;
   }
 
   public AccountPath path() {

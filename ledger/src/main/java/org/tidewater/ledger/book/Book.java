@@ -34,6 +34,7 @@ public final class Book {
   /** The same accounts by name, since a search of the tree reads some fifty objects. */
   private final Map<String, Account> named = new LinkedHashMap<>();
 
+  private final List<Account> byId = new ArrayList<>();
   private final Positions totals = new Positions();
   private final Groups groups = new Groups(accounts, totals);
   private final BiConsumer<Account, Asset> onFreed;
@@ -73,7 +74,8 @@ public final class Book {
   private Account findOrAdd(AccountPath path) {
     Account account = named.get(path.value());
     if (account == null) {
-      account = new Account(path);
+      account = new Account(byId.size(), path);
+      byId.add(account);
       accounts.put(path, account);
       named.put(path.value(), account);
       groups.attach(account);
@@ -91,6 +93,10 @@ public final class Book {
     }
     AccountPath next = accounts.ceilingKey(path);
     return next != null && path.contains(next) ? Refusal.NOT_A_LEAF : Refusal.UNKNOWN_ACCOUNT;
+  }
+
+  public Account account(int id) {
+    return byId.get(id);
   }
 
   public Account get(AccountPath path) {

@@ -1,7 +1,7 @@
 package org.tidewater.ledger.command;
 
 import org.tidewater.ledger.config.Newcomer;
-import org.tidewater.protocol.message.MessageCodec;
+import org.tidewater.protocol.message.MessageRun;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.wire.ByteReader;
@@ -31,7 +31,7 @@ public final class CommandCodec {
       case Command.ClearAlarms clear -> clear.revision().write(out.writeByte(4));
       case Command.Deliver deliver -> {
         deliver.from().write(out.writeByte(5));
-        out.writeLong(deliver.firstPosition()).writeList(deliver.messages(), MessageCodec::write);
+        MessageRun.of(deliver.messages()).write(out.writeLong(deliver.firstPosition()));
         out.writeLong(deliver.acknowledged());
       }
       case Command.LinkState state -> {
@@ -77,7 +77,7 @@ public final class CommandCodec {
       case 4 -> new Command.ClearAlarms(Revision.read(in));
       case 5 ->
           new Command.Deliver(
-              LedgerName.read(in), in.readLong(), in.readList(MessageCodec::read), in.readLong());
+              LedgerName.read(in), in.readLong(), MessageRun.read(in), in.readLong());
       case 6 -> new Command.LinkState(LedgerName.read(in), in.readBoolean());
       case 7 -> new Command.Tick();
       case 20 -> new Command.Admit(Newcomer.read(in));

@@ -116,20 +116,6 @@ public final class Agenda<K extends Comparable<? super K>> {
     while (fireFirst(nowMillis, action) != NEVER) {}
   }
 
-  /** The same, as far as the pace allows. */
-  public void fire(long nowMillis, Trickle pace, Consumer<K> action) {
-    while (isDue(nowMillis) && pace.step(nowMillis)) {
-      fireFirst(nowMillis, action);
-    }
-  }
-
-  private boolean isDue(long nowMillis) {
-    while (nextMillis <= nowMillis && near.isEmpty()) {
-      sortFirstSpan();
-    }
-    return nextMillis <= nowMillis;
-  }
-
   /** The same for one key at most. Returns when it was due, or {@link #NEVER} if none is. */
   long fireFirst(long nowMillis, Consumer<K> action) {
     while (nextMillis <= nowMillis) {

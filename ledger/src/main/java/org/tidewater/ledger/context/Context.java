@@ -9,8 +9,10 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -21,6 +23,8 @@ public final class Context {
   private final LedgerConfig config;
   private final Map<Alarm, Long> alarms = new EnumMap<>(Alarm.class);
   private final Queue<Runnable> errands = new ArrayDeque<>();
+  private final Hasher hasher = new Hasher();
+  private final Salt salt;
   private final Closures closures = new Closures();
   private final Inflow inflow = new Inflow();
   private Revision alarmRevision = Revision.FIRST;
@@ -30,7 +34,8 @@ public final class Context {
   /** Not stored: it follows from the state of recovery. */
   private boolean awaitingParent;
 
-  public Context(LedgerConfig config) {
+  public Context(LedgerConfig config, Salt salt) {
+    this.salt = salt;
     this.config = config;
   }
 
@@ -44,6 +49,14 @@ public final class Context {
 
   public Limits limits() {
     return config.limits();
+  }
+
+  public Salt salt() {
+    return salt;
+  }
+
+  public Hasher hasher() {
+    return hasher;
   }
 
   public Closures closures() {

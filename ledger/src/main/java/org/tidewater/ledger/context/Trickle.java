@@ -9,7 +9,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 public final class Trickle {
   private static final long STEPS_A_MILLISECOND = 20;
-  private static final long STEPS_AT_ONCE = 1_000;
+  public static final long STEPS_AT_ONCE = 1_000;
 
   /** Steps go in runs, so that a crowd does not cost a commit for every millisecond. */
   private static final long PAUSE_MILLIS = 10;

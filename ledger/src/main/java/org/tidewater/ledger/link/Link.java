@@ -1,13 +1,12 @@
 package org.tidewater.ledger.link;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.digest.RunningDigest;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageCodec;
+import org.tidewater.protocol.message.MessageRun;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -19,22 +18,26 @@ import org.tidewater.protocol.wire.ByteWriter;
 public final class Link {
   private final LedgerName neighbour;
   private final RunningDigest digest;
-  private final List<Message> outbox = new ArrayList<>();
-
-  /** Acknowledged messages at the front of the outbox, removed in bulk. */
-  private int spent;
+  private final int number;
+  private final Outbox outbox = new Outbox();
 
   private long acknowledged;
   private long received;
   private boolean stalled;
 
-  Link(LedgerName neighbour, RunningDigest digest) {
+  Link(LedgerName neighbour, int number, RunningDigest digest) {
+    this.number = number;
     this.neighbour = neighbour;
     this.digest = digest;
   }
 
   public LedgerName neighbour() {
     return neighbour;
+  }
+
+  /** Its place among the ledger's links, from 0. */
+  public int number() {
+    return number;
   }
 
   /** The position of the last message put in the outbox. */
@@ -53,7 +56,7 @@ public final class Link {
   }
 
   public int backlog() {
-    return outbox.size() - spent;
+    return outbox.size();
   }
 
   public boolean isStalled() {
@@ -73,9 +76,8 @@ public final class Link {
    * A copy of up to {@code limit} messages that follow a position of at least {@link
    * #acknowledged}.
    */
-  public List<Message> after(long position, int limit) {
-    int from = spent + Math.toIntExact(Objects.checkIndex(position - acknowledged, backlog() + 1L));
-    return List.copyOf(outbox.subList(from, from + Math.min(limit, outbox.size() - from)));
+  public MessageRun after(long position, int limit) {
+    return outbox.copy((int) Objects.checkIndex(position - acknowledged, backlog() + 1L), limit);
   }
 
   public void send(Message message) {
@@ -84,13 +86,13 @@ public final class Link {
   }
 
   /** Returns the messages of a delivery that are new, and counts them as applied. */
-  public List<Message> accept(Command.Deliver delivery) {
-    List<Message> messages = delivery.messages();
+  public MessageRun accept(Command.Deliver delivery) {
+    MessageRun messages = MessageRun.of(delivery.messages());
     long first = delivery.firstPosition();
     if (first < 1 || first > received + 1 || received + 1 - first >= messages.size()) {
-      return List.of();
+      return MessageRun.EMPTY;
     }
-    List<Message> fresh = messages.subList((int) (received + 1 - first), messages.size());
+    MessageRun fresh = messages.subList((int) (received + 1 - first), messages.size());
     received += fresh.size();
     return fresh;
   }
@@ -104,23 +106,19 @@ public final class Link {
     if (position <= acknowledged || position > sent()) {
       return;
     }
-    spent += (int) (position - acknowledged);
+    outbox.drop((int) (position - acknowledged));
     acknowledged = position;
-    if (spent >= backlog()) {
-      outbox.subList(0, spent).clear();
-      spent = 0;
-    }
   }
 
   void write(ByteWriter out) {
     out.writeLong(acknowledged).writeLong(received).writeBoolean(stalled);
-    out.writeList(outbox.subList(spent, outbox.size()), MessageCodec::write);
+    outbox.copy(0, backlog()).write(out);
   }
 
   void restore(ByteReader in) {
     acknowledged = in.readLong();
     received = in.readLong();
     stalled = in.readBoolean();
-    outbox.addAll(in.readList(MessageCodec::read));
+    in.readList(MessageCodec::read).forEach(outbox::add);
   }
 }

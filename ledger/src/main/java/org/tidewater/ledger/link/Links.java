@@ -25,7 +25,7 @@ public final class Links {
   }
 
   public void add(LedgerName neighbour) {
-    links.put(neighbour, new Link(neighbour, digest));
+    links.put(neighbour, new Link(neighbour, links.size(), digest));
   }
 
   public @Nullable Link find(LedgerName name) {

@@ -2,14 +2,18 @@ package org.tidewater.ledger.match;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.relay.FrozenRecords;
+import org.tidewater.ledger.relay.OpenRecord;
+import org.tidewater.ledger.relay.Relay;
+import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
@@ -20,7 +24,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  * Which trade gets the next attempt. Overload waits here, where nothing is locked, in one lane for
  * each neighbour that sellers are below. The lane with the fewest attempts running goes first.
  */
-final class Admission {
+final class Admission implements Matcher.Listener {
   /** While a narrowed window drains, a few READYs still go out, to say that it is crowded. */
   private static final int CLAIMS_A_TURN = 4;
 
@@ -36,31 +40,39 @@ final class Admission {
    * @param late whether its lane is behind
    * @param crowded whether its READY says so, which more of them do the further behind the lane is
    */
-  record Turn(HashLock hash, boolean late, boolean crowded) {}
+  record Turn(int slot, boolean late, boolean crowded) {}
 
-  private record Place(Lane lane, long sinceMillis) {}
+  private interface Placing {
+    void place(int slot, Lane lane, long sinceMillis);
+  }
 
   private static final class Lane {
     final LedgerName neighbour;
-    final SequencedSet<HashLock> queue = new LinkedHashSet<>();
+    final int number;
+    final Queues.Queue queue;
     int running;
     int lateTurns;
 
     /** Each late turn adds the lane's delay, and each crowded READY takes a full one off. */
     long unreportedMillis;
 
-    Lane(LedgerName neighbour) {
+    Lane(LedgerName neighbour, int number, Queues.Queue queue) {
+      this.number = number;
+      this.queue = queue;
       this.neighbour = neighbour;
     }
   }
 
   private final Context context;
   private final AttemptWindow window;
-  private final Map<LedgerName, Lane> lanes = new TreeMap<>();
-  private final SequencedMap<HashLock, Place> queued = new LinkedHashMap<>();
+
+  private final Queues queues = new Queues();
+  private final List<Lane> lanes = new ArrayList<>();
+  private final Map<LedgerName, Lane> lanesByName = new TreeMap<>();
+  private int queued;
 
   /** The attempts that count against the window, oldest first. */
-  private final SequencedMap<HashLock, Place> running = new LinkedHashMap<>();
+  private final Queues.Queue running = queues.newQueue();
 
   private int claimsSinceTurn;
   private long opened;
@@ -71,23 +83,33 @@ final class Admission {
     this.window = new AttemptWindow(context.ladder(), context.limits().openAttempts());
   }
 
-  void enqueue(HashLock hash, LedgerName neighbour) {
-    Lane lane = lane(neighbour);
-    if (lane.queue.add(hash)) {
-      queued.put(hash, new Place(lane, context.nowMillis()));
+  /** A trade is known by the slot of its seller's record. */
+  void enqueue(int slot, LedgerName neighbour) {
+    if (!queues.has(slot)) {
+      enqueue(slot, lane(neighbour), context.nowMillis());
     }
   }
 
-  void dequeue(HashLock hash) {
-    Place place = queued.remove(hash);
-    if (place != null) {
-      place.lane().queue.remove(hash);
+  private void enqueue(int slot, Lane lane, long sinceMillis) {
+    lane.queue.add(slot, lane.number, sinceMillis);
+    queued++;
+  }
+
+  boolean hasQueue() {
+    return queued > 0;
+  }
+
+  @Override
+  public void offerEnded(OpenRecord record) {
+    if (queues.has(record.slot()) && !running.has(record.slot())) {
+      lanes.get(queues.laneOf(record.slot())).queue.remove(record.slot());
+      queued--;
     }
   }
 
   /** Takes a trade from the queue, if there is room for it. It counts until it has ended. */
   @Nullable Turn next() {
-    Lane lane = queued.isEmpty() ? null : laneWithRoom();
+    Lane lane = hasQueue() ? laneWithRoom() : null;
     if (lane == null) {
       return null;
     }
@@ -95,14 +117,17 @@ final class Admission {
     boolean late = delayMillis >= context.ladder().promptMillis() / 2;
     boolean crowded = late && reports(lane, delayMillis);
     lane.lateTurns = late ? (lane.lateTurns + 1) % NEWEST_EVERY : 0;
-    HashLock hash =
-        late && lane.lateTurns == 0 ? lane.queue.removeLast() : lane.queue.removeFirst();
-    queued.remove(hash);
-    ended(hash);
-    running.put(hash, new Place(lane, context.nowMillis()));
-    lane.running++;
+    int slot = late && lane.lateTurns == 0 ? lane.queue.last() : lane.queue.first();
+    lane.queue.remove(slot);
+    queued--;
+    run(slot, lane, context.nowMillis());
     claimsSinceTurn = 0;
-    return new Turn(hash, late, crowded);
+    return new Turn(slot, late, crowded);
+  }
+
+  private void run(int slot, Lane lane, long sinceMillis) {
+    running.add(slot, lane.number, sinceMillis);
+    lane.running++;
   }
 
   /** A window that has just narrowed says how long the queue will be, before anyone has waited. */
@@ -112,7 +137,7 @@ final class Admission {
     }
     return isOverfull() && !isBelowShare(lane)
         ? fullDelayMillis()
-        : Math.min(fullDelayMillis(), ageMillis(requireNonNull(queued.get(lane.queue.getFirst()))));
+        : Math.min(fullDelayMillis(), ageMillis(lane.queue.first()));
   }
 
   /** Sellers slow in proportion to the delay. All or nothing would swing between flood and idle. */
@@ -130,8 +155,8 @@ final class Admission {
 
   private @Nullable Lane laneWithRoom() {
     Lane first = null;
-    for (Lane lane : lanes.values()) {
-      if (!lane.queue.isEmpty() && (first == null || lane.running < first.running)) {
+    for (Lane lane : lanes) {
+      if (lane.queue.size() > 0 && (first == null || goesBefore(lane, first))) {
         first = lane;
       }
     }
@@ -142,10 +167,16 @@ final class Admission {
         : null;
   }
 
+  private static boolean goesBefore(Lane lane, Lane other) {
+    return lane.running != other.running
+        ? lane.running < other.running
+        : lane.neighbour.compareTo(other.neighbour) < 0;
+  }
+
   /** A lane below its equal share need not wait for others to give theirs back. */
   private boolean isBelowShare(Lane lane) {
     int busyLanes = 1;
-    for (Lane other : lanes.values()) {
+    for (Lane other : lanes) {
       busyLanes += !other.equals(lane) && other.running + other.queue.size() > 0 ? 1 : 0;
     }
     return lane.running < window.size() / busyLanes;
@@ -159,17 +190,21 @@ final class Admission {
     opened++;
   }
 
-  void claimed(HashLock hash) {
-    Place place = running.get(hash);
-    window.claimed(place == null ? Long.MAX_VALUE : ageMillis(place), running.size());
-    ended(hash);
+  void claimed(int slot) {
+    window.claimed(running.has(slot) ? ageMillis(slot) : Long.MAX_VALUE, running.size());
+    stop(slot);
     claimsSinceTurn = Math.min(claimsSinceTurn + 1, CLAIMS_A_TURN);
   }
 
-  void ended(HashLock hash) {
-    Place place = running.remove(hash);
-    if (place != null) {
-      place.lane().running--;
+  @Override
+  public void ended(OpenRecord record) {
+    stop(record.slot());
+  }
+
+  private void stop(int slot) {
+    if (running.has(slot)) {
+      running.remove(slot);
+      lanes.get(queues.laneOf(slot)).running--;
     }
   }
 
@@ -181,39 +216,48 @@ final class Admission {
 
   /** An idle attempt gives up its place. */
   void runTimers() {
-    while (!running.isEmpty()
-        && ageMillis(running.firstEntry().getValue()) >= window.patienceMillis()) {
-      ended(running.firstEntry().getKey());
+    while (running.size() > 0 && ageMillis(running.first()) >= window.patienceMillis()) {
+      stop(running.first());
     }
-    window.review(context.nowMillis(), running.isEmpty() && queued.isEmpty());
+    window.review(context.nowMillis(), running.size() == 0 && !hasQueue());
   }
 
   Health.Attempts tally() {
-    return new Health.Attempts(window.size(), queued.size(), opened, lapsed);
+    return new Health.Attempts(window.size(), queued, opened, lapsed);
   }
 
-  private long ageMillis(Place place) {
-    return context.nowMillis() - place.sinceMillis();
+  private long ageMillis(int slot) {
+    return context.nowMillis() - queues.sinceMillis(slot);
   }
 
   private Lane lane(LedgerName neighbour) {
-    return lanes.computeIfAbsent(neighbour, Lane::new);
+    return lanesByName.computeIfAbsent(
+        neighbour,
+        _ -> {
+          lanes.add(new Lane(neighbour, lanes.size(), queues.newQueue()));
+          return lanes.getLast();
+        });
   }
 
-  void write(ByteWriter out) {
-    window.write(out.writeLong(opened).writeLong(lapsed).writeInt(claimsSinceTurn));
-    write(queued, out);
-    write(running, out);
-    out.writeList(lanes.values(), Admission::write);
+  Frozen freeze(FrozenRecords records) {
+    return Frozen.inOrder(
+        Frozen.copyOf(
+            out -> window.write(out.writeLong(opened).writeLong(lapsed).writeInt(claimsSinceTurn))),
+        freeze(records, lanesByName.values().stream().flatMapToInt(lane -> lane.queue.slots())),
+        freeze(records, running.slots()),
+        Frozen.copyOf(out -> out.writeList(lanesByName.values(), Admission::write)));
   }
 
-  private static void write(Map<HashLock, Place> places, ByteWriter out) {
-    out.writeInt(places.size());
-    places.forEach((hash, place) -> {
-      hash.write(out);
-      place.lane().neighbour.write(out);
-      out.writeLong(place.sinceMillis());
-    });
+  private Frozen freeze(FrozenRecords records, IntStream inOrder) {
+    int[] slots = inOrder.toArray();
+    long[] sinceMillis = Arrays.stream(slots).mapToLong(queues::sinceMillis).toArray();
+    return out -> {
+      out.writeInt(slots.length);
+      for (int i = 0; i < slots.length; i++) {
+        records.at(slots[i]).hash().write(out);
+        out.writeLong(sinceMillis[i]);
+      }
+    };
   }
 
   private static void write(Lane lane, ByteWriter out) {
@@ -221,25 +265,31 @@ final class Admission {
     out.writeInt(lane.lateTurns).writeLong(lane.unreportedMillis);
   }
 
-  void restore(ByteReader in) {
+  void restore(ByteReader in, Relay relay) {
     opened = in.readLong();
     lapsed = in.readLong();
     claimsSinceTurn = in.readInt();
     window.restore(in);
-    restore(queued, in);
-    restore(running, in);
+    restore(in, relay, this::enqueue);
+    restore(in, relay, this::run);
     for (int left = in.readCount(); left > 0; left--) {
       Lane lane = lane(LedgerName.read(in));
       lane.lateTurns = in.readInt();
       lane.unreportedMillis = in.readLong();
     }
-    queued.forEach((hash, place) -> place.lane().queue.add(hash));
-    running.values().forEach(place -> place.lane().running++);
   }
 
-  private void restore(Map<HashLock, Place> places, ByteReader in) {
+  /** Layout 1 names each one's lane, and may count an attempt whose record has ended. */
+  private void restore(ByteReader in, Relay relay, Placing placing) {
     for (int left = in.readCount(); left > 0; left--) {
-      places.put(HashLock.read(in), new Place(lane(LedgerName.read(in)), in.readLong()));
+      OpenRecord record = relay.records().receiver(HashLock.read(in));
+      if (in.isVersionOne()) {
+        var _ = LedgerName.read(in);
+      }
+      long sinceMillis = in.readLong();
+      if (record != null && !queues.has(record.slot())) {
+        placing.place(record.slot(), lane(relay.senderOf(record)), sinceMillis);
+      }
     }
   }
 }

@@ -1,23 +1,21 @@
 package org.tidewater.ledger.match;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.LinkedHashSet;
-import java.util.Set;
-import org.tidewater.ledger.context.Agenda;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.relay.FrozenRecords;
+import org.tidewater.ledger.relay.OpenRecord;
+import org.tidewater.ledger.relay.OpenRecord.AtVenue;
 import org.tidewater.ledger.relay.Relay;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Timers;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
-import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
-import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /** C. It opens each attempt, and its log decides, once, whether that attempt settles. */
 public final class CashVenue implements Venue {
@@ -28,7 +26,7 @@ public final class CashVenue implements Venue {
   private final Relay relay;
   private final Bridge toSecurities;
   private final Matcher matcher;
-  private final Set<HashLock> wanted = new LinkedHashSet<>();
+  private final Hashes wanted;
   private final Admission admission;
   private long nextWatermarkMillis;
 
@@ -36,24 +34,24 @@ public final class CashVenue implements Venue {
     this.context = context;
     this.relay = relay;
     this.toSecurities = toSecurities;
+    this.wanted = new Hashes(context.salt());
     this.admission = new Admission(context);
-    this.matcher = new Matcher(context, Tree.CASH, relay, (hash, _) -> admission.dequeue(hash));
-    this.nextWatermarkMillis = toSecurities.isRemote() ? 0 : Agenda.NEVER;
+    this.matcher = new Matcher(context, Tree.CASH, relay, admission);
+    this.nextWatermarkMillis = toSecurities.isRemote() ? 0 : Timers.NEVER;
   }
 
   @Override
   public void fromRelay(Message.Up message) {
     switch (message) {
       case Message.Expect expect -> {
-        matcher.add(expect.hash(), expect.terms());
-        queueIfBothPresent(expect.hash());
+        OpenRecord offer = matcher.add(expect.hash());
+        if (wanted.contains(expect.hash())) {
+          bothPresent(offer);
+        }
       }
-      case Message.Withdraw withdraw -> withdraw(withdraw.hash());
-      case Message.Lock lock -> matcher.answer(lock, accepts(lock));
-      case Message.Decline decline -> {
-        admission.ended(decline.attempt().hash());
-        matcher.refund(decline.attempt());
-      }
+      case Message.Withdraw withdraw -> matcher.withdraw(matcher.offer(withdraw.hash()));
+      case Message.Lock lock -> matcher.answer(lock, offerThatAccepts(lock));
+      case Message.Decline decline -> matcher.refund(matcher.match(decline.attempt()));
       case Message.Claim claim -> decide(claim);
     }
     openAttempts();
@@ -64,33 +62,32 @@ public final class CashVenue implements Venue {
     switch (message) {
       case Message.Wanted buyer -> {
         wanted.add(buyer.hash());
-        queueIfBothPresent(buyer.hash());
+        bothPresent(matcher.offer(buyer.hash()));
       }
       case Message.Unwanted buyer -> {
         wanted.remove(buyer.hash());
-        admission.dequeue(buyer.hash());
+        OpenRecord offer = admission.hasQueue() ? matcher.offer(buyer.hash()) : null;
+        if (offer != null) {
+          admission.offerEnded(offer);
+        }
       }
       case Message.Decided _, Message.Watermark _ -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     }
     openAttempts();
   }
 
-  private void queueIfBothPresent(HashLock hash) {
-    Matcher.Offer offer = matcher.offer(hash);
-    if (offer != null
-        && offer.terms().kind() == Kind.TRADE
-        && offer.bound() == null
-        && wanted.contains(hash)) {
+  private void bothPresent(@Nullable OpenRecord offer) {
+    if (offer != null && offer.kind() == Kind.TRADE && offer.atVenue() == AtVenue.OFFERED) {
       if (toSecurities.isRemote()) {
-        admission.enqueue(hash, relay.senderOf(hash));
+        admission.enqueue(offer.slot(), relay.senderOf(offer));
       } else {
-        open(new Admission.Turn(hash, false, false));
+        open(new Admission.Turn(offer.slot(), false, false));
       }
     }
   }
 
   private void openAttempts() {
-    while (!toSecurities.isCongested()) {
+    while (admission.hasQueue() && !toSecurities.isCongested()) {
       Admission.Turn turn = admission.next();
       if (turn == null) {
         return;
@@ -99,53 +96,52 @@ public final class CashVenue implements Venue {
     }
   }
 
-  private void withdraw(HashLock hash) {
-    admission.ended(hash);
-    matcher.withdraw(hash);
-  }
-
   /** Step 3. Near its deadline a trade's attempts would share one T, so each takes 1 ms less. */
   private void open(Admission.Turn turn) {
-    HashLock hash = turn.hash();
-    Matcher.Offer offer = requireNonNull(matcher.offer(hash));
-    Terms terms = offer.terms();
+    OpenRecord offer = relay.records().at(turn.slot());
     long latestMillis =
-        context.ladder().cutoff(context.nowMillis(), terms.deadline()).epochMillis();
+        context.ladder().cutoff(context.nowMillis(), offer.deadline()).epochMillis();
     // On a crowded network a short attempt would lock both legs only to refund them.
     long leastMillis = turn.late() ? context.ladder().patienceMillis() : 0;
     long earliestMillis =
         Math.max(context.nowMillis() + leastMillis, latestMillis - MAX_SIBLING_CUTOFFS);
     for (long millis = latestMillis; matcher.isLive(offer) && millis > earliestMillis; millis--) {
-      Attempt attempt = new Attempt(hash, new Cutoff(millis));
+      Attempt attempt = new Attempt(offer.hash(), new Cutoff(millis));
       if (matcher.use(attempt)) {
         matcher.bind(offer, attempt.cutoff());
         admission.opened();
-        relay.fromVenue(new Message.Ready(attempt, turn.crowded()));
+        relay.fromVenue(new Message.Ready(attempt, turn.crowded()), offer);
         return;
       }
     }
-    withdraw(hash);
+    matcher.withdraw(offer);
   }
 
   /** Step 7. A trade's lock needs the T that READY bound, and a transfer's needs an unused one. */
-  private boolean accepts(Message.Lock lock) {
-    Matcher.Offer offer = matcher.offerFor(lock);
+  private @Nullable OpenRecord offerThatAccepts(Message.Lock lock) {
+    OpenRecord offer = matcher.offerFor(lock);
     Cutoff cutoff = lock.attempt().cutoff();
     if (offer == null || cutoff.hasPassed(context.nowMillis())) {
-      return false;
+      return null;
     }
-    return lock.terms().kind() == Kind.TRADE
-        ? cutoff.equals(offer.bound())
-        : matcher.use(lock.attempt());
+    boolean accepts =
+        offer.kind() == Kind.TRADE
+            ? offer.atVenue() == AtVenue.BOUND && offer.cutoffMillis() == cutoff.epochMillis()
+            : matcher.use(lock.attempt());
+    return accepts ? offer : null;
   }
 
   /** Step 9. Timers run before each command, so a match that is still here is before its T. */
   private void decide(Message.Claim claim) {
-    if (matcher.match(claim.attempt()) == Kind.TRADE) {
-      admission.claimed(claim.attempt().hash());
+    OpenRecord match = matcher.match(claim.attempt());
+    if (match == null) {
+      return;
+    }
+    if (match.kind() == Kind.TRADE) {
+      admission.claimed(match.slot());
       toSecurities.send(new Message.Decided(claim.attempt(), claim.secret()));
     }
-    matcher.settle(claim.attempt(), claim.secret());
+    matcher.settle(match, claim.secret());
   }
 
   @Override
@@ -182,17 +178,19 @@ public final class CashVenue implements Venue {
   }
 
   @Override
-  public void write(ByteWriter out) {
-    out.writeLong(nextWatermarkMillis).writeList(wanted, HashLock::write);
-    admission.write(out);
-    matcher.write(out);
+  public Frozen freeze(FrozenRecords records) {
+    return Frozen.inOrder(
+        Frozen.copyOf(out -> out.writeLong(nextWatermarkMillis)),
+        wanted.freeze(),
+        admission.freeze(records),
+        matcher.freeze(records));
   }
 
   @Override
   public void restore(ByteReader in) {
     nextWatermarkMillis = in.readLong();
-    wanted.addAll(in.readList(HashLock::read));
-    admission.restore(in);
+    wanted.restore(in);
+    admission.restore(in, relay);
     matcher.restore(in);
   }
 }

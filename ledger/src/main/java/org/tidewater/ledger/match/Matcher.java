@@ -2,14 +2,16 @@ package org.tidewater.ledger.match;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Trickle;
+import org.tidewater.ledger.relay.FrozenRecords;
+import org.tidewater.ledger.relay.OpenRecord;
+import org.tidewater.ledger.relay.OpenRecord.AtVenue;
+import org.tidewater.ledger.relay.Records;
 import org.tidewater.ledger.relay.Relay;
-import org.tidewater.ledger.table.Row;
-import org.tidewater.ledger.table.Table;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Attempt;
@@ -23,107 +25,87 @@ import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
-/** What both venues share: waiting EXPECTs, matched locks, and the attempts already used. */
+/**
+ * What both venues share: waiting EXPECTs, matched locks, and the attempts already used. An offer
+ * and the match that it becomes are the relay's own record of the receiver.
+ */
 final class Matcher {
-  /** An EXPECT that has reached the top. READY binds it to a cut-off. */
-  static final class Offer extends Row {
-    private final Terms terms;
-    private final Agenda.Timer<Offer> expiry;
-    private @Nullable Cutoff bound;
+  /** Hears of a receiver's record just before the relay does. */
+  interface Listener {
+    /** Its EXPECT has ended, with a match or without. */
+    void offerEnded(OpenRecord record);
 
-    private Offer(HashLock hash, Terms terms) {
-      super(hash, ONLY_OFFER);
-      this.terms = terms;
-      this.expiry = new Agenda.Timer<>(this);
-    }
-
-    Terms terms() {
-      return terms;
-    }
-
-    @Nullable Cutoff bound() {
-      return bound;
-    }
+    /** The record itself has. */
+    default void ended(OpenRecord record) {}
   }
-
-  /** A lock that has consumed its EXPECT, and waits for the decision. */
-  private static final class Match extends Row {
-    final Kind kind;
-    final Agenda.Timer<Match> cutoff;
-
-    Match(Attempt attempt, Kind kind) {
-      super(attempt.hash(), attempt.cutoff().epochMillis());
-      this.kind = kind;
-      this.cutoff = new Agenda.Timer<>(this);
-    }
-
-    Attempt attempt() {
-      return new Attempt(hash(), new Cutoff(qualifier()));
-    }
-  }
-
-  /** A hash has one offer at most, so its key needs no qualifier. */
-  private static final long ONLY_OFFER = 0;
 
   private final Context context;
   private final Tree tree;
   private final Relay relay;
-  private final BiConsumer<HashLock, Offer> onOfferEnded;
-  private final Table<Offer> offers = new Table<>();
-  private final Agenda<Offer> expiries = new Agenda<>();
-  private final Agenda<Offer> lapses = new Agenda<>();
-  private final Trickle expiring = new Trickle();
-  private final Table<Match> matches = new Table<>();
-  private final Agenda<Match> cutoffs = new Agenda<>();
-  private final UsedAttempts used = new UsedAttempts();
-  private int boundOffers;
-  private int tradeMatches;
+  private final Records records;
+  private final Listener listener;
 
-  Matcher(Context context, Tree tree, Relay relay, BiConsumer<HashLock, Offer> onOfferEnded) {
+  /** Of offers that are not bound, by this ledger's clock. */
+  private final Timers expiries = new Timers();
+
+  /** Of bound offers and of matches, by the deciding clock. */
+  private final Timers cutoffs = new Timers();
+
+  private final Trickle expiring = new Trickle();
+  private final UsedAttempts used;
+  private int openRecords;
+  private int openAttempts;
+
+  Matcher(Context context, Tree tree, Relay relay, Listener listener) {
     this.context = context;
     this.tree = tree;
     this.relay = relay;
-    this.onOfferEnded = onOfferEnded;
+    this.records = relay.records();
+    this.listener = listener;
+    this.used = new UsedAttempts(context.salt());
   }
 
-  @Nullable Offer offer(HashLock hash) {
-    return offers.find(hash, ONLY_OFFER);
+  @Nullable OpenRecord offer(HashLock hash) {
+    OpenRecord record = records.receiver(hash);
+    return record != null && isOffer(record) ? record : null;
   }
 
-  Offer add(HashLock hash, Terms terms) {
-    Offer offer = new Offer(hash, terms);
-    offers.add(offer);
-    expiries.set(offer.expiry, context.ladder().expiryMillis(terms.deadline()));
+  private static boolean isOffer(OpenRecord record) {
+    return record.atVenue() == AtVenue.OFFERED || record.atVenue() == AtVenue.BOUND;
+  }
+
+  /** Takes the EXPECT that the relay has just recorded. */
+  OpenRecord add(HashLock hash) {
+    OpenRecord offer = requireNonNull(records.receiver(hash));
+    offer.setAtVenue(AtVenue.OFFERED);
+    expiries.set(offer.slot(), context.ladder().expiryMillis(offer.deadline()), offer.serial());
+    openRecords++;
     return offer;
   }
 
   /** Rule 3: only a lock with this cut-off matches the offer, which now ends then. */
-  void bind(Offer offer, Cutoff cutoff) {
-    offer.bound = cutoff;
-    expiries.set(offer.expiry, Agenda.NEVER);
-    lapses.set(offer.expiry, cutoff.epochMillis());
-    boundOffers++;
+  void bind(OpenRecord offer, Cutoff cutoff) {
+    offer.bind(cutoff);
+    expiries.clear(offer.slot());
+    cutoffs.set(offer.slot(), cutoff.epochMillis(), offer.serial());
+    openAttempts++;
   }
 
   /** Ends an EXPECT with GONE, if it is still here. */
-  void withdraw(HashLock hash) {
-    if (offer(hash) != null) {
-      remove(hash);
-      refuse(hash);
+  void withdraw(@Nullable OpenRecord offer) {
+    if (offer != null) {
+      endOffer(offer);
+      listener.ended(offer);
+      relay.fromVenue(new Message.Gone(tree, offer.hash()), offer);
     }
   }
 
-  /** Answers an EXPECT that is not kept here. */
-  void refuse(HashLock hash) {
-    relay.fromVenue(new Message.Gone(tree, hash));
-  }
-
-  private void remove(HashLock hash) {
-    Offer offer = requireNonNull(offer(hash));
-    offers.remove(offer);
-    (offer.bound == null ? expiries : lapses).set(offer.expiry, Agenda.NEVER);
-    boundOffers -= offer.bound() == null ? 0 : 1;
-    onOfferEnded.accept(hash, offer);
+  private void endOffer(OpenRecord offer) {
+    boolean bound = offer.atVenue() == AtVenue.BOUND;
+    (bound ? cutoffs : expiries).clear(offer.slot());
+    openAttempts -= bound ? 1 : 0;
+    openRecords--;
+    listener.offerEnded(offer);
   }
 
   /** Rule 10: true the first time only, until the deciding clock passes the attempt's cut-off. */
@@ -132,78 +114,82 @@ final class Matcher {
   }
 
   /** Rule 5: the EXPECT for this lock's hash, if every term is the same. */
-  @Nullable Offer offerFor(Message.Lock lock) {
-    Offer offer = offer(lock.attempt().hash());
+  @Nullable OpenRecord offerFor(Message.Lock lock) {
+    OpenRecord offer = offer(lock.attempt().hash());
     return offer != null && isLive(offer) && offer.terms().equals(lock.terms()) ? offer : null;
   }
 
   /** One of a crowd may still be here after its time, waiting for its GONE. */
-  boolean isLive(Offer offer) {
-    return context.nowMillis() < offer.expiry.dueMillis();
+  boolean isLive(OpenRecord offer) {
+    return offer.atVenue() == AtVenue.BOUND
+        || context.nowMillis() < context.ladder().expiryMillis(offer.deadline());
   }
 
-  /** Consumes the EXPECT if the lock is accepted, and otherwise refunds the lock at once. */
-  void answer(Message.Lock lock, boolean accepted) {
-    if (accepted) {
-      remove(lock.attempt().hash());
-      addMatch(lock.attempt(), lock.terms().kind());
-      relay.fromVenue(new Message.Locked(tree, lock.attempt()));
+  /** Consumes the EXPECT that accepts the lock. Given none, it refunds the lock at once. */
+  void answer(Message.Lock lock, @Nullable OpenRecord offer) {
+    if (offer != null) {
+      endOffer(offer);
+      addMatch(offer, lock.attempt().cutoff());
+      relay.fromVenue(new Message.Locked(tree, lock.attempt()), offer);
     } else {
       relay.fromVenue(new Message.Refunded(tree, lock.attempt(), Direction.OUT));
     }
   }
 
-  private void addMatch(Attempt attempt, Kind kind) {
-    Match match = new Match(attempt, kind);
-    matches.add(match);
-    cutoffs.set(match.cutoff, attempt.cutoff().epochMillis());
-    tradeMatches += kind == Kind.TRADE ? 1 : 0;
+  private void addMatch(OpenRecord record, Cutoff cutoff) {
+    record.setAtVenue(AtVenue.MATCHED);
+    cutoffs.set(record.slot(), cutoff.epochMillis(), record.serial());
+    openRecords++;
+    openAttempts += record.kind() == Kind.TRADE ? 1 : 0;
   }
 
-  @Nullable Kind match(Attempt attempt) {
-    Match match = find(attempt);
-    return match == null ? null : match.kind;
-  }
-
-  private @Nullable Match find(Attempt attempt) {
-    return matches.find(attempt.hash(), attempt.cutoff().epochMillis());
+  /** The incoming lock of an attempt that waits for the decision. */
+  @Nullable OpenRecord match(Attempt attempt) {
+    OpenRecord record = records.lock(attempt, Direction.IN);
+    return record != null && record.atVenue() == AtVenue.MATCHED ? record : null;
   }
 
   /** The payer first, so that no total is ever above what was issued. */
-  void settle(Attempt attempt, Secret secret) {
-    if (endMatch(attempt)) {
-      relay.fromVenue(new Message.Settled(tree, attempt, Direction.OUT, secret, Amount.ZERO));
-      relay.fromVenue(new Message.Settled(tree, attempt, Direction.IN, secret, Amount.ZERO));
-    }
+  void settle(OpenRecord match, Secret secret) {
+    Attempt attempt = endMatch(match);
+    relay.fromVenue(new Message.Settled(tree, attempt, Direction.OUT, secret, Amount.ZERO));
+    relay.fromVenue(new Message.Settled(tree, attempt, Direction.IN, secret, Amount.ZERO), match);
   }
 
-  void refund(Attempt attempt) {
-    if (endMatch(attempt)) {
-      relay.fromVenue(new Message.Refunded(tree, attempt, Direction.OUT));
-      relay.fromVenue(new Message.Refunded(tree, attempt, Direction.IN));
-    }
-  }
-
-  private boolean endMatch(Attempt attempt) {
-    Match match = find(attempt);
+  void refund(@Nullable OpenRecord match) {
     if (match != null) {
-      matches.remove(match);
-      cutoffs.set(match.cutoff, Agenda.NEVER);
-      tradeMatches -= match.kind == Kind.TRADE ? 1 : 0;
+      Attempt attempt = endMatch(match);
+      relay.fromVenue(new Message.Refunded(tree, attempt, Direction.OUT));
+      relay.fromVenue(new Message.Refunded(tree, attempt, Direction.IN), match);
     }
-    return match != null;
   }
 
-  /** Refunds, and forgets, every attempt whose cut-off the deciding clock has passed. */
+  private Attempt endMatch(OpenRecord match) {
+    cutoffs.clear(match.slot());
+    openRecords--;
+    openAttempts -= match.kind() == Kind.TRADE ? 1 : 0;
+    listener.ended(match);
+    return match.attempt();
+  }
+
+  /** Ends, and forgets, every attempt whose cut-off the deciding clock has passed. */
   void closeUpTo(long decidingMillis) {
-    cutoffs.fire(decidingMillis, match -> refund(match.attempt()));
+    while (cutoffs.isDue(decidingMillis)) {
+      OpenRecord record = records.at(cutoffs.poll());
+      if (isOffer(record)) {
+        withdraw(record);
+      } else {
+        refund(record);
+      }
+    }
     used.forgetUpTo(decidingMillis);
   }
 
-  /** An EXPECT holds nothing, so any clock may end it. */
+  /** An EXPECT holds nothing, so any clock may end it, and at leisure. */
   void expireOffers() {
-    lapses.fire(context.nowMillis(), offer -> withdraw(offer.hash()));
-    expiries.fire(context.nowMillis(), expiring, offer -> withdraw(offer.hash()));
+    while (expiries.isDue(context.nowMillis()) && expiring.step(context.nowMillis())) {
+      withdraw(records.at(expiries.poll()));
+    }
   }
 
   long nextCutoffMillis() {
@@ -211,44 +197,53 @@ final class Matcher {
   }
 
   long nextExpiryMillis() {
-    return Math.min(lapses.nextMillis(), expiring.nextMillis(expiries.nextMillis()));
+    return expiring.nextMillis(expiries.nextMillis());
   }
 
   /** Trades between READY and their outcome. */
   int openAttempts() {
-    return boundOffers + tradeMatches;
+    return openAttempts;
   }
 
   int openRecords() {
-    return offers.size() + matches.size();
+    return openRecords;
   }
 
-  void write(ByteWriter out) {
-    out.writeInt(offers.size());
-    for (Offer offer : offers.sorted()) {
-      offer.hash().write(out);
-      offer.terms().write(out);
-      out.writeNullable(offer.bound(), Cutoff::write);
-    }
-    out.writeInt(matches.size());
-    for (Match match : matches.sorted()) {
-      match.attempt().write(out);
-      out.writeEnum(match.kind);
-    }
-    used.write(out);
-    expiring.write(out);
+  Frozen freeze(FrozenRecords frozen) {
+    return Frozen.inOrder(
+        out -> out.writeList(frozen.oldestFirst(Matcher::isOffer), Matcher::writeOffer),
+        out ->
+            out.writeList(
+                frozen.oldestFirst(record -> record.atVenue() == AtVenue.MATCHED),
+                (match, _) -> match.attempt().write(out)),
+        used.freeze(),
+        Frozen.copyOf(expiring::write));
   }
 
+  private static void writeOffer(OpenRecord offer, ByteWriter out) {
+    offer.hash().write(out);
+    out.writeNullable(
+        offer.atVenue() == AtVenue.BOUND ? offer.attempt().cutoff() : null, Cutoff::write);
+  }
+
+  /** Layout 1 repeats an offer's terms and a match's kind, which the relay's record has. */
   void restore(ByteReader in) {
     for (int left = in.readCount(); left > 0; left--) {
-      Offer offer = add(HashLock.read(in), Terms.read(in));
+      OpenRecord offer = add(HashLock.read(in));
+      if (in.isVersionOne()) {
+        var _ = Terms.read(in);
+      }
       Cutoff bound = in.readNullable(Cutoff::read);
       if (bound != null) {
         bind(offer, bound);
       }
     }
     for (int left = in.readCount(); left > 0; left--) {
-      addMatch(Attempt.read(in), Kind.read(in));
+      Attempt attempt = Attempt.read(in);
+      addMatch(requireNonNull(records.lock(attempt, Direction.IN)), attempt.cutoff());
+      if (in.isVersionOne()) {
+        var _ = Kind.read(in);
+      }
     }
     used.restore(in);
     expiring.restore(in);

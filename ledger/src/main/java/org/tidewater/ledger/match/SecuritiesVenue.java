@@ -1,15 +1,19 @@
 package org.tidewater.ledger.match;
 
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.relay.FrozenRecords;
+import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.relay.Relay;
+import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * M. It matches the securities leg, and then only follows the cash root: it settles on that root's
@@ -17,6 +21,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 public final class SecuritiesVenue implements Venue {
   private final Context context;
+  private final Relay relay;
   private final Bridge toCash;
   private final Matcher matcher;
   private long watermarkMillis;
@@ -24,15 +29,16 @@ public final class SecuritiesVenue implements Venue {
 
   public SecuritiesVenue(Context context, Relay relay, Bridge toCash) {
     this.context = context;
+    this.relay = relay;
     this.toCash = toCash;
     this.matcher =
         new Matcher(
             context,
             Tree.SECURITIES,
             relay,
-            (hash, offer) -> {
-              if (offer.terms().kind() == Kind.TRADE) {
-                toCash.send(new Message.Unwanted(hash));
+            offer -> {
+              if (offer.kind() == Kind.TRADE) {
+                toCash.send(new Message.Unwanted(offer.hash()));
               }
             });
   }
@@ -41,32 +47,36 @@ public final class SecuritiesVenue implements Venue {
   public void fromRelay(Message.Up message) {
     switch (message) {
       case Message.Expect expect -> expect(expect);
-      case Message.Withdraw withdraw -> matcher.withdraw(withdraw.hash());
-      case Message.Lock lock ->
-          matcher.answer(
-              lock,
-              isCurrent(lock.attempt())
-                  && matcher.offerFor(lock) != null
-                  && matcher.use(lock.attempt()));
-      case Message.Decline decline -> matcher.refund(decline.attempt());
-      case Message.Claim claim -> {
-        // A trade is claimed on its cash leg only. Settling it here would deliver one leg.
-        if (matcher.match(claim.attempt()) == Kind.TRANSFER) {
-          matcher.settle(claim.attempt(), claim.secret());
-        }
-      }
+      case Message.Withdraw withdraw -> matcher.withdraw(matcher.offer(withdraw.hash()));
+      case Message.Lock lock -> matcher.answer(lock, offerThatAccepts(lock));
+      case Message.Decline decline -> matcher.refund(matcher.match(decline.attempt()));
+      // A trade is claimed on its cash leg only. Settling it here would deliver one leg.
+      case Message.Claim claim -> settle(Kind.TRANSFER, claim.attempt(), claim.secret());
     }
   }
 
   private void expect(Message.Expect expect) {
     // WANTED is never dropped, so buyers are turned away before it is due.
     if (expect.terms().kind() == Kind.TRADE && toCash.isFull()) {
-      matcher.refuse(expect.hash());
+      relay.fromVenue(new Message.Gone(Tree.SECURITIES, expect.hash()));
       return;
     }
-    matcher.add(expect.hash(), expect.terms());
+    matcher.add(expect.hash());
     if (expect.terms().kind() == Kind.TRADE) {
       toCash.send(new Message.Wanted(expect.hash()));
+    }
+  }
+
+  /** Step 5. */
+  private @Nullable OpenRecord offerThatAccepts(Message.Lock lock) {
+    OpenRecord offer = isCurrent(lock.attempt()) ? matcher.offerFor(lock) : null;
+    return offer != null && matcher.use(lock.attempt()) ? offer : null;
+  }
+
+  private void settle(Kind kind, Attempt attempt, Secret secret) {
+    OpenRecord match = matcher.match(attempt);
+    if (match != null && match.kind() == kind) {
+      matcher.settle(match, secret);
     }
   }
 
@@ -83,18 +93,13 @@ public final class SecuritiesVenue implements Venue {
   @Override
   public void fromOtherVenue(Message.Across message) {
     switch (message) {
-      case Message.Decided decided when decided.secret().opens(decided.attempt().hash()) -> {
-        if (matcher.match(decided.attempt()) == Kind.TRADE) {
-          matcher.settle(decided.attempt(), decided.secret());
-        }
-      }
+      case Message.Decided decided -> settle(Kind.TRADE, decided.attempt(), decided.secret());
       case Message.Watermark watermark -> {
         watermarkMillis = Math.max(watermarkMillis, watermark.reached().epochMillis());
         freshUntilMillis = context.nowMillis() + context.ladder().staleWatermarkMillis();
         matcher.closeUpTo(watermarkMillis);
       }
-      case Message.Decided _, Message.Wanted _, Message.Unwanted _ ->
-          context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+      case Message.Wanted _, Message.Unwanted _ -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     }
   }
 
@@ -121,8 +126,10 @@ public final class SecuritiesVenue implements Venue {
   }
 
   @Override
-  public void write(ByteWriter out) {
-    matcher.write(out.writeLong(watermarkMillis).writeLong(freshUntilMillis));
+  public Frozen freeze(FrozenRecords records) {
+    return Frozen.inOrder(
+        Frozen.copyOf(out -> out.writeLong(watermarkMillis).writeLong(freshUntilMillis)),
+        matcher.freeze(records));
   }
 
   @Override

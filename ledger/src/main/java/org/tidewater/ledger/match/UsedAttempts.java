@@ -1,19 +1,26 @@
 package org.tidewater.ledger.match;
 
-import java.util.Arrays;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.value.Attempt;
-import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
-/** Rule 10: the attempts whose cut-off has not passed. Most share it with a few dozen others. */
+/**
+ * Rule 10: the attempts whose cut-off has not passed. A root holds ten seconds of trades here, in a
+ * set for each cut-off, so only the newest few sets are ever searched and old ones go whole.
+ */
 final class UsedAttempts {
   private final NavigableMap<Long, Hashes> byCutoff = new TreeMap<>();
+  private final Salt salt;
+  private long earliestMillis = Long.MAX_VALUE;
+
+  UsedAttempts(Salt salt) {
+    this.salt = salt;
+  }
 
   /** True the first time only. */
   boolean add(Attempt attempt) {
@@ -21,74 +28,27 @@ final class UsedAttempts {
   }
 
   private Hashes at(long cutoffMillis) {
-    return byCutoff.computeIfAbsent(cutoffMillis, _ -> new Hashes());
+    earliestMillis = Math.min(earliestMillis, cutoffMillis);
+    return byCutoff.computeIfAbsent(cutoffMillis, _ -> new Hashes(salt));
   }
 
   void forgetUpTo(long decidingMillis) {
-    while (!byCutoff.isEmpty() && byCutoff.firstKey() <= decidingMillis) {
+    while (earliestMillis <= decidingMillis) {
       byCutoff.pollFirstEntry();
+      earliestMillis = byCutoff.isEmpty() ? Long.MAX_VALUE : byCutoff.firstKey();
     }
   }
 
-  void write(ByteWriter out) {
-    out.writeInt(byCutoff.size());
-    byCutoff.forEach((millis, hashes) -> hashes.write(out.writeLong(millis)));
+  Frozen freeze() {
+    List<Frozen> sets = new ArrayList<>();
+    byCutoff.forEach((millis, hashes) ->
+        sets.add(Frozen.inOrder(out -> out.writeLong(millis), hashes.freeze())));
+    return out -> out.writeList(sets, Frozen::writeTo);
   }
 
   void restore(ByteReader in) {
     for (int left = in.readCount(); left > 0; left--) {
-      Hashes hashes = at(in.readLong());
-      in.readList(HashLock::read).forEach(hashes::add);
-    }
-  }
-
-  /**
-   * A root holds ten seconds of trades here. In arrays, they cost the collector and a snapshot no
-   * cache miss each.
-   */
-  private static final class Hashes {
-    private static final int WORDS = 4;
-    private static final int MOST_SCANNED = 256;
-
-    private long[] words = new long[WORDS];
-    private int size;
-
-    /** Those past the first few, which a neighbour could otherwise make slow to scan. */
-    private @Nullable Set<HashLock> rest;
-
-    boolean add(HashLock hash) {
-      for (int i = 0; i < size; i++) {
-        if (words[i * WORDS] == hash.word0() && get(i).equals(hash)) {
-          return false;
-        }
-      }
-      if (size == MOST_SCANNED) {
-        rest = rest == null ? new LinkedHashSet<>() : rest;
-        return rest.add(hash);
-      }
-      int at = WORDS * size++;
-      if (at == words.length) {
-        words = Arrays.copyOf(words, 2 * at);
-      }
-      words[at] = hash.word0();
-      words[at + 1] = hash.word1();
-      words[at + 2] = hash.word2();
-      words[at + 3] = hash.word3();
-      return true;
-    }
-
-    private HashLock get(int index) {
-      int at = index * WORDS;
-      return new HashLock(words[at], words[at + 1], words[at + 2], words[at + 3]);
-    }
-
-    void write(ByteWriter out) {
-      Set<HashLock> others = rest == null ? Set.of() : rest;
-      out.writeInt(size + others.size());
-      for (int i = 0; i < size; i++) {
-        get(i).write(out);
-      }
-      others.forEach(hash -> hash.write(out));
+      at(in.readLong()).restore(in);
     }
   }
 }

@@ -1,8 +1,9 @@
 package org.tidewater.ledger.match;
 
+import org.tidewater.ledger.relay.FrozenRecords;
+import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /** The top of one tree: a root, or an institution for the trades inside it. */
 public sealed interface Venue permits SecuritiesVenue, CashVenue {
@@ -18,7 +19,9 @@ public sealed interface Venue permits SecuritiesVenue, CashVenue {
 
   int openRecords();
 
-  void write(ByteWriter out);
+  /** {@code records} are its relay's, frozen at the same moment. */
+  Frozen freeze(FrozenRecords records);
 
+  /** After its relay. */
   void restore(ByteReader in);
 }

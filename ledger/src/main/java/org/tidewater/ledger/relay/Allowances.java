@@ -43,7 +43,7 @@ final class Allowances {
     for (int level = 1; level < depth; level++) {
       most = mostOf(most);
     }
-    return child.expects.size() < share(child.expects.size(), most, children.size());
+    return child.expects < share(child.expects, most, children.size());
   }
 
   /** Whether one of this ledger's own instructions may send an EXPECT to the parent. */
@@ -67,7 +67,7 @@ final class Allowances {
   }
 
   private void advise(Child child) {
-    int held = child.expects.size();
+    int held = child.expects;
     int share = (int) share(held, room(), children.size() + 1);
     boolean advised = child.allowance != UNLIMITED;
     // Both margins keep a count that hovers from filling the link with advice.

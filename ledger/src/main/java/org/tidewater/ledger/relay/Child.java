@@ -10,7 +10,7 @@ import org.tidewater.protocol.value.Leg;
 final class Child implements Holder {
   final Link link;
   final Account omnibus;
-  final Expects expects = new Expects();
+  int expects;
   int locks;
 
   /** How many EXPECTs it was last advised to keep to. */
@@ -32,5 +32,10 @@ final class Child implements Holder {
   @Override
   public void tell(Message.Down message) {
     link.send(message);
+  }
+
+  @Override
+  public int slot() {
+    return link.number();
   }
 }

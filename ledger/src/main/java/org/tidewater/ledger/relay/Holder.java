@@ -12,11 +12,11 @@ public sealed interface Holder permits Child, Holder.Owner {
 
   void tell(Message.Down message);
 
+  /** Tells it from the others of its kind, in this replica's memory only. */
+  int slot();
+
   /** One of this ledger's own instructions, which speaks to the relay just as a child does. */
   non-sealed interface Owner extends Holder {
-    /** Names it in snapshots, and never leaves the ledger. */
-    long number();
-
     /** Names it in the journal. */
     Cause.Origin origin();
   }

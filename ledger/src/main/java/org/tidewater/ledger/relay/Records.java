@@ -3,134 +3,180 @@ package org.tidewater.ledger.relay;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.context.Agenda;
-import org.tidewater.ledger.table.Table;
+import org.tidewater.ledger.context.Invariant;
+import org.tidewater.ledger.relay.OpenRecord.State;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Index;
+import org.tidewater.ledger.table.Rows;
+import org.tidewater.ledger.table.Salt;
+import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * One tree's open records. A hash has one receiver at a time, from its EXPECT to the end of its
  * lock, so the parent and this ledger's own venue can never both make the same incoming lock.
  */
-final class Records {
-  private final Table<Passed> table = new Table<>();
-  private final Predicate<Scope> goesToParent;
+public final class Records {
+  /** In a receiver's key, where an outgoing lock's has its cut-off. */
+  private static final long RECEIVER = -1;
+
+  private final Rows<Void> rows = new Rows<>(OpenRecord.WIDTH);
+  private final Index index = new Index();
+  private final Timers withdrawals = new Timers();
+  private final CutoffCounts cutoffs = new CutoffCounts();
+  private final Salt salt;
+  private final Gate gate;
+  private final Children children;
+  private long lastSerial;
   private int expects;
   private int ownExpects;
   private int withParent;
-  private final Agenda<Passed> withdrawals = new Agenda<>();
 
-  private final CutoffCounts cutoffs = new CutoffCounts();
+  Records(Salt salt, Gate gate, Children children) {
+    this.salt = salt;
+    this.gate = gate;
+    this.children = children;
+  }
 
-  Records(Predicate<Scope> goesToParent) {
-    this.goesToParent = goesToParent;
+  public OpenRecord at(int slot) {
+    return new OpenRecord(rows, slot);
   }
 
   /** The EXPECT or the incoming lock under this hash. */
-  @Nullable Passed receiver(HashLock hash) {
-    return table.find(hash, Passed.NO_CUTOFF);
+  public @Nullable OpenRecord receiver(HashLock hash) {
+    return find(hash, RECEIVER);
   }
 
-  @Nullable Passed expect(HashLock hash) {
-    Passed record = receiver(hash);
+  @Nullable OpenRecord expect(HashLock hash) {
+    OpenRecord record = receiver(hash);
     return record != null && !record.isLock() ? record : null;
   }
 
-  @Nullable Passed lock(Attempt attempt, Direction direction) {
+  public @Nullable OpenRecord lock(Attempt attempt, Direction direction) {
     long cutoffMillis = attempt.cutoff().epochMillis();
-    Passed record =
-        direction == Direction.OUT
-            ? table.find(attempt.hash(), cutoffMillis)
-            : receiver(attempt.hash());
-    return record != null && record.cutoffMillis == cutoffMillis ? record : null;
+    OpenRecord record = find(attempt.hash(), direction == Direction.OUT ? cutoffMillis : RECEIVER);
+    return record != null && record.isLock() && record.cutoffMillis() == cutoffMillis
+        ? record
+        : null;
   }
 
-  void add(Passed record) {
-    table.add(record);
+  private @Nullable OpenRecord find(HashLock hash, long qualifier) {
+    long digest = salt.of(hash, qualifier);
+    for (int place = index.first(digest); place != Index.END; place = index.next(digest, place)) {
+      OpenRecord record = at(index.slot(place));
+      if (record.hasHash(hash) && qualifierOf(record) == qualifier) {
+        return record;
+      }
+    }
+    return null;
+  }
+
+  private static long qualifierOf(OpenRecord record) {
+    return record.state() == State.OUTGOING ? record.cutoffMillis() : RECEIVER;
+  }
+
+  /** The hash must have no receiver. */
+  OpenRecord addExpect(Holder holder, HashLock hash, Terms terms) {
+    OpenRecord record = add(holder, hash, RECEIVER, terms);
     count(record, 1);
+    return record;
+  }
+
+  /** The attempt must have no outgoing lock. */
+  OpenRecord addOutgoing(Holder holder, Attempt attempt, Terms terms) {
+    OpenRecord record = add(holder, attempt.hash(), attempt.cutoff().epochMillis(), terms);
+    record.lock(State.OUTGOING, attempt.cutoff());
+    count(record, 1);
+    return record;
+  }
+
+  private OpenRecord add(Holder holder, HashLock hash, long qualifier, Terms terms) {
+    Invariant.check(find(hash, qualifier) == null, "the first record wins");
+    OpenRecord record = at(rows.add());
+    record.fill(++lastSerial, holder, hash, terms);
+    index.add(salt.of(hash, qualifier), record.slot());
+    return record;
   }
 
   /** Turns an EXPECT into the lock that answers it. */
-  void lockIn(Passed expect, Cutoff cutoff) {
+  void lockIn(OpenRecord expect, Cutoff cutoff) {
     count(expect, -1);
     unqueue(expect);
-    expect.cutoffMillis = cutoff.epochMillis();
-    expect.answered = false;
+    expect.lock(State.INCOMING, cutoff);
     count(expect, 1);
   }
 
-  void markAnswered(Passed record) {
-    record.answered = true;
+  void markAnswered(OpenRecord record) {
+    record.setAnswered(true);
     unqueue(record);
     if (record.isLock()) {
-      cutoffs.add(record.cutoffMillis, 0, 1);
+      cutoffs.add(record.cutoffMillis(), 0, 1);
     }
   }
 
-  void remove(Passed record) {
-    table.remove(record);
+  void remove(OpenRecord record) {
     unqueue(record);
     count(record, -1);
+    index.remove(salt.of(record.hash(), qualifierOf(record)), record.slot());
+    rows.remove(record.slot());
   }
 
-  void queueWithdrawal(Passed expect) {
-    if (expect.withdrawal == null) {
-      expect.withdrawal = new Agenda.Timer<>(expect);
-      withdrawals.set(expect.withdrawal, 0);
-    }
-  }
-
-  private void unqueue(Passed record) {
-    if (record.withdrawal != null) {
-      withdrawals.set(record.withdrawal, Agenda.NEVER);
-      record.withdrawal = null;
-    }
-  }
-
-  Agenda<Passed> withdrawals() {
-    return withdrawals;
-  }
-
-  /** Those of this ledger's own instructions that went to the parent. */
-  int ownExpects() {
-    return ownExpects;
-  }
-
-  private void count(Passed record, int change) {
-    int changeAbove = goesToParent.test(record.scope()) ? change : 0;
-    withParent += changeAbove;
-    if (record.isLock()) {
-      cutoffs.add(record.cutoffMillis, change, record.answered ? change : 0);
-    } else {
-      expects += change;
-      ownExpects += record.holder instanceof Child ? 0 : changeAbove;
-    }
-    if (record.holder instanceof Child child) {
-      child.withParent += changeAbove;
-      if (record.isLock()) {
-        child.locks += change;
-      } else if (change > 0) {
-        child.expects.add(record);
-      } else {
-        child.expects.remove(record);
+  /** Queues all of a child's EXPECTs that are not withdrawn yet. */
+  void queueWithdrawals(Child child) {
+    int left = child.expects;
+    for (int slot = rows.next(0); left > 0; slot = rows.next(slot + 1)) {
+      OpenRecord record = at(slot);
+      if (!record.isLock() && record.isHeldBy(child)) {
+        left--;
+        queueWithdrawal(record);
       }
     }
   }
 
-  /** In an order that differs between replicas. */
-  Stream<Passed> outgoing() {
-    return table.forSums().filter(record -> record.direction() == Direction.OUT);
+  private void queueWithdrawal(OpenRecord expect) {
+    if (!expect.isAnswered()) {
+      expect.setWithdrawing(true);
+      withdrawals.set(expect.slot(), 0, expect.serial());
+    }
+  }
+
+  private void unqueue(OpenRecord record) {
+    if (record.isWithdrawing()) {
+      record.setWithdrawing(false);
+      withdrawals.clear(record.slot());
+    }
+  }
+
+  Timers withdrawals() {
+    return withdrawals;
+  }
+
+  private void count(OpenRecord record, int change) {
+    int changeAbove = gate.goesToParent(record.scope()) ? change : 0;
+    int moreExpects = record.isLock() ? 0 : change;
+    withParent += changeAbove;
+    expects += moreExpects;
+    if (record.isLock()) {
+      cutoffs.add(record.cutoffMillis(), change, record.isAnswered() ? change : 0);
+    }
+    if (record.isOwn()) {
+      ownExpects += record.isLock() ? 0 : changeAbove;
+    } else {
+      Child child = children.at(record.holderSlot());
+      child.withParent += changeAbove;
+      child.expects += moreExpects;
+      child.locks += change - moreExpects;
+    }
   }
 
   int withParent() {
@@ -141,29 +187,42 @@ final class Records {
     return expects;
   }
 
+  /** Those of this ledger's own instructions that went to the parent. */
+  int ownExpects() {
+    return ownExpects;
+  }
+
   int lockCount() {
-    return table.size() - expects;
+    return rows.size() - expects;
   }
 
   CutoffCounts cutoffs() {
     return cutoffs;
   }
 
-  void write(ByteWriter out) {
-    out.writeList(table.sorted(), Records::write);
+  public FrozenRecords freeze() {
+    return new FrozenRecords(rows.freeze());
   }
 
-  private static void write(Passed record, ByteWriter out) {
-    switch (record.holder) {
-      case Child child -> child.link.neighbour().write(out.writeBoolean(true));
-      case Holder.Owner owner -> out.writeBoolean(false).writeLong(owner.number());
-    }
-    record.hash().write(out);
-    record.terms().write(out);
-    out.writeNullable(record.cutoff(), Cutoff::write);
-    out.writeEnum(record.direction())
-        .writeBoolean(record.answered)
-        .writeBoolean(record.withdrawal != null);
+  /** {@code numbers} gives the number of the instruction in a slot, as it was at the freeze. */
+  Frozen stored(FrozenRecords frozen, IntToLongFunction numbers) {
+    IntFunction<LedgerName> names = children.names();
+    return out ->
+        out.writeList(
+            frozen.oldestFirst(_ -> true),
+            (record, _) -> {
+              if (record.isOwn()) {
+                out.writeBoolean(false).writeLong(numbers.applyAsLong(record.holderSlot()));
+              } else {
+                names.apply(record.holderSlot()).write(out.writeBoolean(true));
+              }
+              record.hash().write(out);
+              record.terms().write(out);
+              out.writeNullable(
+                  record.isLock() ? new Cutoff(record.cutoffMillis()) : null, Cutoff::write);
+              out.writeEnum(record.direction()).writeBoolean(record.isAnswered());
+              out.writeBoolean(record.isWithdrawing());
+            });
   }
 
   void restore(ByteReader in, Function<LedgerName, Holder> children, LongFunction<Holder> owners) {
@@ -173,13 +232,16 @@ final class Records {
       HashLock hash = HashLock.read(in);
       Terms terms = Terms.read(in);
       Cutoff cutoff = in.readNullable(Cutoff::read);
-      Passed record =
+      OpenRecord record =
           Direction.read(in) == Direction.IN
-              ? Passed.expect(holder, hash, terms)
-              : Passed.outgoing(holder, new Attempt(hash, requireNonNull(cutoff)), terms);
-      record.cutoffMillis = cutoff == null ? Passed.NO_CUTOFF : cutoff.epochMillis();
-      record.answered = in.readBoolean();
-      add(record);
+              ? addExpect(holder, hash, terms)
+              : addOutgoing(holder, new Attempt(hash, requireNonNull(cutoff)), terms);
+      if (cutoff != null && !record.isLock()) {
+        lockIn(record, cutoff);
+      }
+      if (in.readBoolean()) {
+        markAnswered(record);
+      }
       if (!in.isVersionOne() && in.readBoolean()) {
         queueWithdrawal(record);
       }

@@ -2,9 +2,9 @@ package org.tidewater.ledger.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
@@ -15,24 +15,21 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Trickle;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Exposure;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
-import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * One ledger's hop in one tree. Below it are children and own instructions. Above it is the parent,
@@ -47,7 +44,9 @@ public final class Relay {
   private final Book book;
   private final int depth;
   private final @Nullable Link parent;
-  private final Map<LedgerName, Child> children = new LinkedHashMap<>();
+  private final Links links;
+  private final Children children = new Children();
+  private final IntFunction<Holder.Owner> owners;
   private final Consumer<Message.Up> venue;
   private final Gate gate;
   private final Records records;
@@ -63,7 +62,10 @@ public final class Relay {
       Branch branch,
       Links links,
       Book book,
+      IntFunction<Holder.Owner> owners,
       Consumer<Message.Up> venue) {
+    this.links = links;
+    this.owners = owners;
     this.context = context;
     this.tree = tree;
     this.book = book;
@@ -71,17 +73,17 @@ public final class Relay {
     this.parent = branch.parent() == null ? null : links.get(branch.parent());
     this.venue = venue;
     this.gate = new Gate(context, parent, depth);
-    this.records = new Records(gate::goesToParent);
-    this.allowances = new Allowances(context, tree, depth, children.values(), records);
+    this.records = new Records(context.salt(), gate, children);
+    this.allowances = new Allowances(context, tree, depth, children.all(), records);
     branch.children().forEach(child -> addChild(links.get(child)));
   }
 
   public void addChild(Link link) {
-    children.put(link.neighbour(), new Child(link, book.omnibusOf(link.neighbour())));
+    children.add(new Child(link, book.omnibusOf(link.neighbour())));
   }
 
-  public void fromChild(LedgerName sender, Message.Up message) {
-    Child child = children.get(sender);
+  public void fromChild(Link sender, Message.Up message) {
+    Child child = children.on(sender);
     if (child == null) {
       context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     } else {
@@ -96,32 +98,29 @@ public final class Relay {
       case Message.Withdraw withdraw -> answer(holder, records.expect(withdraw.hash()), withdraw);
       case Message.Decline decline ->
           answer(holder, records.lock(decline.attempt(), Direction.IN), decline);
-      case Message.Claim claim when claim.secret().opens(claim.attempt().hash()) ->
+      case Message.Claim claim ->
           // The outbox is part of this log entry, so the secret and the duty to pass it on are
           // saved together.
           answer(holder, records.lock(claim.attempt(), Direction.IN), claim);
-      case Message.Claim _ -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     }
   }
 
   private void expect(Holder holder, Message.Expect expect) {
-    Passed first = records.receiver(expect.hash());
+    OpenRecord first = records.receiver(expect.hash());
     if (first != null
         || !gate.admitsExpect(holder, expect.terms())
         || (holder instanceof Child child && !allowances.admits(child))) {
       refuse(holder, first, new Message.Gone(tree, expect.hash()));
       return;
     }
-    Passed record = Passed.expect(holder, expect.hash(), expect.terms());
-    records.add(record);
+    OpenRecord record = records.addExpect(holder, expect.hash(), expect.terms());
     allowances.changed(holder);
     passUp(record, new Message.Expect(expect.hash(), termsAbove(expect.terms())));
   }
 
   private void lock(Holder holder, Message.Lock lock) {
-    Passed first = records.lock(lock.attempt(), Direction.OUT);
-    Passed record = Passed.outgoing(holder, lock.attempt(), lock.terms());
-    Stake stake = record.stake();
+    OpenRecord first = records.lock(lock.attempt(), Direction.OUT);
+    Stake stake = holder.stake(lock.terms().leg());
     if (first != null
         || !gate.admitsLock(holder, lock.attempt(), lock.terms())
         || !stake.isFunded()) {
@@ -129,14 +128,14 @@ public final class Relay {
       return;
     }
     book.lock(stake);
-    records.add(record);
+    OpenRecord record = records.addOutgoing(holder, lock.attempt(), lock.terms());
     stopIfFull(holder);
     passUp(record, new Message.Lock(lock.attempt(), termsAbove(lock.terms())));
   }
 
   /** A refusal to the holder of the first record would read as the end of that record. */
-  private void refuse(Holder holder, @Nullable Passed first, Message.Down refusal) {
-    if (first != null && first.holder.equals(holder)) {
+  private void refuse(Holder holder, @Nullable OpenRecord first, Message.Down refusal) {
+    if (first != null && first.isHeldBy(holder)) {
       context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     } else {
       tell(holder, refusal);
@@ -144,28 +143,27 @@ public final class Relay {
   }
 
   /** Rule 6: only the record's holder counts. One that crossed the record's end finds nothing. */
-  private void answer(Holder holder, @Nullable Passed record, Message.Up message) {
-    if (record != null && record.holder.equals(holder) && !record.answered) {
+  private void answer(Holder holder, @Nullable OpenRecord record, Message.Up message) {
+    if (record != null && record.isHeldBy(holder) && !record.isAnswered()) {
       records.markAnswered(record);
       if (message instanceof Message.Claim) {
-        claimLateness.note(context.nowMillis() - record.cutoffMillis, context.nowMillis());
+        claimLateness.note(context.nowMillis() - record.cutoffMillis(), context.nowMillis());
       }
       passUp(record, message);
     }
   }
 
-  public void fromParent(LedgerName sender, Message.Allowance allowance) {
-    if (parent == null || !parent.neighbour().equals(sender)) {
+  public void fromParent(Link sender, Message.Allowance allowance) {
+    if (!sender.equals(parent)) {
       context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     } else {
       allowances.heard(allowance);
     }
   }
 
-  public void fromParent(LedgerName sender, Message.Down message) {
-    Passed record = recordOf(message);
-    if (parent == null
-        || !parent.neighbour().equals(sender)
+  public void fromParent(Link sender, Message.Down message) {
+    OpenRecord record = recordOf(message);
+    if (!sender.equals(parent)
         || record == null
         || !gate.goesToParent(record.scope())
         || !isSound(message, record)) {
@@ -184,7 +182,12 @@ public final class Relay {
     fromAbove(message, requireNonNull(recordOf(message), "the venue answered no record"));
   }
 
-  private @Nullable Passed recordOf(Message.Down message) {
+  /** The same, about a record that the venue has at hand. */
+  public void fromVenue(Message.Down message, OpenRecord record) {
+    fromAbove(message, record);
+  }
+
+  private @Nullable OpenRecord recordOf(Message.Down message) {
     return switch (message) {
       case Message.Ready ready -> records.expect(ready.attempt().hash());
       case Message.Locked locked -> records.expect(locked.attempt().hash());
@@ -194,116 +197,128 @@ public final class Relay {
     };
   }
 
-  private boolean isSound(Message.Down message, Passed record) {
+  private boolean isSound(Message.Down message, OpenRecord record) {
     return switch (message) {
-      case Message.Ready _ -> record.kind == Kind.TRADE;
+      case Message.Ready _ -> record.kind() == Kind.TRADE;
 
       case Message.Settled posting ->
-          posting.secret().opens(posting.attempt().hash())
-              && (posting.direction() == Direction.OUT || book.hasRoomFor(record.leg()));
+          posting.direction() == Direction.OUT || book.hasRoomFor(record.leg());
       case Message.Locked _, Message.Gone _, Message.Refunded _ -> true;
     };
   }
 
-  private void fromAbove(Message.Down message, Passed record) {
+  private void fromAbove(Message.Down message, OpenRecord record) {
+    Holder holder = holderOf(record);
     switch (message) {
-      case Message.Ready _ when record.withdrawal != null -> withdraw(record);
-      case Message.Ready ready -> tell(record.holder, ready);
+      case Message.Ready _ when record.isWithdrawing() -> withdraw(record);
+      case Message.Ready ready -> tell(holder, ready);
       case Message.Gone gone -> {
         records.remove(record);
-        tell(record.holder, gone);
-        allowances.changed(record.holder);
+        tell(holder, gone);
+        allowances.changed(holder);
       }
       case Message.Locked locked -> {
         records.lockIn(record, locked.attempt().cutoff());
-        stopIfFull(record.holder);
-        tell(record.holder, locked);
-        allowances.changed(record.holder);
+        stopIfFull(holder);
+        tell(holder, locked);
+        allowances.changed(holder);
       }
-      case Message.Settled posting -> settle(posting, record);
+      case Message.Settled posting -> settle(posting, record, holder);
       case Message.Refunded refund -> {
         records.remove(record);
         refunded++;
-        tell(record.holder, refund);
+        tell(holder, refund);
         if (refund.direction() == Direction.OUT) {
           noteReturn(record);
-          book.release(record.stake());
+          book.release(holder.stake(record.leg()));
         }
       }
     }
   }
 
-  private void settle(Message.Settled posting, Passed record) {
+  private void settle(Message.Settled posting, OpenRecord record, Holder holder) {
     records.remove(record);
     settled++;
+    Stake stake = holder.stake(record.leg());
     if (posting.direction() == Direction.OUT) {
-      book.debitLocked(record.stake(), cause(posting, record));
+      book.debitLocked(stake, cause(posting, record, holder));
     } else {
       noteCredit(record);
-      book.credit(record.stake(), cause(posting, record));
+      book.credit(stake, cause(posting, record, holder));
     }
-    if (record.holder instanceof Child child) {
-      Asset asset = record.leg().asset();
-      Amount balance = new Amount(child.omnibus.balance(asset));
+    if (holder instanceof Child child) {
+      Amount balance = new Amount(child.omnibus.balance(stake.asset()));
       child.tell(
           new Message.Settled(
               tree, posting.attempt(), posting.direction(), posting.secret(), balance));
-      child.omnibus.markPosted(asset, child.link.sent());
+      child.omnibus.markPosted(stake.asset(), child.link.sent());
     } else {
-      tell(record.holder, posting);
+      tell(holder, posting);
     }
   }
 
-  private void noteCredit(Passed record) {
+  private void noteCredit(OpenRecord record) {
     if (parent == null || gate.goesToParent(record.scope())) {
       Leg leg = record.leg();
-      boolean own = record.holder instanceof Holder.Owner;
-      context.inflow().credited(leg, own, book.total(leg.asset()), context.nowMillis());
+
+      context.inflow().credited(leg, record.isOwn(), book.total(leg.asset()), context.nowMillis());
     } else {
       noteReturn(record);
     }
   }
 
-  private void noteReturn(Passed record) {
-    if (record.holder instanceof Holder.Owner) {
+  private void noteReturn(OpenRecord record) {
+    if (record.isOwn()) {
       context.inflow().returned(record.leg().asset());
     }
   }
 
-  private Cause cause(Message.Settled posting, Passed record) {
+  private Cause cause(Message.Settled posting, OpenRecord record, Holder holder) {
     return new Cause(
-        record.kind == Kind.TRADE ? Cause.Kind.TRADE : Cause.Kind.TRANSFER,
-        record.holder instanceof Holder.Owner owner ? owner.origin() : null,
+        record.kind() == Kind.TRADE ? Cause.Kind.TRADE : Cause.Kind.TRANSFER,
+        holder instanceof Holder.Owner owner ? owner.origin() : null,
         new Cause.Proof(posting.attempt().hash(), posting.secret()),
         gate.goesToParent(record.scope()) ? context.messagePosition() : 0,
-        record.holder instanceof Child child ? child.link.sent() + 1 : 0);
+        holder instanceof Child child ? child.link.sent() + 1 : 0);
   }
 
   private void stopIfFull(Holder holder) {
     if (holder instanceof Child child && gate.hasJustFilled(child)) {
-      withdrawAll(child.link.neighbour());
+      withdrawAll(child);
     }
   }
 
   /** Stops attempts into a child's branch. It sends its EXPECTs again when it can take them. */
   public void withdrawAll(LedgerName neighbour) {
-    Child child = children.get(neighbour);
+    Child child = childCalled(neighbour);
     if (child != null) {
-      child.expects.unanswered().forEach(records::queueWithdrawal);
-      runTimers();
+      withdrawAll(child);
     }
   }
 
-  private void withdraw(Passed expect) {
-    answer(expect.holder, expect, new Message.Withdraw(tree, expect.hash()));
+  private void withdrawAll(Child child) {
+    records.queueWithdrawals(child);
+    runTimers();
+  }
+
+  private void withdraw(OpenRecord expect) {
+    answer(holderOf(expect), expect, new Message.Withdraw(tree, expect.hash()));
   }
 
   public void runTimers() {
-    records.withdrawals().fire(context.nowMillis(), withdrawing, this::withdraw);
+    while (records.withdrawals().isDue(context.nowMillis())
+        && withdrawing.step(context.nowMillis())) {
+      withdraw(records.at(records.withdrawals().poll()));
+    }
   }
 
   public long nextTimerMillis() {
     return withdrawing.nextMillis(records.withdrawals().nextMillis());
+  }
+
+  /** Whether this ledger's own EXPECTs are too many to withdraw all at once. */
+  public boolean hasCrowd() {
+    return records.ownExpects() > Trickle.STEPS_AT_ONCE;
   }
 
   /** Whether the parent has room for an EXPECT of one of this ledger's own instructions. */
@@ -313,15 +328,15 @@ public final class Relay {
 
   /** A child's open EXPECTs and locks. */
   public int recordsOf(LedgerName neighbour) {
-    Child child = children.get(neighbour);
-    return child == null ? 0 : child.expects.size() + child.locks;
+    Child child = childCalled(neighbour);
+    return child == null ? 0 : child.expects + child.locks;
   }
 
   private Terms termsAbove(Terms terms) {
     return gate.goesToParent(terms.scope()) ? terms.atParent() : terms;
   }
 
-  private void passUp(Passed record, Message.Up message) {
+  private void passUp(OpenRecord record, Message.Up message) {
     if (parent != null && gate.goesToParent(record.scope())) {
       parent.send(message);
     } else {
@@ -336,11 +351,29 @@ public final class Relay {
     }
   }
 
-  /** The child that sent this open EXPECT, or this ledger if the EXPECT is its own. */
-  public LedgerName senderOf(HashLock hash) {
-    return requireNonNull(records.expect(hash), "no such EXPECT").holder instanceof Child child
-        ? child.link.neighbour()
-        : context.config().name();
+  private Holder holderOf(OpenRecord record) {
+    return record.isOwn() ? owners.apply(record.holderSlot()) : children.at(record.holderSlot());
+  }
+
+  private @Nullable Child childCalled(@Nullable LedgerName name) {
+    return name == null ? null : children.on(links.find(name));
+  }
+
+  /** The child that holds this record, or this ledger if the record is its own. */
+  public LedgerName senderOf(OpenRecord record) {
+    return record.isOwn()
+        ? context.config().name()
+        : children.at(record.holderSlot()).link.neighbour();
+  }
+
+  /** What a record that is not this ledger's own locks in its child's omnibus. */
+  public Stake stakeOfChild(OpenRecord record) {
+    return children.at(record.holderSlot()).stake(record.leg());
+  }
+
+  /** For this ledger's own venue, and for listing. */
+  public Records records() {
+    return records;
   }
 
   public @Nullable Link parent() {
@@ -357,29 +390,13 @@ public final class Relay {
    * SYNC only that child's records count, so an internal trade causes no SYNC outside.
    */
   public boolean hasRecordsWithParent(@Nullable LedgerName asker) {
-    Child child = asker == null ? null : children.get(asker);
+    Child child = childCalled(asker);
     return (child == null ? records.withParent() : child.withParent) > 0;
   }
 
   /** The open EXPECTs and locks that the parent knows of. */
   public int recordsWithParent() {
     return records.withParent();
-  }
-
-  /** Is shown a lock on accounts here. */
-  public interface PaymentVisitor {
-    void visit(Attempt attempt, Holder payer, Stake stake);
-  }
-
-  /** In an order that differs between replicas. */
-  public void forEachPayment(PaymentVisitor visitor) {
-    records
-        .outgoing()
-        .forEach(record ->
-            visitor.visit(
-                new Attempt(record.hash(), requireNonNull(record.cutoff())),
-                record.holder,
-                record.stake()));
   }
 
   public long rungMillis(Cutoff cutoff) {
@@ -405,16 +422,19 @@ public final class Relay {
     return -claimLateness.atLeast(-context.ladder().longestAttemptMillis(), wallMillis);
   }
 
-  public void write(ByteWriter out) {
-    records.write(out.writeLong(settled).writeLong(refunded));
-    allowances.write(out);
-    withdrawing.write(out);
+  /** {@code numbers} gives the number of the instruction in a slot, as it was at the freeze. */
+  public Frozen freeze(FrozenRecords frozen, IntToLongFunction numbers) {
+    return Frozen.inOrder(
+        Frozen.copyOf(out -> out.writeLong(settled).writeLong(refunded)),
+        records.stored(frozen, numbers),
+        Frozen.copyOf(allowances::write),
+        Frozen.copyOf(withdrawing::write));
   }
 
   public void restore(ByteReader in, LongFunction<Holder> owners) {
     settled = in.readLong();
     refunded = in.readLong();
-    records.restore(in, name -> requireNonNull(children.get(name), "not a child"), owners);
+    records.restore(in, name -> requireNonNull(childCalled(name), "not a child"), owners);
     allowances.restore(in);
     withdrawing.restore(in);
   }

@@ -1,41 +1,85 @@
 package org.tidewater.ledger.table;
 
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Secret;
 
 /**
- * A record that holds its own key: a hash, and a number that tells apart records under one hash.
- * Records go cold between a trade's steps, so each object on the way to one costs a cache miss.
+ * A handle on one row, whose subclass names the fields. It may be kept only until the command ends,
+ * because a freeze moves the row.
  */
-public class Row implements Comparable<Row> {
-  private final long word0;
-  private final long word1;
-  private final long word2;
-  private final long word3;
-  private final long qualifier;
+public abstract class Row {
+  private final long[] words;
+  private final int start;
+  private final int slot;
 
-  protected Row(HashLock hash, long qualifier) {
-    this.word0 = hash.word0();
-    this.word1 = hash.word1();
-    this.word2 = hash.word2();
-    this.word3 = hash.word3();
-    this.qualifier = qualifier;
+  protected Row(Rows<?> rows, int slot) {
+    this.words = rows.pageOf(slot);
+    this.start = rows.startOf(slot);
+    this.slot = slot;
   }
 
-  public final HashLock hash() {
-    return new HashLock(word0, word1, word2, word3);
+  public final int slot() {
+    return slot;
   }
 
-  public final long qualifier() {
-    return qualifier;
+  protected final long get(Layout.Field field) {
+    return (words[start + field.word()] >>> field.shift()) & field.mask();
   }
 
-  final boolean hasKey(HashLock hash, long qualifier) {
-    return this.qualifier == qualifier && hash.equals(hash());
+  protected final void set(Layout.Field field, long value) {
+    int at = start + field.word();
+    words[at] =
+        (words[at] & ~(field.mask() << field.shift())) | ((value & field.mask()) << field.shift());
   }
 
-  @Override
-  public final int compareTo(Row other) {
-    int byHash = hash().compareTo(other.hash());
-    return byHash != 0 ? byHash : Long.compare(qualifier, other.qualifier);
+  protected final boolean is(Layout.Field flag) {
+    return get(flag) != 0;
+  }
+
+  protected final void set(Layout.Field flag, boolean value) {
+    set(flag, value ? 1 : 0);
+  }
+
+  protected final <E extends Enum<E>> E get(Layout.Field field, E[] constants) {
+    return constants[(int) get(field)];
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  protected final void set(Layout.Field field, Enum<?> value) {
+    set(field, value.ordinal());
+  }
+
+  protected final HashLock getHash(Layout.Wide field) {
+    int at = start + field.word();
+    return new HashLock(words[at], words[at + 1], words[at + 2], words[at + 3]);
+  }
+
+  protected final boolean holds(Layout.Wide field, HashLock hash) {
+    int at = start + field.word();
+    return words[at] == hash.word0()
+        && words[at + 1] == hash.word1()
+        && words[at + 2] == hash.word2()
+        && words[at + 3] == hash.word3();
+  }
+
+  protected final void set(Layout.Wide field, HashLock hash) {
+    set(field, hash.word0(), hash.word1(), hash.word2(), hash.word3());
+  }
+
+  protected final Secret getSecret(Layout.Wide field) {
+    int at = start + field.word();
+    return new Secret(words[at], words[at + 1], words[at + 2], words[at + 3]);
+  }
+
+  protected final void set(Layout.Wide field, Secret secret) {
+    set(field, secret.word0(), secret.word1(), secret.word2(), secret.word3());
+  }
+
+  private void set(Layout.Wide field, long word0, long word1, long word2, long word3) {
+    int at = start + field.word();
+    words[at] = word0;
+    words[at + 1] = word1;
+    words[at + 2] = word2;
+    words[at + 3] = word3;
   }
 }

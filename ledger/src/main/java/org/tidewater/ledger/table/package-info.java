@@ -1,4 +1,8 @@
-/** The table in which a ledger finds its open records by their hash. */
+/**
+ * Flat storage for state that is large and changes often: rows of numbers in pages, an index and
+ * timers over them, and views of one moment that another thread can write out. Which slot a row has
+ * may differ between replicas, so no result depends on it.
+ */
 @NullMarked
 package org.tidewater.ledger.table;
 

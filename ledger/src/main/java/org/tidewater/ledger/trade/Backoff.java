@@ -1,8 +1,6 @@
 package org.tidewater.ledger.trade;
 
 import org.tidewater.ledger.context.Context;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /** How long a party rests before it asks for another attempt. Each failure doubles it. */
 final class Backoff {
@@ -10,40 +8,18 @@ final class Backoff {
   private static final int MAX_DOUBLINGS = 10;
   private static final int MAX_COUNTED_FAILURES = 200;
 
-  private final Context context;
-  private int failures;
-  private long untilMillis;
+  private Backoff() {}
 
-  Backoff(Context context) {
-    this.context = context;
-  }
-
-  int failures() {
-    return failures;
-  }
-
-  long untilMillis() {
-    return untilMillis;
-  }
-
-  void failed(long expiryMillis) {
-    rest(FIRST_MILLIS << Math.min(failures, MAX_DOUBLINGS), expiryMillis);
-    failures = Math.min(failures + 1, MAX_COUNTED_FAILURES);
+  static void failed(PartyRow row, Context context) {
+    rest(row, FIRST_MILLIS << Math.min(row.failures(), MAX_DOUBLINGS), context);
+    row.setBackoff(Math.min(row.failures() + 1, MAX_COUNTED_FAILURES), row.restsUntilMillis());
   }
 
   /** A long rest must not use up the last chance. */
-  void rest(long millis, long expiryMillis) {
-    long leftMillis = expiryMillis - context.nowMillis();
+  static void rest(PartyRow row, long millis, Context context) {
+    long leftMillis = context.ladder().expiryMillis(row.deadline()) - context.nowMillis();
     long restMillis = Math.min(millis, Math.max(context.ladder().hopMillis(), leftMillis / 2));
-    untilMillis = Math.max(untilMillis, context.nowMillis() + restMillis);
-  }
-
-  void write(ByteWriter out) {
-    out.writeByte(failures).writeLong(untilMillis);
-  }
-
-  void restore(ByteReader in) {
-    failures = in.readByte();
-    untilMillis = in.readLong();
+    row.setBackoff(
+        row.failures(), Math.max(row.restsUntilMillis(), context.nowMillis() + restMillis));
   }
 }

@@ -9,20 +9,23 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Stake;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.command.Subtree;
-import org.tidewater.ledger.relay.Holder;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.relay.OpenRecord;
+import org.tidewater.ledger.relay.Relay;
+import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.view.Locks;
 import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.OpenInstructions.Cursor;
 import org.tidewater.ledger.view.OpenInstructions.Stage;
 import org.tidewater.ledger.view.Scan;
 import org.tidewater.protocol.value.Amount;
-import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Tree;
 
 /**
@@ -33,9 +36,11 @@ public final class Blotter {
   private static final int WEIGHT_A_STEP = 5_000;
 
   private final Parties parties;
+  private final PartyViews views;
 
   public Blotter(Parties parties) {
     this.parties = parties;
+    this.views = parties.views();
   }
 
   /**
@@ -46,53 +51,70 @@ public final class Blotter {
     PagePicker picker =
         new PagePicker(Objects.requireNonNullElse(query.after(), Cursor.START), query.limit());
     Map<Stage, Integer> counts = new EnumMap<>(Stage.class);
+    Rows<Brief> rows = parties.table().rows();
+    long lastNumber = parties.lastNumber();
     return scan(
-        new ArrayList<>(parties.unfinished()),
-        party -> {
-          Stage stage = count(party, query, wallMillis, counts);
-          if (stage != null) {
-            picker.offer(stage, place(party.brief()), party::view);
+        rows.slots().iterator(),
+        slot -> {
+          PartyRow row = rows.has(slot) ? new PartyRow(rows, slot) : null;
+          if (row == null || row.isFinished() || row.number() > lastNumber) {
+            return 1;
           }
-          return party.brief().order().weight();
+          Stage stage = count(row, views.waitOf(row), query, wallMillis, counts);
+          if (stage != null) {
+            picker.offer(stage, place(row), () -> views.of(row));
+          }
+          return row.weight();
         },
         () -> picker.page(counts));
   }
 
   /** All that the query matches, as they are now. Any thread may take the answer, once. */
   public Supplier<OpenInstructions> allOpen(OpenInstructions.Query query, long wallMillis) {
-    List<OpenInstructions.Row> rows = new ArrayList<>();
-    Map<Stage, Integer> counts = new EnumMap<>(Stage.class);
-    for (Party party : parties.unfinished()) {
-      Stage stage = count(party, query, wallMillis, counts);
-      if (stage != null) {
-        rows.add(new OpenInstructions.Row(stage, place(party.brief()), party.view()));
-      }
-    }
+    PartyTable table = parties.table();
+    List<PartyViews.Wait> waits =
+        table.rows().slots().mapToObj(slot -> views.waitOf(table.at(slot))).toList();
+    Rows<Brief> frozen = table.rows().freeze();
     return () -> {
+      List<OpenInstructions.Row> rows = new ArrayList<>();
+      Map<Stage, Integer> counts = new EnumMap<>(Stage.class);
+      Iterator<PartyViews.Wait> nextWait = waits.iterator();
+      for (int slot : frozen.slots().toArray()) {
+        PartyRow row = new PartyRow(frozen, slot);
+        PartyViews.Wait wait = nextWait.next();
+        Stage stage = row.isFinished() ? null : count(row, wait, query, wallMillis, counts);
+        if (stage != null) {
+          rows.add(
+              new OpenInstructions.Row(
+                  stage, place(row), views.of(row, row.reference(), row.order(), wait)));
+        }
+      }
       rows.sort(OpenInstructions.Row.ORDER);
       return new OpenInstructions(rows, counts, null);
     };
   }
 
   /** Counts a party that the query matches, and gives its stage if it is to be listed too. */
-  private static @Nullable Stage count(
-      Party party, OpenInstructions.Query query, long wallMillis, Map<Stage, Integer> counts) {
-    if (party.isFinished() || !matches(query, party.brief())) {
+  private @Nullable Stage count(
+      PartyRow row,
+      PartyViews.Wait wait,
+      OpenInstructions.Query query,
+      long wallMillis,
+      Map<Stage, Integer> counts) {
+    if (!matches(query, row)) {
       return null;
     }
-    Stage stage = stage(party, wallMillis);
+    Stage stage = stage(row, wait.status(), wallMillis);
     counts.merge(stage, 1, Integer::sum);
     return query.stages().contains(stage) ? stage : null;
   }
 
-  private static OpenInstructions.Place place(Brief brief) {
-    return new OpenInstructions.Place(
-        brief.order().deadline().epochMillis(), brief.client(), brief.reference());
+  private static OpenInstructions.Place place(PartyRow row) {
+    return new OpenInstructions.Place(row.deadline().epochMillis(), row.client(), row.reference());
   }
 
   /** {@code visit} returns the weight of the item that it was given. */
-  private static <E, T> Scan<T> scan(List<E> items, ToIntFunction<E> visit, Supplier<T> answer) {
-    Iterator<E> rest = items.iterator();
+  private static <E, T> Scan<T> scan(Iterator<E> rest, ToIntFunction<E> visit, Supplier<T> answer) {
     return () -> {
       for (int weight = 0; weight < WEIGHT_A_STEP && rest.hasNext(); ) {
         weight += visit.applyAsInt(rest.next());
@@ -101,9 +123,9 @@ public final class Blotter {
     };
   }
 
-  private static Stage stage(Party party, long wallMillis) {
-    return switch (party.status()) {
-      case LOCKED -> wallMillis > party.dueMillis() ? Stage.OVERDUE : Stage.LOCKED;
+  private Stage stage(PartyRow row, Status status, long wallMillis) {
+    return switch (status) {
+      case LOCKED -> wallMillis > views.dueMillis(row) ? Stage.OVERDUE : Stage.LOCKED;
       case SHORT -> Stage.SHORT;
       case HELD -> Stage.HELD;
       case SCHEDULED -> Stage.SCHEDULED;
@@ -112,10 +134,10 @@ public final class Blotter {
     };
   }
 
-  private static boolean matches(OpenInstructions.Query query, Brief brief) {
-    Order.Settle order = brief.order();
+  private static boolean matches(OpenInstructions.Query query, PartyRow row) {
+    Order.Settle order = row.order();
     return query.viewer().covers(order)
-        && (query.client() == null || query.client().equals(brief.client()))
+        && (query.client() == null || query.client().equals(row.client()))
         && (query.side() == null || query.side() == order.side())
         && ((query.account() == null && query.asset() == null)
             || matches(query, order.securities())
@@ -130,46 +152,55 @@ public final class Blotter {
             || split.allocations().stream().anyMatch(share -> account.contains(share.account())));
   }
 
-  private record Payment(Attempt attempt, Holder holder, Stake stake) {}
+  private record Entry(Relay relay, OpenRecord record) {}
 
-  /** One snapshot, because nothing that it lists of a lock ever changes. */
+  /** One snapshot, however many steps it takes. */
   public Scan<Locks> locks(Locks.Query query, List<Tree> trees) {
-    List<Payment> payments = new ArrayList<>();
+    Rows<Brief> owners = parties.table().rows().freeze();
+    List<Iterator<Entry>> records = new ArrayList<>();
     for (Tree tree : trees) {
-      parties
-          .relay(tree)
-          .forEachPayment(
-              (attempt, holder, stake) -> payments.add(new Payment(attempt, holder, stake)));
+      Relay relay = parties.relay(tree);
+      records.add(
+          relay.records().freeze().all().map(record -> new Entry(relay, record)).iterator());
     }
     Shortlist<Locks.Place, Locks.Row> shortlist = new Shortlist<>(query.after(), query.limit());
     return scan(
-        payments,
-        payment -> {
-          Stake stake = payment.stake();
-          for (Stake.Share share : stake.shares()) {
-            AccountPath account = share.account().path();
-            if (query.accounts().covers(account)
-                && (query.asset() == null || query.asset().equals(stake.asset()))) {
-              Locks.Place place = new Locks.Place(account, stake.asset(), payment.attempt());
-              shortlist.offer(
-                  place, () -> row(place, payment.holder(), share.units(), query.viewer()));
-            }
-          }
-          return stake.shares().size();
-        },
+        Stream.generate(() -> records.stream().filter(Iterator::hasNext).findFirst())
+            .takeWhile(Optional::isPresent)
+            .map(rest -> rest.get().next())
+            .iterator(),
+        entry -> entry.record().isPayment() ? offer(entry, owners, query, shortlist) : 1,
         () -> new Locks(List.copyOf(shortlist.page().values()), shortlist.next()));
   }
 
-  private Locks.Row row(Locks.Place place, Holder holder, long units, Subtree viewer) {
-    Brief brief =
-        holder instanceof Party party && viewer.covers(party.brief().order())
-            ? party.brief()
-            : null;
-    return new Locks.Row(
-        place,
-        new Amount(units),
-        parties.relay(place.asset().tree()).rungMillis(place.attempt().cutoff()),
-        brief == null ? null : brief.client(),
-        brief == null ? null : brief.reference());
+  private int offer(
+      Entry entry,
+      Rows<Brief> owners,
+      Locks.Query query,
+      Shortlist<Locks.Place, Locks.Row> shortlist) {
+    OpenRecord lock = entry.record();
+    PartyRow owner = lock.isOwn() ? new PartyRow(owners, lock.holderSlot()) : null;
+    Stake stake =
+        owner == null
+            ? entry.relay().stakeOfChild(lock)
+            : owner.stake(Direction.OUT, parties.book());
+    PartyRow shown = owner != null && query.viewer().covers(owner.order()) ? owner : null;
+    for (Stake.Share share : stake.shares()) {
+      AccountPath account = share.account().path();
+      if (query.accounts().covers(account)
+          && (query.asset() == null || query.asset().equals(stake.asset()))) {
+        Locks.Place place = new Locks.Place(account, stake.asset(), lock.attempt());
+        shortlist.offer(
+            place,
+            () ->
+                new Locks.Row(
+                    place,
+                    new Amount(share.units()),
+                    entry.relay().rungMillis(place.attempt().cutoff()),
+                    shown == null ? null : shown.client(),
+                    shown == null ? null : shown.reference()));
+      }
+    }
+    return stake.shares().size();
   }
 }

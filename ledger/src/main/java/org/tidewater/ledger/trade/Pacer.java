@@ -45,14 +45,14 @@ final class Pacer {
   }
 
   /** Only a READY from the cash root counts, so the pace owes nothing to what is inside. */
-  void heardReady(Order.Settle order, boolean saysCrowded) {
-    if (!isNetworkSale(order)) {
+  void heardReady(PartyRow party, boolean saysCrowded) {
+    if (!party.isNetworkSale()) {
       return;
     }
     long nowMillis = context.nowMillis();
     boolean crowded = saysCrowded || surge.isOn();
     long queuedMillis = surge.isHeavy() ? queueing.millis() : 0;
-    boolean paced = paces(order, nowMillis);
+    boolean paced = nowMillis < pacedUntilMillis;
     if (paced) {
       add(crowded ? CROWDED_READY : earnedAfter(queuedMillis));
     } else {
@@ -77,21 +77,21 @@ final class Pacer {
     return context.ladder().promptMillis() / 2;
   }
 
-  void locked(Order.Settle order) {
-    if (isNetworkSale(order)) {
+  void locked(PartyRow party) {
+    if (party.isNetworkSale()) {
       surge.locked();
     }
   }
 
-  void paid(Order.Settle order, long lockedMillis) {
-    if (isNetworkSale(order)) {
+  void paid(PartyRow party, long lockedMillis) {
+    if (party.isNetworkSale()) {
       queueing.settled(lockedMillis, context.nowMillis());
     }
-    unlocked(order);
+    unlocked(party);
   }
 
-  void unlocked(Order.Settle order) {
-    if (isNetworkSale(order)) {
+  void unlocked(PartyRow party) {
+    if (party.isNetworkSale()) {
       surge.unlocked();
     }
   }
@@ -100,18 +100,18 @@ final class Pacer {
     return !paces(order, context.nowMillis()) || hasRoom(order, 0, context.nowMillis());
   }
 
-  void started(Order.Settle order) {
-    if (paces(order, context.nowMillis())) {
+  void started(PartyRow party) {
+    if (context.nowMillis() < pacedUntilMillis && party.isNetworkSale()) {
       add(-SALE);
     }
   }
 
-  void opened(Order.Settle order) {
-    openSales += isNetworkSale(order) ? 1 : 0;
+  void opened(PartyRow party) {
+    openSales += party.isNetworkSale() ? 1 : 0;
   }
 
-  void finished(Order.Settle order) {
-    openSales -= isNetworkSale(order) ? 1 : 0;
+  void finished(PartyRow party) {
+    openSales -= party.isNetworkSale() ? 1 : 0;
   }
 
   /** Whether this order must keep to the pace. */

@@ -1,56 +1,44 @@
 package org.tidewater.ledger.trade;
 
 import static java.util.Objects.requireNonNull;
+import static org.tidewater.protocol.value.Direction.IN;
+import static org.tidewater.protocol.value.Direction.OUT;
 
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.archive.Ending;
 import org.tidewater.ledger.book.Book;
-import org.tidewater.ledger.book.Stake;
 import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Timeline;
-import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.context.Turnstile;
 import org.tidewater.ledger.liquidity.WaitingRoom;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.relay.Relay;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Rows;
+import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /** The trades and transfers that this ledger is party to and that are still open. */
 public final class Parties {
-  /** Clients choose these keys, and a hash table needs their order to stay fast if they collide. */
-  private record Name(ClientId client, Reference reference) implements Comparable<Name> {
-    @Override
-    public int compareTo(Name other) {
-      int byReference = reference.compareTo(other.reference);
-      return byReference != 0 ? byReference : client.compareTo(other.client);
-    }
-  }
-
-  private record Part(HashLock hash, boolean holdsSecret) implements Comparable<Part> {
-    @Override
-    public int compareTo(Part other) {
-      int byHash = hash.compareTo(other.hash);
-      return byHash != 0 ? byHash : Boolean.compare(holdsSecret, other.holdsSecret);
-    }
-  }
+  /** The parties at one moment, and the number of the one that was then in each slot. */
+  public record Snapshot(Frozen state, IntToLongFunction numbers) {}
 
   /** So one ledger retries at most 250 lapsed attempts a second, until they fill ten seconds. */
   private static final long STAGGER_MILLIS = 4;
@@ -59,6 +47,8 @@ public final class Parties {
   private final Book book;
   private final Archive archive;
   private final Function<Tree, Relay> relays;
+  private final PartyTable table;
+  private final PartyViews views;
   private final WaitingRoom room;
   private final Stranded stranded;
 
@@ -66,17 +56,16 @@ public final class Parties {
   private final Stranded crowdedOut;
 
   private final Pacer pacer;
-  private final Agenda<Long> timers = new Agenda<>();
+  private final Timers timers = new Timers();
 
   /** A settlement date opens, and its cut-off comes, for every instruction at once. */
-  private final Turnstile<Long> turnstile = new Turnstile<>(timers);
+  private final Turnstile turnstile = new Turnstile(timers);
 
-  private final Map<Long, Party> byNumber = new LinkedHashMap<>();
-  private final Map<Name, Party> unfinished = new LinkedHashMap<>();
+  /** Those that have had a party here since this replica started, so that all share one name. */
+  private final Map<ClientId, ClientId> clients = new LinkedHashMap<>();
 
-  /** Who plays each part. There is more than one only if the later ones are shadowed. */
-  private final Map<Part, List<Party>> parts = new LinkedHashMap<>();
-
+  private final ByteWriter scratch = new ByteWriter();
+  private final LongConsumer advance = this::advance;
   private long lastNumber;
   private long weight;
 
@@ -85,119 +74,94 @@ public final class Parties {
     this.book = book;
     this.archive = archive;
     this.relays = relays;
-    this.room = new WaitingRoom(context, this::orderOf, this::advance);
+    this.table = new PartyTable(context.salt());
+    this.views = new PartyViews(this, context);
+    this.room = new WaitingRoom(context, number -> rowOf(number).order(), advance);
     this.pacer = new Pacer(context);
     this.stranded = new Stranded(tree -> relay(tree).isParentCongested());
     this.crowdedOut =
         new Stranded(tree -> !relay(tree).hasRoomToExpect() || relay(tree).isParentCongested());
   }
 
-  void start(
-      ClientId client,
-      Reference reference,
-      Order.Settle order,
-      HashLock hash,
-      @Nullable Secret secret,
-      boolean shadowed,
-      HoldState hold) {
-    Party party =
-        new Party(
-            this,
-            context,
-            book,
-            new Brief(++lastNumber, client, reference, order, hash, secret, book));
-    party.shadowed = shadowed;
-    add(party);
-    pacer.started(order);
-    party.setHold(hold);
+  PartyRow start(Command.Instruct request, HashLock hash, boolean shadowed, HoldState hold) {
+    PartyRow row = make(++lastNumber, request, hash);
+    row.noteInstructed(context.nowMillis());
+    row.setShadowed(shadowed);
+    add(row, request.reference());
+    pacer.started(row);
+    party(row).setHold(hold);
+    return row;
   }
 
-  private void add(Party party) {
-    Brief brief = party.brief();
-    byNumber.put(brief.number(), party);
-    weight += brief.order().weight();
-    if (!party.isFinished()) {
-      unfinished.put(new Name(brief.client(), brief.reference()), party);
-      parts
-          .computeIfAbsent(
-              new Part(brief.hash(), brief.order().holdsSecret()), _ -> new ArrayList<>(1))
-          .add(party);
-      party.countDue(Direction.IN, 1);
-      party.countDue(Direction.OUT, 1);
-      pacer.opened(brief.order());
+  private PartyRow make(long number, Command.Instruct request, HashLock hash) {
+    PartyRow row = table.blank();
+    ClientId client = clients.computeIfAbsent(request.client(), Function.identity());
+    row.fill(number, client, request, hash, book, scratch);
+    return row;
+  }
+
+  private void add(PartyRow row, Reference reference) {
+    table.index(row, reference);
+    weight += row.weight();
+    if (!row.isFinished()) {
+      party(row).countDue(IN, 1);
+      party(row).countDue(OUT, 1);
+      pacer.opened(row);
     }
-  }
-
-  private Order.Settle orderOf(long number) {
-    return requireNonNull(byNumber.get(number)).brief().order();
   }
 
   private void advance(long number) {
-    Party party = byNumber.get(number);
-    if (party != null) {
-      party.advance();
+    PartyRow row = table.find(number);
+    if (row != null) {
+      party(row).advance();
     }
   }
 
-  void finish(Party party, Status outcome, boolean cancelRequested, Timeline timeline) {
-    Brief brief = party.brief();
-    unfinished.remove(new Name(brief.client(), brief.reference()));
-    leavePart(party, outcome);
-    pacer.finished(brief.order());
-    stopWaiting(brief.number());
-    archive.add(
-        brief.client(),
-        brief.reference(),
-        brief.order(),
-        brief.hash(),
-        outcome,
-        cancelRequested,
-        timeline);
+  void finish(PartyRow row, Ending ending) {
+    table.finish(row, ending.reference());
+    if (ending.status() == Status.CANCELLED && !row.isShadowed()) {
+      passTicketOn(row);
+    }
+    pacer.finished(row);
+    stopWaiting(row.number());
+    archive.add(row.client(), ending);
   }
 
   /**
    * A ticket whose instruction is cancelled may be used again, so it passes to the next in line.
    */
-  private void leavePart(Party party, Status outcome) {
-    Part part = new Part(party.brief().hash(), party.brief().order().holdsSecret());
-    List<Party> players = requireNonNull(parts.get(part));
-    players.remove(party);
-    if (players.isEmpty()) {
-      parts.remove(part);
-    } else if (outcome == Status.CANCELLED && !party.shadowed) {
-      Party next = players.getFirst();
-      next.shadowed = false;
-      context.later(next::advance);
+  private void passTicketOn(PartyRow row) {
+    PartyRow next = table.firstPlayer(row.hash(), row.holdsSecret(), _ -> true);
+    if (next != null) {
+      next.setShadowed(false);
+      context.later(() -> advance(next.number()));
     }
   }
 
-  /** What an open instruction with this status waits for. */
-  Standing.Cause cause(Brief brief, Status status) {
-    return switch (status) {
-      case HELD -> Standing.Cause.HOLD;
-      case SCHEDULED -> Standing.Cause.SETTLEMENT_DATE;
-      case SHORT ->
-          requireNonNull(brief.order().gives()).asset().tree() == Tree.CASH
-              ? Standing.Cause.OWN_CASH
-              : Standing.Cause.OWN_SECURITIES;
-      case LOCKED -> Standing.Cause.NETWORK;
-      default ->
-          stranded.contains(brief.number()) || crowdedOut.contains(brief.number())
-              ? Standing.Cause.NETWORK
-              : Standing.Cause.OTHER_SIDE;
-    };
+  void forget(PartyRow row) {
+    weight -= row.weight();
+    table.remove(row);
   }
 
   /** Sets a party aside if either leg needs a parent that is taking no work. */
-  boolean waitIfStranded(Brief brief) {
-    if (waitIfStranded(brief, brief.gives()) || waitIfStranded(brief, brief.gets())) {
-      return true;
-    } else if (hasRoomToExpect(brief.order())) {
+  boolean waitIfStranded(PartyRow row) {
+    if (row.scope().stepsUp() == 0) {
+      return false;
+    } else if (row.has(OUT) && relay(row.tree(OUT)).isParentCongested()) {
+      stranded.add(row.tree(OUT), row.number());
+    } else if (row.has(IN) && relay(row.tree(IN)).isParentCongested()) {
+      stranded.add(row.tree(IN), row.number());
+    } else if (row.has(IN) && !relay(row.tree(IN)).hasRoomToExpect()) {
+      crowdedOut.add(row.tree(IN), row.number());
+    } else {
       return false;
     }
-    room.leave(brief.number());
-    crowdedOut.add(brief.receivingTree(), brief.number());
+    room.leave(row.number());
     return true;
+  }
+
+  boolean isStranded(long number) {
+    return stranded.contains(number) || crowdedOut.contains(number);
   }
 
   boolean hasRoomToExpect(Order.Settle order) {
@@ -207,35 +171,26 @@ public final class Parties {
         || relay(gets.asset().tree()).hasRoomToExpect();
   }
 
-  private boolean waitIfStranded(Brief brief, @Nullable Stake stake) {
-    if (stake == null
-        || brief.order().scope().stepsUp() == 0
-        || !relay(stake.asset().tree()).isParentCongested()) {
-      return false;
-    }
-    room.leave(brief.number());
-    stranded.add(stake.asset().tree(), brief.number());
-    return true;
-  }
-
   /**
    * When this ledger is due to have booked a party's locks with these cut-offs; 0 if it has none.
    */
-  long rungMillis(Brief brief, @Nullable Cutoff paying, @Nullable Cutoff receiving) {
-    return Math.max(rungMillis(brief.gives(), paying), rungMillis(brief.gets(), receiving));
+  long rungMillis(PartyRow row, @Nullable Cutoff paying, @Nullable Cutoff receiving) {
+    return Math.max(rungMillis(row, OUT, paying), rungMillis(row, IN, receiving));
   }
 
-  private long rungMillis(@Nullable Stake stake, @Nullable Cutoff cutoff) {
-    return stake == null || cutoff == null ? 0 : relay(stake.asset().tree()).rungMillis(cutoff);
+  private long rungMillis(PartyRow row, Direction direction, @Nullable Cutoff cutoff) {
+    return cutoff == null || !row.has(direction)
+        ? 0
+        : relay(row.tree(direction)).rungMillis(cutoff);
   }
 
   /**
    * How long a party waits to ask again after its lock has lapsed. A stall ends with all its locks
    * refunded together, and their retries would otherwise crowd out every other trade.
    */
-  long staggerMillis(Stake gives) {
+  long staggerMillis(Tree paidIn) {
     return STAGGER_MILLIS
-        * relay(gives.asset().tree()).recordsWithParent()
+        * relay(paidIn).recordsWithParent()
         % context.ladder().longestAttemptMillis();
   }
 
@@ -245,31 +200,49 @@ public final class Parties {
     crowdedOut.remove(number);
   }
 
-  void forget(Brief brief) {
-    if (byNumber.remove(brief.number()) != null) {
-      weight -= brief.order().weight();
+  void setTimer(PartyRow row, long millis) {
+    if (millis != row.timerMillis()) {
+      row.setTimer(millis);
+      timers.set(row.slot(), millis, row.number());
     }
   }
 
-  @Nullable Party find(ClientId client, Reference reference) {
-    return unfinished.get(new Name(client, reference));
+  Party party(PartyRow row) {
+    return new Party(this, context, row);
   }
 
-  /** The open instructions that play this part. */
-  List<Party> players(HashLock hash, boolean holdsSecret) {
-    return parts.getOrDefault(new Part(hash, holdsSecret), List.of());
+  /** Oldest first, letting each one's errands run before the next. */
+  void forEachUnfinished(Consumer<Party> action) {
+    long[] numbers =
+        table.rows().slots().mapToLong(slot -> table.at(slot).number()).sorted().toArray();
+    for (long number : numbers) {
+      PartyRow row = table.find(number);
+      if (row != null && !row.isFinished()) {
+        action.accept(party(row));
+        context.runErrands();
+      }
+    }
   }
 
-  Collection<Party> unfinished() {
-    return unfinished.values();
+  /** True if the client has an open party, and false if it never had one. */
+  boolean hasSeen(ClientId client) {
+    return clients.containsKey(client);
+  }
+
+  PartyTable table() {
+    return table;
+  }
+
+  PartyViews views() {
+    return views;
   }
 
   Relay relay(Tree tree) {
     return relays.apply(tree);
   }
 
-  Agenda<Long> timers() {
-    return timers;
+  Book book() {
+    return book;
   }
 
   Pacer pacer() {
@@ -281,7 +254,11 @@ public final class Parties {
   }
 
   public int size() {
-    return byNumber.size();
+    return table.rows().size();
+  }
+
+  long lastNumber() {
+    return lastNumber;
   }
 
   /** The sum of their orders' weights. */
@@ -289,15 +266,30 @@ public final class Parties {
     return weight;
   }
 
+  public Holder.Owner at(int slot) {
+    return party(table.at(slot));
+  }
+
   public Holder get(long number) {
-    return requireNonNull(byNumber.get(number), "no such party");
+    return party(rowOf(number));
+  }
+
+  private PartyRow rowOf(long number) {
+    return requireNonNull(table.find(number), "no such party");
   }
 
   public void runTimers() {
-    turnstile.fire(context.nowMillis(), this::advance);
+    long nowMillis = context.nowMillis();
+    for (int slot = turnstile.poll(nowMillis);
+        slot != Rows.NONE;
+        slot = turnstile.poll(nowMillis)) {
+      PartyRow row = table.at(slot);
+      row.setTimer(Timers.NEVER);
+      party(row).advance();
+    }
     room.runTimers();
-    stranded.resume(this::advance);
-    crowdedOut.resume(this::advance);
+    stranded.resume(advance);
+    crowdedOut.resume(advance);
   }
 
   public long nextTimerMillis() {
@@ -306,25 +298,32 @@ public final class Parties {
         : Math.min(turnstile.nextMillis(), room.nextTimerMillis());
   }
 
-  public void write(ByteWriter out) {
-    out.writeLong(lastNumber).writeInt(byNumber.size());
-    for (Party party : byNumber.values()) {
-      party.brief().write(out);
-      party.write(out);
-    }
-    room.write(out);
-    stranded.write(out);
-    pacer.write(out);
-    turnstile.write(out);
-    crowdedOut.write(out);
+  public Snapshot freeze() {
+    Rows<Brief> rows = table.rows().freeze();
+    IntToLongFunction numbers = slot -> new PartyRow(rows, slot).number();
+    Ladder ladder = context.ladder();
+    Frozen state =
+        Frozen.inOrder(
+            Frozen.copyOf(out -> out.writeLong(lastNumber).writeInt(size())),
+            out -> {
+              for (int slot : rows.sortedBy(numbers)) {
+                PartyCodec.write(new PartyRow(rows, slot), ladder, out);
+              }
+            },
+            Frozen.copyOf(room::write),
+            Frozen.copyOf(stranded::write),
+            Frozen.copyOf(pacer::write),
+            Frozen.copyOf(turnstile::write),
+            Frozen.copyOf(crowdedOut::write));
+    return new Snapshot(state, numbers);
   }
 
   public void restore(ByteReader in) {
     lastNumber = in.readLong();
     for (int left = in.readCount(); left > 0; left--) {
-      Party party = new Party(this, context, book, Brief.read(in, book));
-      party.restore(in);
-      add(party);
+      PartyRow row = PartyCodec.read(in, this::make);
+      add(row, row.reference());
+      timers.set(row.slot(), row.timerMillis(), row.number());
     }
     room.restore(in, book);
     stranded.restore(in);

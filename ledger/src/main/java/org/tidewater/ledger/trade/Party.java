@@ -1,108 +1,71 @@
 package org.tidewater.ledger.trade;
 
 import static java.util.Objects.requireNonNull;
+import static org.tidewater.protocol.value.Direction.IN;
+import static org.tidewater.protocol.value.Direction.OUT;
 
-import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.archive.Ending;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.Stake;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
-import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.command.Revision;
-import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Timeline;
-import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.relay.Holder;
+import org.tidewater.ledger.table.Timers;
+import org.tidewater.ledger.trade.PartyRow.Course;
+import org.tidewater.ledger.trade.PartyRow.Getting;
+import org.tidewater.ledger.trade.PartyRow.Giving;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Leg;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.value.Tree;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * One side of one trade or transfer. The party with the secret (a seller, or a transfer's receiver)
  * claims, and the other pays in answer. Each has one live attempt at most.
+ *
+ * <p>Its state is in its {@link PartyRow}, so a party too is kept only until the command ends.
  */
 final class Party implements Holder.Owner {
   private final Parties parties;
   private final Context context;
-  private final Book book;
-  private final Brief brief;
-  private boolean expecting;
-  private @Nullable Cutoff paying;
-  private @Nullable Cutoff receiving;
-  private boolean paid;
-  private boolean received;
-  private boolean cancelRequested;
-  private HoldState hold = HoldState.NEVER_HELD;
-  private int priority;
-  private Revision priorityRevision = Revision.FIRST;
+  private final PartyRow row;
 
-  /**
-   * Its ticket was taken by a client that its own may not know of. It waits as it would at any
-   * other ledger, but sends nothing unless that use is cancelled.
-   */
-  boolean shadowed;
-
-  /** Whether the client has its outcome. The party stays until its last record has ended. */
-  private boolean finished;
-
-  private final Backoff backoff;
-  private Timeline timeline;
-  private final Agenda.Timer<Long> timer;
-
-  Party(Parties parties, Context context, Book book, Brief brief) {
+  Party(Parties parties, Context context, PartyRow row) {
     this.parties = parties;
     this.context = context;
-    this.book = book;
-    this.brief = brief;
-    this.backoff = new Backoff(context);
-
-    this.priority = brief.order().priority();
-    this.timeline =
-        Timeline.start(
-            context.nowMillis(), context.ladder().expiryMillis(brief.order().deadline()));
-    this.timer = new Agenda.Timer<>(brief.number());
+    this.row = row;
   }
 
   /** Does whatever comes next, if no attempt is live. It is safe to call at any time. */
   void advance() {
     long expiryMillis = expiryMillis();
-    if (paying != null || receiving != null) {
-      setTimer(Agenda.NEVER);
-    } else if (finished
-        || paid
-        || received
-        || cancelRequested
-        || context.nowMillis() >= expiryMillis) {
-      setTimer(Agenda.NEVER);
+    if (row.hasLock()) {
+      setTimer(Timers.NEVER);
+    } else if (!isOpen() || context.nowMillis() >= expiryMillis) {
+      setTimer(Timers.NEVER);
       end();
-    } else if (hold.isHeld() || isEarly()) {
-      setTimer(hold.isHeld() ? expiryMillis : brief.order().notBeforeMillis());
+    } else if (row.isHeld() || isEarly()) {
+      setTimer(row.isHeld() ? expiryMillis : row.notBeforeMillis());
       withdraw();
-      parties.stopWaiting(number());
-    } else if (expecting || waitIfShort()) {
+      parties.stopWaiting(row.number());
+    } else if (row.getting() == Getting.EXPECTING || waitIfShort()) {
       setTimer(expiryMillis);
     } else {
-      timeline = timeline.funded(context.nowMillis());
+      row.noteFunded(context.nowMillis());
       beginWhenAble(expiryMillis);
     }
   }
 
   private void beginWhenAble(long expiryMillis) {
-    if (parties.waitIfStranded(brief) || shadowed) {
+    if (parties.waitIfStranded(row) || row.isShadowed()) {
       setTimer(expiryMillis);
-    } else if (context.nowMillis() < backoff.untilMillis()) {
-      setTimer(Math.min(backoff.untilMillis(), expiryMillis));
+    } else if (context.nowMillis() < row.restsUntilMillis()) {
+      setTimer(Math.min(row.restsUntilMillis(), expiryMillis));
     } else {
       setTimer(expiryMillis);
       begin();
@@ -110,24 +73,23 @@ final class Party implements Holder.Owner {
   }
 
   private boolean isEarly() {
-    return context.nowMillis() < brief.order().notBeforeMillis();
+    return context.nowMillis() < row.notBeforeMillis();
   }
 
   /** Waiting never shortens a back-off: only that stops two parties failing in turn for ever. */
   private boolean waitIfShort() {
-    Stake gives = brief.gives();
-    return gives != null && parties.room().waitIfShort(number(), priority, gives);
+    return row.has(OUT) && parties.room().waitIfShort(row.number(), row.priority(), stake(OUT));
   }
 
   /** Step 1. A transfer's payer expects nothing, so it picks T and locks. */
   private void begin() {
-    if (brief.gets() != null) {
-      expecting = true;
-      send(new Message.Expect(brief.hash(), brief.terms(Direction.IN)));
+    if (row.has(IN)) {
+      row.become(Getting.EXPECTING);
+      send(new Message.Expect(row.hash(), row.terms(IN)));
     } else {
       // Near the deadline every retry would get the same T, and a root takes each T once.
-      Cutoff latest = context.ladder().cutoff(context.nowMillis(), brief.order().deadline());
-      lock(new Cutoff(Math.max(0, latest.epochMillis() - backoff.failures())));
+      Cutoff latest = context.ladder().cutoff(context.nowMillis(), row.deadline());
+      lock(new Cutoff(Math.max(0, latest.epochMillis() - row.failures())));
     }
   }
 
@@ -135,14 +97,14 @@ final class Party implements Holder.Owner {
   public void tell(Message.Down message) {
     switch (message) {
       case Message.Ready ready -> {
-        parties.pacer().heardReady(brief.order(), ready.crowded());
+        parties.pacer().heardReady(row, ready.crowded());
         onReady(ready.attempt().cutoff());
       }
       case Message.Locked locked -> onLocked(locked.attempt());
       case Message.Settled posting -> onSettled(posting.direction());
       case Message.Refunded refund -> onRefunded(refund.direction());
       case Message.Gone _ -> {
-        expecting = false;
+        row.become(Getting.OPEN);
         backOff();
       }
     }
@@ -151,235 +113,198 @@ final class Party implements Holder.Owner {
 
   /** Step 4. Rule 4: READY proves that this seller owns (H, T) at the cash root. */
   private void onReady(Cutoff cutoff) {
-    if (paying == null && canLock(cutoff)) {
+    if (row.giving() == Giving.LOCKED) {
+      return;
+    }
+    if (canLock(cutoff)) {
       lock(cutoff);
-    } else if (paying == null) {
+    } else {
       withdraw();
     }
   }
 
   /** Steps 6 and 8. */
   private void onLocked(Attempt attempt) {
-    expecting = false;
-    receiving = attempt.cutoff();
-    if (brief.gives() == null) {
+    row.lock(IN, attempt.cutoff());
+    if (!row.has(OUT)) {
       noteAttempt(attempt.cutoff());
     }
-    Secret secret = brief.secret();
     // A seller that claimed without its own lock would be paid for nothing.
-    if (secret != null && (brief.gives() == null ? isWilling() : attempt.cutoff().equals(paying))) {
-      send(new Message.Claim(brief.receivingTree(), attempt, secret));
-    } else if (secret == null && canLock(attempt.cutoff())) {
+    if (row.holdsSecret()
+        && (row.has(OUT) ? attempt.cutoff().equals(row.lockOf(OUT)) : isWilling())) {
+      send(new Message.Claim(row.tree(IN), attempt, row.secret()));
+    } else if (!row.holdsSecret() && canLock(attempt.cutoff())) {
       lock(attempt.cutoff());
     } else {
-      send(new Message.Decline(brief.receivingTree(), attempt));
+      send(new Message.Decline(row.tree(IN), attempt));
     }
   }
 
   /** Step 9. Each leg is booked as the parent says, whatever became of the other. */
   private void onSettled(Direction direction) {
     countDue(direction, -1);
-    if (direction == Direction.OUT) {
-      paying = null;
-      paid = true;
-      long lockedMillis = context.nowMillis() - timeline.lockedMillis();
-      parties.pacer().paid(brief.order(), lockedMillis);
+    if (direction == OUT) {
+      row.become(Giving.PAID);
+      long lockedMillis = context.nowMillis() - row.lockedMillis();
+      parties.pacer().paid(row, lockedMillis);
       parties.room().paid(lockedMillis);
     } else {
-      receiving = null;
-      received = true;
-      if (finished) {
+      row.become(Getting.RECEIVED);
+      if (row.isFinished()) {
         context.raise(Alarm.LEGS_DIFFER);
       }
     }
   }
 
   private void onRefunded(Direction direction) {
-    if (direction == Direction.IN) {
-      receiving = null;
+    if (direction == IN) {
+      row.become(Getting.OPEN);
     } else {
-      if (requireNonNull(paying).hasPassed(context.nowMillis())) {
-        backoff.rest(parties.staggerMillis(requireNonNull(brief.gives())), expiryMillis());
+      if (requireNonNull(row.lockOf(OUT)).hasPassed(context.nowMillis())) {
+        Backoff.rest(row, parties.staggerMillis(row.tree(OUT)), context);
       }
-      paying = null;
-      parties.pacer().unlocked(brief.order());
+      row.become(Giving.OPEN);
+      parties.pacer().unlocked(row);
       withdraw();
       // Rule 8: only now that its own lock is back may the party let the other leg go.
+      Cutoff receiving = row.lockOf(IN);
       if (receiving != null) {
-        send(new Message.Decline(brief.receivingTree(), new Attempt(brief.hash(), receiving)));
+        send(new Message.Decline(row.tree(IN), new Attempt(row.hash(), receiving)));
       }
     }
     backOff();
   }
 
+  /** Whether its client still wants it, and neither leg has been booked. */
+  private boolean isOpen() {
+    return row.course() == Course.WANTED && !row.isBooked(OUT) && !row.isBooked(IN);
+  }
+
   private boolean isWilling() {
-    return !finished && !cancelRequested && !hold.isHeld() && !paid && !received;
+    return isOpen() && !row.isHeld();
   }
 
   /** One that is short takes its place in line. */
   private boolean canLock(Cutoff cutoff) {
-    Stake gives = brief.gives();
     return isWilling()
-        && gives != null
-        && !parties.room().waitIfCannotLock(number(), priority, gives)
-        && context.ladder().admits(context.nowMillis(), cutoff, brief.order().deadline());
+        && row.has(OUT)
+        && !parties.room().waitIfCannotLock(row.number(), row.priority(), stake(OUT))
+        && context.ladder().admits(context.nowMillis(), cutoff, row.deadline());
   }
 
   private void lock(Cutoff cutoff) {
-    paying = cutoff;
-    parties.pacer().locked(brief.order());
+    row.lock(OUT, cutoff);
+    parties.pacer().locked(row);
     noteAttempt(cutoff);
-    parties.room().locked(number(), priority, requireNonNull(brief.gives()));
-    send(new Message.Lock(new Attempt(brief.hash(), cutoff), brief.terms(Direction.OUT)));
+    parties.room().locked(row.number(), row.priority(), stake(OUT));
+    send(new Message.Lock(new Attempt(row.hash(), cutoff), row.terms(OUT)));
   }
 
   private void noteAttempt(Cutoff cutoff) {
-    timeline =
-        timeline.locked(context.nowMillis(), cutoff, parties.rungMillis(brief, cutoff, cutoff));
+    row.noteAttempt(
+        context.nowMillis(), cutoff.epochMillis(), parties.rungMillis(row, cutoff, cutoff));
   }
 
   /** Counts a leg among its accounts' expected or promised figures for as long as it is open. */
   void countDue(Direction direction, int sign) {
-    Stake stake = direction == Direction.IN ? brief.gets() : brief.gives();
-    if (stake != null && !finished && !(direction == Direction.IN ? received : paid)) {
-      book.countDue(stake, direction, sign);
+    if (row.has(direction) && !row.isFinished() && !row.isBooked(direction)) {
+      parties.book().countDue(stake(direction), direction, sign);
     }
   }
 
   private void withdraw() {
-    if (expecting) {
-      send(new Message.Withdraw(brief.receivingTree(), brief.hash()));
+    if (row.getting() == Getting.EXPECTING) {
+      send(new Message.Withdraw(row.tree(IN), row.hash()));
     }
   }
 
   /** Counts a failed attempt when its last record ends. */
   private void backOff() {
-    if (!expecting && paying == null && receiving == null) {
-      backoff.failed(expiryMillis());
+    if (row.getting() != Getting.EXPECTING && !row.hasLock()) {
+      Backoff.failed(row, context);
     }
   }
 
   private void end() {
-    // At expiry the root ends the EXPECT by itself, at a pace that leaves room for other trades.
-    if (paid || context.nowMillis() < expiryMillis()) {
+    boolean paid = row.isBooked(OUT);
+    boolean expecting = row.getting() == Getting.EXPECTING;
+    // The root ends expired EXPECTs by itself, at a pace that a crowd of WITHDRAWs would undo.
+    if (expecting
+        && (paid
+            || context.nowMillis() < expiryMillis()
+            || !parties.relay(row.tree(IN)).hasCrowd())) {
       withdraw();
     }
     // A party that has paid hears its EXPECT out, since the other leg may be on its way.
-    if (!finished && !(paid && expecting)) {
-      countDue(Direction.IN, -1);
-      countDue(Direction.OUT, -1);
-      finished = true;
-      Status outcome = brief.outcome(paid, received, cancelRequested);
-      if (outcome == Status.IRREGULAR) {
+    if (!row.isFinished() && !(paid && expecting)) {
+      countDue(IN, -1);
+      countDue(OUT, -1);
+      Ending ending = row.ending(context.ladder());
+      row.become(Course.FINISHED);
+      if (ending.status() == Status.IRREGULAR) {
         context.raise(Alarm.LEGS_DIFFER);
       }
-      parties.finish(this, outcome, cancelRequested, timeline);
+      parties.finish(row, ending);
     }
     if (!expecting) {
-      parties.forget(brief);
+      parties.forget(row);
     }
   }
 
   /** No control ends an attempt: only the parent's outcome does. */
   void cancel() {
-    cancelRequested = true;
+    row.become(Course.CANCELLING);
     advance();
   }
 
   Result prioritise(Control.Prioritise change) {
-    return priorityRevision.guard(
-        change.revision(),
-        change.priority() == priority,
-        Field.PRIORITY_REVISION,
-        () -> setPriority(change.priority()));
+    return row.priorityRevision()
+        .guard(
+            change.revision(),
+            change.priority() == row.priority(),
+            Field.PRIORITY_REVISION,
+            () -> setPriority(change.priority()));
   }
 
   private void setPriority(int next) {
-    priorityRevision = priorityRevision.next();
-    if (next != priority) {
-      parties.room().prioritise(number(), next);
-      priority = next;
+    row.setPriorityRevision(row.priorityRevision().next());
+    if (next != row.priority()) {
+      parties.room().prioritise(row.number(), next);
+      row.setPriority(next);
     }
     advance();
   }
 
   void setHold(HoldState next) {
-    hold = next;
+    row.setHold(next);
     advance();
   }
 
-  HoldState hold() {
-    return hold;
-  }
-
-  /** The client's view of a party that has no outcome yet. */
-  Instruction view() {
-    Status status = status();
-    Standing standing =
-        new Standing(
-            parties.cause(brief, status),
-            hold.isHeld(),
-            hold.revision(),
-            priority,
-            priorityRevision,
-            legToCome());
-    return new Instruction(
-        brief.reference(),
-        brief.order(),
-        brief.hash(),
-        status,
-        cancelRequested,
-        dueMillis(),
-        0,
-        0,
-        timeline,
-        standing);
-  }
-
-  /** Each leg comes down its own tree, so one may be booked long before the other. */
-  private @Nullable Tree legToCome() {
-    Stake open = paid == received ? null : paid ? brief.gets() : brief.gives();
-    return open == null ? null : open.asset().tree();
-  }
-
-  Status status() {
-    if (paying != null || receiving != null) {
-      return Status.LOCKED;
-    } else if (hold.isHeld() || isEarly()) {
-      return hold.isHeld() ? Status.HELD : Status.SCHEDULED;
-    }
-    return parties.room().isShort(number()) ? Status.SHORT : Status.PENDING;
-  }
-
-  long dueMillis() {
-    return parties.rungMillis(brief, paying, receiving);
+  PartyRow row() {
+    return row;
   }
 
   @Override
   public Cause.Origin origin() {
-    return Cause.Origin.of(brief.client(), brief.reference(), brief.order());
+    return row.origin();
   }
 
   @Override
-  public long number() {
-    return brief.number();
-  }
-
-  private long expiryMillis() {
-    return timeline.expiryMillis();
-  }
-
-  Brief brief() {
-    return brief;
-  }
-
-  boolean isFinished() {
-    return finished;
+  public int slot() {
+    return row.slot();
   }
 
   @Override
   public Stake stake(Leg leg) {
-    return brief.stake(leg);
+    return stake(row.directionOf(leg));
+  }
+
+  private Stake stake(Direction direction) {
+    return row.stake(direction, parties.book());
+  }
+
+  private long expiryMillis() {
+    return context.ladder().expiryMillis(row.deadline());
   }
 
   private void send(Message.Up message) {
@@ -387,40 +312,6 @@ final class Party implements Holder.Owner {
   }
 
   private void setTimer(long millis) {
-    parties.timers().set(timer, millis);
-  }
-
-  void write(ByteWriter out) {
-    out.writeBoolean(expecting)
-        .writeNullable(paying, Cutoff::write)
-        .writeNullable(receiving, Cutoff::write);
-    out.writeBoolean(paid)
-        .writeBoolean(received)
-        .writeBoolean(cancelRequested)
-        .writeBoolean(finished);
-    backoff.write(out);
-    out.writeLong(timer.dueMillis());
-
-    hold.write(out);
-    timeline.write(out.writeBoolean(shadowed).writeByte(priority));
-    priorityRevision.write(out);
-  }
-
-  void restore(ByteReader in) {
-    expecting = in.readBoolean();
-    paying = in.readNullable(Cutoff::read);
-    receiving = in.readNullable(Cutoff::read);
-    paid = in.readBoolean();
-    received = in.readBoolean();
-    cancelRequested = in.readBoolean();
-    finished = in.readBoolean();
-    backoff.restore(in);
-    setTimer(in.readLong());
-
-    hold = HoldState.read(in);
-    shadowed = in.readBoolean();
-    priority = in.readByte();
-    timeline = Timeline.read(in);
-    priorityRevision = Revision.read(in);
+    parties.setTimer(row, millis);
   }
 }

@@ -23,7 +23,6 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.operate.Restrictions;
@@ -95,13 +94,12 @@ public final class Reception {
   }
 
   private boolean hasInstructed(ClientId client) {
-    return archive.events(client, 0, 0).last() > 0
-        || parties.unfinished().stream().anyMatch(party -> party.brief().client().equals(client));
+    return archive.events(client, 0, 0).last() > 0 || parties.hasSeen(client);
   }
 
   public @Nullable Instruction lookUp(ClientId client, Reference reference) {
-    Party party = parties.find(client, reference);
-    return party != null ? party.view() : archive.find(client, reference);
+    PartyRow row = parties.table().find(client, reference);
+    return row != null ? parties.views().of(row) : archive.find(client, reference);
   }
 
   public BitSet wouldPutOff(List<? extends Command.Request> requests, long nowMillis) {
@@ -144,7 +142,7 @@ public final class Reception {
     return answer != null
         ? answer
         : vetting
-            .check(instruct.client(), instruct.order(), instruct.secret(), nowMillis)
+            .check(instruct.client(), instruct.order(), hashOfSecret(instruct), nowMillis)
             .filter(refused -> refused.reason() != Refusal.OVERLOADED)
             .map(Result.class::cast)
             .orElse(Result.DONE);
@@ -178,29 +176,44 @@ public final class Reception {
     if (archive.trim() + parties.weight() >= context.limits().keptInstructions()) {
       return new Result.Refused(Refusal.OVERLOADED, Field.NONE);
     }
+    HashLock drawn = hashOfSecret(request);
     Optional<Result.Refused> refused =
-        vetting.check(request.client(), request.order(), request.secret(), context.nowMillis());
+        vetting.check(request.client(), request.order(), drawn, context.nowMillis());
     if (refused.isPresent()) {
       return refused.get();
     }
-    carryOut(request);
+    Instruction state = carryOut(request, drawn);
     context.runErrands();
-    return new Result.Accepted(requireNonNull(lookUp(request.client(), request.reference())), true);
+    return new Result.Accepted(state, true);
   }
 
-  private void carryOut(Command.Instruct request) {
+  private @Nullable HashLock hashOfSecret(Command.Instruct request) {
+    Secret secret = request.secret();
+    return secret != null && request.order() instanceof Order.Settle settle && settle.holdsSecret()
+        ? context.hasher().hash(secret)
+        : null;
+  }
+
+  private Instruction start(
+      Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
+    HashLock hash = drawn != null ? drawn : requireNonNull(order.ticket()).hash();
+    boolean shadowed = drawn == null && vetting.isShadowed(request.client(), hash);
+    HoldState hold =
+        order.held()
+            ? HoldState.NEVER_HELD.heldBy(credentials.subtreeOf(request.client()))
+            : HoldState.NEVER_HELD;
+    parties.room().stir(request.entropy());
+    PartyRow row = parties.start(request, hash, shadowed, hold);
+    context.runErrands();
+    return row.isFinished()
+        ? requireNonNull(archive.find(request.client(), request.reference()))
+        : parties.views().of(row, request.reference(), order, parties.views().waitOf(row));
+  }
+
+  private Instruction carryOut(Command.Instruct request, @Nullable HashLock drawn) {
     switch (request.order()) {
       case Order.Settle settle -> {
-        Secret secret = settle.holdsSecret() ? request.secret() : null;
-        HashLock hash = secret != null ? secret.hash() : requireNonNull(settle.ticket()).hash();
-        boolean shadowed = secret == null && vetting.isShadowed(request.client(), hash);
-        HoldState hold =
-            settle.held()
-                ? HoldState.NEVER_HELD.heldBy(credentials.subtreeOf(request.client()))
-                : HoldState.NEVER_HELD;
-        parties.room().stir(request.entropy());
-        parties.start(request.client(), request.reference(), settle, hash, secret, shadowed, hold);
-        return;
+        return start(request, settle, drawn);
       }
       case Order.Move move -> {
         Cause cause = Cause.local(Cause.Kind.MOVE, request);
@@ -212,13 +225,13 @@ public final class Reception {
       case Order.Redeem(AccountPath account, Leg leg) ->
           book.debit(Stake.of(book.get(account), leg), Cause.local(Cause.Kind.REDEEM, request));
     }
-    archive.add(
-        request.client(), request.reference(), request.order(), null, Status.SETTLED, false, null);
+    return archive.addDone(request.client(), request.reference(), request.order());
   }
 
   private Result control(Control request, Subtree sender) {
-    Party party = parties.find(request.client(), request.reference());
-    if (party != null) {
+    PartyRow row = parties.table().find(request.client(), request.reference());
+    if (row != null) {
+      Party party = parties.party(row);
       Result result =
           switch (request) {
             case Command.Cancel _ -> {
@@ -226,7 +239,7 @@ public final class Reception {
               yield Result.DONE;
             }
             case Control.Prioritise change -> party.prioritise(change);
-            case Control.Hold change -> party.hold().change(change, sender, party::setHold);
+            case Control.Hold change -> row.hold().change(change, sender, party::setHold);
           };
       if (result instanceof Result.Refused) {
         return result;
@@ -245,11 +258,8 @@ public final class Reception {
    * again.
    */
   public void distrustPast() {
-    for (Party party : List.copyOf(parties.unfinished())) {
-      // The hold that was lost may have been anyone's, so no desk may release this one.
-      party.setHold(party.hold().heldBy(Subtree.WHOLE));
-      context.runErrands();
-    }
+    // The hold that was lost may have been anyone's, so no desk may release this one.
+    parties.forEachUnfinished(party -> party.setHold(party.row().hold().heldBy(Subtree.WHOLE)));
     credentials.revokeAllAfterRestore();
     archive.resumeFromBackup();
   }

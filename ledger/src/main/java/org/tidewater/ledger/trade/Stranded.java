@@ -1,7 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import java.util.EnumMap;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
@@ -15,56 +13,61 @@ import org.tidewater.protocol.wire.ByteWriter;
  * counterparties for nothing, so they ask for none until the link moves again.
  */
 final class Stranded {
-  private final Predicate<Tree> isParentCongested;
-  private final Map<Tree, NavigableSet<Long>> numbers = new EnumMap<>(Tree.class);
+  private final Predicate<Tree> isBlocked;
+  private final NavigableSet<Long> inSecurities = new TreeSet<>();
+  private final NavigableSet<Long> inCash = new TreeSet<>();
 
-  Stranded(Predicate<Tree> isParentCongested) {
-    this.isParentCongested = isParentCongested;
-    for (Tree tree : Tree.values()) {
-      numbers.put(tree, new TreeSet<>());
-    }
+  Stranded(Predicate<Tree> isBlocked) {
+    this.isBlocked = isBlocked;
+  }
+
+  private NavigableSet<Long> in(Tree tree) {
+    return tree == Tree.CASH ? inCash : inSecurities;
+  }
+
+  private boolean isEmpty() {
+    return inSecurities.isEmpty() && inCash.isEmpty();
   }
 
   void add(Tree tree, long number) {
-    numbers.computeIfAbsent(tree, _ -> new TreeSet<>()).add(number);
+    in(tree).add(number);
   }
 
   void remove(long number) {
-    numbers.values().forEach(waiting -> waiting.remove(number));
+    if (!isEmpty()) {
+      inSecurities.remove(number);
+      inCash.remove(number);
+    }
   }
 
   boolean contains(long number) {
-    for (NavigableSet<Long> waiting : numbers.values()) {
-      if (waiting.contains(number)) {
-        return true;
-      }
-    }
-    return false;
+    return !isEmpty() && (inSecurities.contains(number) || inCash.contains(number));
   }
 
   boolean canResume() {
-    for (Map.Entry<Tree, NavigableSet<Long>> entry : numbers.entrySet()) {
-      if (!entry.getValue().isEmpty() && !isParentCongested.test(entry.getKey())) {
-        return true;
-      }
-    }
-    return false;
+    return canResume(Tree.SECURITIES) || canResume(Tree.CASH);
+  }
+
+  private boolean canResume(Tree tree) {
+    return !in(tree).isEmpty() && !isBlocked.test(tree);
   }
 
   /** Oldest first, for as long as the link has room. */
   void resume(LongConsumer advance) {
-    numbers.forEach((tree, waiting) -> {
-      while (!waiting.isEmpty() && !isParentCongested.test(tree)) {
-        advance.accept(waiting.removeFirst());
-      }
-    });
+    while (canResume()) {
+      advance.accept((canResume(Tree.SECURITIES) ? inSecurities : inCash).removeFirst());
+    }
   }
 
   void write(ByteWriter out) {
-    numbers.values().forEach(waiting -> out.writeList(waiting, (one, to) -> to.writeLong(one)));
+    for (Tree tree : Tree.values()) {
+      out.writeList(in(tree), (one, to) -> to.writeLong(one));
+    }
   }
 
-  void restore(ByteReader in) {
-    numbers.values().forEach(waiting -> waiting.addAll(in.readList(ByteReader::readLong)));
+  void restore(ByteReader from) {
+    for (Tree tree : Tree.values()) {
+      in(tree).addAll(from.readList(ByteReader::readLong));
+    }
   }
 }

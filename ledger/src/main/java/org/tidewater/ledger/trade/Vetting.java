@@ -21,7 +21,6 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Leg;
-import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Ticket;
 
 /** Checks a new order in full before anything changes. Each check gives a refusal or nothing. */
@@ -42,7 +41,8 @@ final class Vetting {
     this.credentials = credentials;
   }
 
-  Optional<Refused> check(ClientId client, Order order, @Nullable Secret secret, long nowMillis) {
+  /** {@code drawn} is the hash of the secret that came with it, if it holds one. */
+  Optional<Refused> check(ClientId client, Order order, @Nullable HashLock drawn, long nowMillis) {
     return switch (order) {
       case Order.Settle settle ->
           checkSplit(settle.securities(), Field.ISIN, Field.SECURITIES_ACCOUNT)
@@ -53,7 +53,7 @@ final class Vetting {
                       Refusal.NOT_INTERNAL,
                       Field.INTERNAL))
               .or(() ->
-                  settle.holdsSecret() ? checkSecret(settle, secret) : checkTicket(client, settle))
+                  settle.holdsSecret() ? checkSecret(settle, drawn) : checkTicket(client, settle))
               .or(() -> checkDeadline(settle.deadline(), nowMillis))
               .or(() ->
                   unless(
@@ -125,10 +125,9 @@ final class Vetting {
         Field.NONE);
   }
 
-  private Optional<Refused> checkSecret(Order.Settle order, @Nullable Secret secret) {
+  private Optional<Refused> checkSecret(Order.Settle order, @Nullable HashLock drawn) {
     return unless(order.ticket() == null, Refusal.TICKET_UNEXPECTED, Field.TICKET)
-        .or(() ->
-            unless(secret != null && !wasDrawnHere(secret.hash()), Refusal.BAD_SECRET, Field.NONE));
+        .or(() -> unless(drawn != null && !wasDrawnHere(drawn), Refusal.BAD_SECRET, Field.NONE));
   }
 
   private Optional<Refused> checkTicket(ClientId client, Order.Settle order) {
@@ -164,25 +163,26 @@ final class Vetting {
   }
 
   private boolean wasDrawnHere(HashLock hash) {
-    return !parties.players(hash, true).isEmpty() || archive.hasPlayed(hash, true);
+    return parties.table().firstPlayer(hash, true, _ -> true) != null
+        || archive.hasPlayed(hash, true);
   }
 
   /** A desk is told only of its own use of a ticket. */
   private boolean knowsIsTaken(ClientId client, HashLock hash) {
     return credentials.subtreeOf(client).isWhole()
         ? isTaken(hash)
-        : parties.players(hash, false).stream()
-                .anyMatch(party -> party.brief().client().equals(client))
+        : parties.table().firstPlayer(hash, false, row -> row.client().equals(client)) != null
             || archive.hasPlayed(client, hash, false);
   }
 
-  /** Whether an order that has passed its checks is to be {@link Party#shadowed}. */
+  /** Whether an order that has passed its checks is to be {@link PartyRow#isShadowed}. */
   boolean isShadowed(ClientId client, HashLock hash) {
     return !credentials.subtreeOf(client).isWhole() && isTaken(hash);
   }
 
   private boolean isTaken(HashLock hash) {
-    return !parties.players(hash, false).isEmpty() || archive.hasPlayed(hash, false);
+    return parties.table().firstPlayer(hash, false, _ -> true) != null
+        || archive.hasPlayed(hash, false);
   }
 
   private static Optional<Refused> unless(boolean holds, Refusal reason, Field field) {

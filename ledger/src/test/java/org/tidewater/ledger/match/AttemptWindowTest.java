@@ -11,8 +11,8 @@ import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.ladder.Ladder;
-import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 
 /** The default window at full rates, against a network that is just a delay and a bottleneck. */
@@ -22,7 +22,7 @@ class AttemptWindowTest {
   private static final LedgerName BANK = new LedgerName("bank");
   private static final int UNLIMITED = Integer.MAX_VALUE;
 
-  private record Running(HashLock hash, long sinceMillis) {}
+  private record Running(int slot, long sinceMillis) {}
 
   private final Context context =
       new Context(
@@ -33,10 +33,11 @@ class AttemptWindowTest {
               new Branch(null, 1, List.of(BANK)),
               new LedgerName("M"),
               Ladder.DEFAULT,
-              Limits.DEFAULT));
+              Limits.DEFAULT),
+          Salt.NONE);
   private final Admission admission = new Admission(context);
   private final Queue<Running> network = new ArrayDeque<>();
-  private long trades;
+  private int trades;
   private int mostQueued;
   private int crowded;
   private int claims;
@@ -127,15 +128,15 @@ class AttemptWindowTest {
         Running attempt = network.remove();
         slowestMillis = Math.max(slowestMillis, context.nowMillis() - attempt.sinceMillis());
         claims++;
-        admission.claimed(attempt.hash());
+        admission.claimed(attempt.slot());
       }
       for (int i = 0; i < (rate + idlers) / STEPS_A_SECOND; i++) {
-        admission.enqueue(new HashLock(++trades, i < rate / STEPS_A_SECOND ? 0 : 1, 0, 0), BANK);
+        admission.enqueue(2 * ++trades + (i < rate / STEPS_A_SECOND ? 0 : 1), BANK);
       }
       for (Admission.Turn turn = admission.next(); turn != null; turn = admission.next()) {
         crowded += turn.crowded() ? 1 : 0;
-        if (turn.hash().word1() == 0) {
-          network.add(new Running(turn.hash(), context.nowMillis()));
+        if (turn.slot() % 2 == 0) {
+          network.add(new Running(turn.slot(), context.nowMillis()));
         }
       }
       mostQueued = Math.max(mostQueued, admission.tally().queued());

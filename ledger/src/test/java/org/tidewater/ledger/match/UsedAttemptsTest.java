@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.HashLock;
@@ -18,10 +19,10 @@ class UsedAttemptsTest {
         LongStream.range(0, 1_000)
             .mapToObj(n -> new Attempt(new HashLock(n / 2, 0, 0, n), new Cutoff(5_000)))
             .toList();
-    UsedAttempts used = new UsedAttempts();
+    UsedAttempts used = new UsedAttempts(Salt.NONE);
     assertThat(attempts).allMatch(used::add).noneMatch(used::add);
 
-    UsedAttempts restored = new UsedAttempts();
+    UsedAttempts restored = new UsedAttempts(Salt.NONE);
     restored.restore(new ByteReader(bytes(used)));
     assertThat(bytes(restored)).isEqualTo(bytes(used));
     restored.forgetUpTo(4_999);
@@ -32,7 +33,7 @@ class UsedAttemptsTest {
 
   private static byte[] bytes(UsedAttempts used) {
     ByteWriter out = new ByteWriter();
-    used.write(out);
+    used.freeze().writeTo(out);
     return out.toArray();
   }
 }

@@ -1,54 +1,133 @@
 package org.tidewater.ledger.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.tidewater.protocol.value.HashLock;
 
+/** Each flat structure, against a plain one that does the same. */
 class TableTest {
-  /** With few distinct hash codes, most rows are crowded out. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 7, 100, 1_000, Integer.MAX_VALUE})
-  void itHoldsWhatATreeWouldHoweverTheHashesCollide(int codes) {
-    Random random = new Random(codes);
-    Table<Row> table = new Table<>();
-    NavigableSet<Row> expected = new TreeSet<>();
-    for (int step = 0; step < 50_000; step++) {
-      long name = random.nextInt(1_000);
-      HashLock hash = new HashLock(name, name, 0, name * 0x9e3779b9L % codes);
-      Row row = new Row(hash, random.nextInt(2));
-      Row found = table.find(hash, row.qualifier());
-      assertThat(found).isSameAs(expected.contains(row) ? expected.floor(row) : null);
-      if (found == null) {
-        table.add(row);
-        expected.add(row);
+  private record Due(long millis, long rank, int slot) {}
+
+  private static final class Cell extends Row {
+    static final Layout LAYOUT = new Layout();
+    static final Layout.Field FLAG = LAYOUT.flag();
+    static final Layout.Field MOMENT = LAYOUT.moment();
+    static final Layout.Field WORD = LAYOUT.word();
+
+    Cell(Rows<String> rows, int slot) {
+      super(rows, slot);
+    }
+
+    void fill(long value) {
+      set(WORD, value);
+      set(MOMENT, value);
+      set(FLAG, value < 0);
+    }
+
+    long value() {
+      assertThat(get(MOMENT)).isEqualTo(get(WORD) << 16 >>> 16);
+      assertThat(is(FLAG)).isEqualTo(get(WORD) < 0);
+      return get(WORD);
+    }
+  }
+
+  private final Random random = new Random(1);
+
+  @Test
+  void aFrozenCopyKeepsItsMomentWhileRowsComeAndGo() {
+    Rows<String> rows = new Rows<>(Cell.LAYOUT.words());
+    NavigableMap<Integer, Long> plain = new TreeMap<>();
+    Map<Rows<String>, Map<Integer, Long>> moments = new LinkedHashMap<>();
+    for (int step = 0; step < 40_000; step++) {
+      Integer some = plain.ceilingKey(random.nextInt(2_000));
+      if (some != null && random.nextInt(10) < (step / 5_000 % 2 == 0 ? 3 : 8)) {
+        rows.remove(some);
+        plain.remove(some);
       } else {
-        table.remove(found);
-        expected.remove(found);
+        int slot = some != null && random.nextInt(4) == 0 ? some : rows.add();
+        assertThat(new Cell(rows, slot).value()).isEqualTo(plain.getOrDefault(slot, 0L));
+        plain.put(slot, random.nextLong());
+        new Cell(rows, slot).fill(plain.get(slot));
+        rows.attach(slot, plain.get(slot).toString());
+      }
+      if (step % 997 == 0) {
+        moments.put(rows.freeze(), new TreeMap<>(plain));
       }
     }
-    assertThat(table.size()).isEqualTo(expected.size());
-    Table<Row> twin = new Table<>();
-    expected.reversed().forEach(twin::add);
-    assertThat(table.sorted())
-        .containsExactlyInAnyOrderElementsOf(expected)
-        .containsExactlyElementsOf(twin.sorted());
+    moments.put(rows, plain);
+    moments.forEach((frozen, then) -> {
+      assertThat(frozen.slots().boxed().toList()).isEqualTo(List.copyOf(then.keySet()));
+      assertThat(
+              Arrays.stream(frozen.sortedBy(then::get))
+                  .mapToObj(slot -> new Cell(frozen, slot).value())
+                  .toList())
+          .isEqualTo(then.values().stream().sorted().toList());
+      then.forEach((slot, value) -> assertThat(frozen.attached(slot)).isEqualTo(value.toString()));
+    });
   }
 
   @Test
-  void aKeyIsAddedOnceAndRemovedOnce() {
-    Table<Row> table = new Table<>();
-    Row row = new Row(new HashLock(1, 2, 3, 4), 5);
-    table.add(row);
-    assertThatThrownBy(() -> table.add(new Row(row.hash(), 5)))
-        .hasMessageContaining("first record");
-    table.remove(row);
-    assertThatThrownBy(() -> table.remove(row)).hasMessageContaining("ends once");
+  void anIndexFindsEverySlotOfADigestAndNoOther() {
+    Index index = new Index();
+    long[] digests = random.longs(1_500).toArray();
+    BitSet present = new BitSet();
+    for (int step = 0; step < 100_000; step++) {
+      int slot = random.nextInt(2 * digests.length);
+      long digest = digests[slot / 2];
+      if (present.get(slot)) {
+        index.remove(digest, slot);
+        present.clear(slot);
+      } else if (step / 20_000 % 2 == 0) {
+        index.add(digest, slot);
+        present.set(slot);
+      }
+      BitSet found = new BitSet();
+      for (int at = index.first(digest); at != Index.END; at = index.next(digest, at)) {
+        found.set(index.slot(at) - slot / 2 * 2);
+      }
+      assertThat(found).isEqualTo(present.get(slot / 2 * 2, slot / 2 * 2 + 2));
+    }
+  }
+
+  @Test
+  void timersFireByTimeAndThenByRank() {
+    Timers timers = new Timers();
+    NavigableSet<Due> plain =
+        new TreeSet<>(Comparator.comparingLong(Due::millis).thenComparingLong(Due::rank));
+    Map<Integer, Due> bySlot = new HashMap<>();
+    for (int now = 0; now < 60_000; now++) {
+      int slot = random.nextInt(1 + now / 10);
+      Optional.ofNullable(bySlot.remove(slot)).ifPresent(plain::remove);
+      if (random.nextInt(3) == 0) {
+        timers.clear(slot);
+      } else {
+        bySlot.put(
+            slot, new Due(now / 500 * 500L + 500L * random.nextInt(9), random.nextLong(), slot));
+        plain.add(bySlot.get(slot));
+        timers.set(slot, bySlot.get(slot).millis(), bySlot.get(slot).rank());
+      }
+      while (timers.isDue(now)) {
+        assertThat(plain.first().millis()).isLessThanOrEqualTo(now);
+        assertThat(timers.poll()).isEqualTo(plain.removeFirst().slot());
+      }
+      assertThat(plain.isEmpty() || plain.first().millis() > now).isTrue();
+      if (random.nextInt(50) == 0) {
+        assertThat(timers.nextMillis())
+            .isEqualTo(plain.isEmpty() ? Timers.NEVER : plain.first().millis());
+      }
+    }
   }
 }

@@ -19,6 +19,7 @@ import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
@@ -26,9 +27,22 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
 
-/** A tag byte, then fixed-size fields. The frame or log entry around it carries the version. */
+/**
+ * A tag byte, then fixed-size fields. The frame or log entry around it carries the version. A
+ * message with a secret leaves the hash out, so what is read can only name the lock that it opens.
+ */
 public final class MessageCodec {
+  /** The size of each type of message, by its tag. */
+  private static final int[] BYTES = {0, 59, 33, 33, 42, 67, 42, 42, 41, 51, 43, 34, 34, 42, 9, 6};
+
   private MessageCodec() {}
+
+  static int bytesOf(int tag) {
+    if (tag < 1 || tag >= BYTES.length) {
+      throw new MalformedException("no such message: " + tag);
+    }
+    return BYTES[tag];
+  }
 
   public static void write(Message message, ByteWriter out) {
     switch (message) {
@@ -48,15 +62,15 @@ public final class MessageCodec {
       }
       case Locked m -> m.attempt().write(out.writeByte(6).writeEnum(m.tree()));
       case Claim m -> {
-        m.attempt().write(out.writeByte(7).writeEnum(m.tree()));
+        m.attempt().cutoff().write(out.writeByte(7).writeEnum(m.tree()));
         m.secret().write(out);
       }
       case Decided m -> {
-        m.attempt().write(out.writeByte(8));
+        m.attempt().cutoff().write(out.writeByte(8));
         m.secret().write(out);
       }
       case Settled m -> {
-        m.attempt().write(out.writeByte(9).writeEnum(m.tree()));
+        m.attempt().cutoff().write(out.writeByte(9).writeEnum(m.tree()));
         m.secret().write(out.writeEnum(m.direction()));
         m.balance().write(out);
       }
@@ -74,10 +88,23 @@ public final class MessageCodec {
 
   /** Throws {@link MalformedException} for anything but a valid message. */
   public static Message read(ByteReader in) {
-    return in.read(MessageCodec::decode);
+    return read(in, new Hasher());
   }
 
-  private static Message decode(ByteReader in) {
+  public static Message read(ByteReader in, Hasher hasher) {
+    try {
+      return decode(in, hasher);
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException(e);
+    }
+  }
+
+  /** Version 1 has the hash too. */
+  private static Cutoff cutoffBeforeSecret(ByteReader in) {
+    return in.isVersionOne() ? Attempt.read(in).cutoff() : Cutoff.read(in);
+  }
+
+  private static Message decode(ByteReader in, Hasher hasher) {
     int tag = in.readByte();
     return switch (tag) {
       case 1 -> new Expect(HashLock.read(in), Terms.read(in));
@@ -86,15 +113,25 @@ public final class MessageCodec {
       case 4 -> new Ready(Attempt.read(in), in.readBoolean());
       case 5 -> new Lock(Attempt.read(in), Terms.read(in));
       case 6 -> new Locked(Tree.read(in), Attempt.read(in));
-      case 7 -> new Claim(Tree.read(in), Attempt.read(in), Secret.read(in));
-      case 8 -> new Decided(Attempt.read(in), Secret.read(in));
-      case 9 ->
-          new Settled(
-              Tree.read(in),
-              Attempt.read(in),
-              Direction.read(in),
-              Secret.read(in),
-              Amount.read(in));
+      case 7 -> {
+        Tree tree = Tree.read(in);
+        Cutoff cutoff = cutoffBeforeSecret(in);
+        Secret secret = Secret.read(in);
+        yield new Claim(tree, new Attempt(hasher.hash(secret), cutoff), secret);
+      }
+      case 8 -> {
+        Cutoff cutoff = cutoffBeforeSecret(in);
+        Secret secret = Secret.read(in);
+        yield new Decided(new Attempt(hasher.hash(secret), cutoff), secret);
+      }
+      case 9 -> {
+        Tree tree = Tree.read(in);
+        Cutoff cutoff = cutoffBeforeSecret(in);
+        Direction direction = Direction.read(in);
+        Secret secret = Secret.read(in);
+        yield new Settled(
+            tree, new Attempt(hasher.hash(secret), cutoff), direction, secret, Amount.read(in));
+      }
       case 10 -> new Refunded(Tree.read(in), Attempt.read(in), Direction.read(in));
       case 11 -> new Withdraw(Tree.read(in), HashLock.read(in));
       case 12 -> new Gone(Tree.read(in), HashLock.read(in));

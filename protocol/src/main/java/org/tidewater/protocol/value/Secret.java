@@ -1,20 +1,12 @@
 package org.tidewater.protocol.value;
 
-import java.security.MessageDigest;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.protocol.wire.Sha256;
 
 /** s: 256 random bits, drawn by the seller's ledger. */
 public record Secret(long word0, long word1, long word2, long word3) {
-  private static final int BYTES = 32;
-
   public HashLock hash() {
-    ByteWriter bytes = new ByteWriter(BYTES);
-    write(bytes);
-    MessageDigest sha256 = Sha256.newDigest();
-    sha256.update(bytes.view());
-    return HashLock.read(new ByteReader(sha256.digest()));
+    return new Hasher().hash(this);
   }
 
   public boolean opens(HashLock lock) {

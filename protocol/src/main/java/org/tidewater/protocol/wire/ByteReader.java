@@ -50,6 +50,14 @@ public final class ByteReader {
     return Byte.toUnsignedInt(bytes[take(1)]);
   }
 
+  /** The byte so far ahead, which stays unread. */
+  public int peekByte(int ahead) {
+    if (ahead >= remaining()) {
+      throw new MalformedException("wanted " + (ahead + 1) + " bytes of " + remaining());
+    }
+    return Byte.toUnsignedInt(bytes[position + ahead]);
+  }
+
   public boolean readBoolean() {
     int value = readByte();
     if (value > 1) {

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A growing buffer that encoders append to. {@link ByteReader} is its mirror. */
@@ -20,6 +21,7 @@ public final class ByteWriter {
 
   private byte[] bytes;
   private int size;
+  private @Nullable Consumer<byte[]> chunks;
 
   public ByteWriter() {
     this(256);
@@ -27,6 +29,13 @@ public final class ByteWriter {
 
   public ByteWriter(int capacity) {
     bytes = new byte[capacity];
+  }
+
+  /** One that hands over what it has whenever it is full. The caller takes the last part. */
+  public static ByteWriter inChunks(int chunkBytes, Consumer<byte[]> chunks) {
+    ByteWriter writer = new ByteWriter(chunkBytes);
+    writer.chunks = chunks;
+    return writer;
   }
 
   public ByteWriter writeByte(int value) {
@@ -59,8 +68,12 @@ public final class ByteWriter {
 
   /** Appends bytes with no length before them. */
   public ByteWriter writeRaw(byte[] source, int offset, int length) {
-    int at = extend(length);
-    System.arraycopy(source, offset, bytes, at, length);
+    for (int done = 0; done < length; ) {
+      int part = chunks == null ? length : Math.min(length - done, bytes.length);
+      int at = extend(part);
+      System.arraycopy(source, offset + done, bytes, at, part);
+      done += part;
+    }
     return this;
   }
 
@@ -101,6 +114,16 @@ public final class ByteWriter {
     size = 0;
   }
 
+  /** Drops the first bytes. */
+  public void discard(int length) {
+    size -= length;
+    System.arraycopy(bytes, length, bytes, 0, size);
+  }
+
+  public byte[] copy(int from, int to) {
+    return Arrays.copyOfRange(bytes, from, to);
+  }
+
   /** The bytes so far, not copied: valid until the next write. */
   public ByteBuffer view() {
     return ByteBuffer.wrap(bytes, 0, size);
@@ -111,11 +134,20 @@ public final class ByteWriter {
   }
 
   private int extend(int length) {
-    int at = size;
-    size = Math.addExact(size, length);
-    if (size > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(size, bytes.length * 2));
+    if (length > bytes.length - size) {
+      makeRoom(length);
     }
-    return at;
+    size += length;
+    return size - length;
+  }
+
+  private void makeRoom(int length) {
+    if (chunks == null) {
+      int needed = Math.addExact(size, length);
+      bytes = Arrays.copyOf(bytes, Math.clamp(2L * bytes.length, needed, Integer.MAX_VALUE - 8));
+    } else {
+      chunks.accept(toArray());
+      size = 0;
+    }
   }
 }

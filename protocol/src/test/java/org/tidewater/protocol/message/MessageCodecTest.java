@@ -3,7 +3,9 @@ package org.tidewater.protocol.message;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
@@ -14,6 +16,7 @@ import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
@@ -67,7 +70,22 @@ class MessageCodecTest {
     assertThat(messages.stream().map(message -> MessageCodec.read(new ByteReader(encode(message)))))
         .isEqualTo(messages);
     assertThat(messages.stream().map(message -> encode(message).length))
-        .containsExactly(59, 33, 33, 42, 67, 42, 74, 73, 83, 43, 34, 34, 42, 9);
+        .containsExactly(59, 33, 33, 42, 67, 42, 42, 41, 51, 43, 34, 34, 42, 9);
+  }
+
+  @Property
+  void aRunOfThemComesBackInAnySlice(@ForAll long seed) {
+    Random random = new Random(seed);
+    List<Message> messages = new ArrayList<>(oneOfEach(random));
+    messages.add(new Message.Allowance(Tree.CASH, random.nextInt(1_000)));
+    Collections.shuffle(messages, random);
+    ByteWriter out = new ByteWriter();
+    MessageRun.of(messages).write(out);
+    int from = random.nextInt(messages.size());
+    int to = random.nextInt(from, messages.size() + 1);
+    assertThat(
+            MessageRun.read(new ByteReader(out.toArray())).subList(from, to).decode(new Hasher()))
+        .containsExactlyElementsOf(messages.subList(from, to));
   }
 
   @Property

@@ -17,7 +17,7 @@ class StoredMessagesTest {
 
   @Test
   void everyMessageStillMeansTheSame() throws IOException {
-    assertThat(new ByteReader(Files.readAllBytes(FILE)).readList(MessageCodec::read))
+    assertThat(new ByteReader(Files.readAllBytes(FILE)).ofVersion(1).readList(MessageCodec::read))
         .isEqualTo(MESSAGES);
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.replica.log.Image;
@@ -79,7 +80,7 @@ public final class BackupReader {
           shelf.write(series, page, bytes);
         });
     shelf.takeUnsynced().sync(Ledger.extents(state));
-    Ledger ledger = Ledger.restore(config, state, shelf);
+    Ledger ledger = Ledger.restore(config, state, shelf, Salt.NONE);
     mark.accept(ledger);
     Store.seed(
         disk,

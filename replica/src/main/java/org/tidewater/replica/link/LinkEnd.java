@@ -1,11 +1,13 @@
 package org.tidewater.replica.link;
 
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageRun;
 import org.tidewater.replica.consensus.RoundTrip;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.Vote;
@@ -49,7 +51,8 @@ public final class LinkEnd {
   private boolean stalled;
 
   // Inward.
-  private final List<Message> unproposed = new ArrayList<>();
+  private final Deque<MessageRun> unproposed = new ArrayDeque<>();
+  private long proposed;
   private long held;
   private long toldReceived;
   private long ackAt = NEVER;
@@ -63,6 +66,7 @@ public final class LinkEnd {
     sent = acknowledged;
     stalled = link.isStalled();
     held = link.received();
+    proposed = held;
     toldReceived = held;
     announce();
   }
@@ -137,7 +141,10 @@ public final class LinkEnd {
     long known = held + 1 - frame.firstPosition();
     if (known >= 0 && known < messages.size()) {
       int count = (int) Math.min(messages.size() - known, link.received() + WINDOW - held);
-      unproposed.addAll(messages.subList((int) known, (int) known + count));
+      for (int from = (int) known; from < known + count; from += BATCH) {
+        unproposed.add(
+            MessageRun.of(messages.subList(from, (int) Math.min(known + count, from + BATCH))));
+      }
       held += count;
     } else if (known < 0 && gapReportedAfter != held) {
       gapReportedAfter = held;
@@ -226,10 +233,12 @@ public final class LinkEnd {
   /** Adds a batch of what is waiting, and returns whether more is. */
   boolean contribute(EntryBody body, long nowMillis) {
     if (!unproposed.isEmpty() || mustLogAck(nowMillis + ACK_LOG_DELAY_MILLIS / 2)) {
-      long first = held - unproposed.size() + 1;
-      List<Message> batch = unproposed.subList(0, Math.min(BATCH, unproposed.size()));
-      body.add(new Command.Deliver(link.neighbour(), first, batch, acknowledged));
-      batch.clear();
+      long before = proposed;
+      do {
+        MessageRun run = unproposed.isEmpty() ? MessageRun.EMPTY : unproposed.remove();
+        body.add(new Command.Deliver(link.neighbour(), proposed + 1, run, acknowledged));
+        proposed += run.size();
+      } while (!unproposed.isEmpty() && proposed - before + unproposed.element().size() <= BATCH);
       logAckAt = NEVER;
     }
     return !unproposed.isEmpty();

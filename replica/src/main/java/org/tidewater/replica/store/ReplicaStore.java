@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
@@ -28,6 +29,7 @@ public final class ReplicaStore {
   private final WriteAheadLog wal;
   private final Snapshots snapshots;
   private final DiskShelf shelf;
+  private final Salt salt;
   private @Nullable Replay replay;
   private @Nullable Supplier<Image> source;
   private Vote vote = Vote.NONE;
@@ -38,12 +40,13 @@ public final class ReplicaStore {
   /** What {@code oldestNeeded} becomes when the snapshot that is being written is durable. */
   private long oldestNeededNext = NO_SEGMENT;
 
-  ReplicaStore(LedgerConfig config, WriteAheadLog wal, Snapshots snapshots, Disk disk) {
+  ReplicaStore(LedgerConfig config, WriteAheadLog wal, Snapshots snapshots, Disk disk, Salt salt) {
+    this.salt = salt;
     this.config = config;
     this.wal = wal;
     this.snapshots = snapshots;
     this.shelf = new DiskShelf(disk, config);
-    replay = new Replay(new Ledger(config, shelf), Position.START, Lineage.NONE);
+    replay = new Replay(new Ledger(config, shelf, salt), Position.START, Lineage.NONE);
   }
 
   /**
@@ -57,7 +60,7 @@ public final class ReplicaStore {
   }
 
   private Replay thaw(Image image) {
-    Ledger ledger = Ledger.restore(config, image.state(), shelf);
+    Ledger ledger = Ledger.restore(config, image.state(), shelf, salt);
     return new Replay(ledger, image.position(), image.lineage());
   }
 

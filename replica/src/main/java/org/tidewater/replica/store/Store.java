@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.PageLostException;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
@@ -48,7 +49,13 @@ public final class Store implements Closeable {
     try {
       Set<String> files = new HashSet<>(ports.disk().list());
       for (ReplicaConfig replica : config.replicas()) {
-        ReplicaStore store = new ReplicaStore(replica.ledger(), wal, snapshots, ports.disk());
+        ReplicaStore store =
+            new ReplicaStore(
+                replica.ledger(),
+                wal,
+                snapshots,
+                ports.disk(),
+                new Salt(ports.randomness().stream("salt/" + replica.name()).nextLong()));
         store.shelf().widenOldFiles();
         if (files.contains(SnapshotFile.name(replica.name()))) {
           readSnapshot(replica.name(), store, ports);

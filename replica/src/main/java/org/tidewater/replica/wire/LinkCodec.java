@@ -1,6 +1,6 @@
 package org.tidewater.replica.wire;
 
-import org.tidewater.protocol.message.MessageCodec;
+import org.tidewater.protocol.message.MessageRun;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -13,10 +13,8 @@ final class LinkCodec {
   static void write(LinkFrame frame, ByteWriter out) {
     switch (frame) {
       case LinkFrame.Messages m ->
-          out.writeByte(3)
-              .writeLong(m.acknowledged())
-              .writeLong(m.firstPosition())
-              .writeList(m.messages(), MessageCodec::write);
+          MessageRun.of(m.messages())
+              .write(out.writeByte(3).writeLong(m.acknowledged()).writeLong(m.firstPosition()));
       case LinkFrame.Resume m ->
           out.writeByte(4)
               .writeLong(m.acknowledged())
@@ -33,7 +31,7 @@ final class LinkCodec {
 
   static LinkFrame read(int tag, ByteReader in) {
     return switch (tag) {
-      case 3 -> new LinkFrame.Messages(position(in), position(in), in.readList(MessageCodec::read));
+      case 3 -> new LinkFrame.Messages(position(in), position(in), MessageRun.read(in));
       case 4 -> new LinkFrame.Resume(position(in), position(in), in.readBoolean());
       case 5 -> new LinkFrame.Sync(Tree.read(in), in.readLong());
       case 6 -> new LinkFrame.Synced(in.readLong(), position(in));

@@ -22,6 +22,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.context.Closures;
+import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Secret;
@@ -180,7 +181,8 @@ class LateCopyTest extends WithClient {
     assertThat(post("resume?drain_revision=1", child))
         .contains("invalid_value", "takes suspension_revision");
 
-    Ledger restored = Ledger.restore(rig.csd.config(), rig.csd.snapshot(), rig.csd.shelf());
+    Ledger restored =
+        Ledger.restore(rig.csd.config(), rig.csd.snapshot(), rig.csd.shelf(), Salt.NONE);
     assertThat(
             List.of(restored.closures().of(null), restored.closures().of(new LedgerName("child"))))
         .containsOnly(new Closures.Closure(true, new Revision(1)));

@@ -1,0 +1,39 @@
+package org.tidewater.ledger.archive;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Timeline;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * How an instruction ended, with what the archive must know of it without decoding its order.
+ *
+ * @param stored its reference and order, from {@link StoredOrder}
+ * @param hash absent for moves, issuance and redemption, as is {@code timeline}
+ * @param deadlineMillis 0 if it had none
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never changed or compared.
+public record Ending(
+    Reference reference,
+    byte[] stored,
+    int weight,
+    @Nullable HashLock hash,
+    boolean heldSecret,
+    long deadlineMillis,
+    Status status,
+    boolean cancelRequested,
+    @Nullable Timeline timeline) {
+
+  /** Of a move, an issue or a redemption, which is done at once. */
+  public static Ending local(Reference reference, Order order) {
+    byte[] stored = StoredOrder.encode(reference, order, new ByteWriter());
+    return new Ending(reference, stored, 1, null, false, 0, Status.SETTLED, false, null);
+  }
+
+  @Nullable HashLock usedHash() {
+    return Outcome.usedHash(hash, heldSecret, status);
+  }
+}

@@ -1,0 +1,61 @@
+package org.tidewater.ledger.link;
+
+import java.util.Arrays;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageCodec;
+import org.tidewater.protocol.message.MessageRun;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/** Messages that a neighbour has yet to acknowledge, already as the bytes that it will be sent. */
+final class Outbox {
+  private static final int FEWEST = 16;
+
+  /** An empty outbox that once held more than this gives its memory back. */
+  private static final int MOST_KEPT = 1 << 13;
+
+  private ByteWriter bytes = new ByteWriter();
+
+  /** Where each message starts, and then where the last one ends. */
+  private int[] starts = new int[FEWEST];
+
+  private int count;
+
+  /** Acknowledged messages at the front, removed in bulk. */
+  private int spent;
+
+  int size() {
+    return count - spent;
+  }
+
+  void add(Message message) {
+    MessageCodec.write(message, bytes);
+    if (++count == starts.length) {
+      starts = Arrays.copyOf(starts, 2 * count);
+    }
+    starts[count] = bytes.size();
+  }
+
+  MessageRun copy(int skipped, int limit) {
+    int from = spent + skipped;
+    int size = Math.min(limit, count - from);
+    return MessageRun.wrap(bytes.copy(starts[from], starts[from + size]), size);
+  }
+
+  void drop(int oldest) {
+    spent += oldest;
+    if (spent < size()) {
+      return;
+    }
+    int dropped = starts[spent];
+    bytes.discard(dropped);
+    count -= spent;
+    for (int i = 0; i <= count; i++) {
+      starts[i] = starts[spent + i] - dropped;
+    }
+    spent = 0;
+    if (count == 0 && starts.length > MOST_KEPT) {
+      bytes = new ByteWriter();
+      starts = new int[FEWEST];
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package org.tidewater.ledger.match;
+
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Index;
+import org.tidewater.ledger.table.Layout;
+import org.tidewater.ledger.table.Row;
+import org.tidewater.ledger.table.Rows;
+import org.tidewater.ledger.table.Salt;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.wire.ByteReader;
+
+/** A set of hashes, with no object for any of them. */
+final class Hashes {
+  private static final class Member extends Row {
+    static final Layout LAYOUT = new Layout();
+    static final Layout.Wide HASH = LAYOUT.wide();
+
+    Member(Rows<Void> rows, int slot) {
+      super(rows, slot);
+    }
+
+    HashLock hash() {
+      return getHash(HASH);
+    }
+
+    void setHash(HashLock hash) {
+      set(HASH, hash);
+    }
+  }
+
+  private final Rows<Void> rows = new Rows<>(Member.LAYOUT.words());
+  private final Index index = new Index();
+  private final Salt salt;
+
+  Hashes(Salt salt) {
+    this.salt = salt;
+  }
+
+  int size() {
+    return rows.size();
+  }
+
+  boolean contains(HashLock hash) {
+    return slotOf(hash, salt.of(hash, 0)) != Rows.NONE;
+  }
+
+  /** Whether it is new. */
+  boolean add(HashLock hash) {
+    long digest = salt.of(hash, 0);
+    if (slotOf(hash, digest) != Rows.NONE) {
+      return false;
+    }
+    int slot = rows.add();
+    new Member(rows, slot).setHash(hash);
+    index.add(digest, slot);
+    return true;
+  }
+
+  void remove(HashLock hash) {
+    long digest = salt.of(hash, 0);
+    int slot = slotOf(hash, digest);
+    if (slot != Rows.NONE) {
+      index.remove(digest, slot);
+      rows.remove(slot);
+    }
+  }
+
+  private int slotOf(HashLock hash, long digest) {
+    for (int at = index.first(digest); at != Index.END; at = index.next(digest, at)) {
+      if (new Member(rows, index.slot(at)).hash().equals(hash)) {
+        return index.slot(at);
+      }
+    }
+    return Rows.NONE;
+  }
+
+  Frozen freeze() {
+    Rows<Void> frozen = rows.freeze();
+    return out ->
+        out.writeList(
+            frozen.slots().mapToObj(slot -> new Member(frozen, slot).hash()).sorted().toList(),
+            HashLock::write);
+  }
+
+  void restore(ByteReader in) {
+    for (int left = in.readCount(); left > 0; left--) {
+      add(HashLock.read(in));
+    }
+  }
+}

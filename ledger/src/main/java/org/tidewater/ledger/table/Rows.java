@@ -1,0 +1,172 @@
+package org.tidewater.ledger.table;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows of one width, in pages of 64. A new row takes the lowest free slot, so the live rows stay
+ * together and pages that empty are given back. A frozen copy shares the pages, and each is copied
+ * when it is next used here.
+ *
+ * @param <A> the immutable object that a row may have beside its numbers
+ */
+public final class Rows<A> {
+  public static final int NONE = -1;
+
+  private static final int PAGE_BITS = 6;
+  private static final int PAGE_ROWS = 1 << PAGE_BITS;
+  private static final long[] NO_WORDS = {};
+  private static final Object[] NO_OBJECTS = {};
+
+  private final int width;
+  private long[][] pages = {};
+  private @Nullable Object[][] objects = {};
+  private boolean[] shared = {};
+
+  /** For each page, a bit for each row that is in use. */
+  private long[] used = {};
+
+  private final BitSet fullPages = new BitSet();
+
+  /** No page before this one has room. */
+  private int firstWithRoom;
+
+  private int size;
+
+  public Rows(int width) {
+    this.width = width;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Returns the slot of a new row of zeros. */
+  public int add() {
+    int page = fullPages.nextClearBit(firstWithRoom);
+    firstWithRoom = page;
+    if (page == pages.length) {
+      resize(Math.max(1, 2 * page));
+    }
+    if (pages[page].length == 0) {
+      pages[page] = new long[PAGE_ROWS * width];
+    }
+    int slot = page << PAGE_BITS | Long.numberOfTrailingZeros(~used[page]);
+    used[page] |= 1L << slot;
+    if (used[page] == -1L) {
+      fullPages.set(page);
+    }
+    size++;
+    Arrays.fill(pageOf(slot), startOf(slot), startOf(slot) + width, 0);
+    return slot;
+  }
+
+  /** A handle on the row still reads it until the next row is added. */
+  public void remove(int slot) {
+    if (!has(slot)) {
+      throw new IllegalStateException("a row is removed once");
+    }
+    int page = slot >>> PAGE_BITS;
+    if (used[page] == -1L) {
+      fullPages.clear(page);
+    }
+    used[page] &= ~(1L << slot);
+    firstWithRoom = Math.min(firstWithRoom, page);
+    size--;
+    if (used[page] == 0 && page > 2 * (size >>> PAGE_BITS) + 1) {
+      pages[page] = NO_WORDS;
+      objects[page] = NO_OBJECTS;
+    } else if (objects[page].length > 0) {
+      attach(slot, null);
+    }
+  }
+
+  public boolean has(int slot) {
+    int page = slot >>> PAGE_BITS;
+    return page < used.length && (used[page] & (1L << slot)) != 0;
+  }
+
+  /** The first slot in use from this one on, or {@link #NONE}. */
+  public int next(int from) {
+    long wanted = -1L << from;
+    for (int page = from >>> PAGE_BITS; page < used.length; page++, wanted = -1L) {
+      if ((used[page] & wanted) != 0) {
+        return page << PAGE_BITS | Long.numberOfTrailingZeros(used[page] & wanted);
+      }
+    }
+    return NONE;
+  }
+
+  /** The slots in use, in an order that differs between replicas. */
+  public IntStream slots() {
+    return IntStream.iterate(next(0), slot -> slot != NONE, slot -> next(slot + 1));
+  }
+
+  /** The slots in use, in order of a key that no two rows share. */
+  public int[] sortedBy(IntToLongFunction key) {
+    long[] keys = slots().mapToLong(key).toArray();
+    Arrays.sort(keys);
+    int[] sorted = new int[size];
+    slots().forEach(slot -> sorted[Arrays.binarySearch(keys, key.applyAsLong(slot))] = slot);
+    return sorted;
+  }
+
+  @SuppressWarnings("unchecked") // Only attach puts an object here.
+  public A attached(int slot) {
+    return (A) requireNonNull(objects[slot >>> PAGE_BITS][slot & (PAGE_ROWS - 1)]);
+  }
+
+  public void attach(int slot, @Nullable A object) {
+    int page = slot >>> PAGE_BITS;
+    unshare(page);
+    if (objects[page].length == 0) {
+      objects[page] = new Object[PAGE_ROWS];
+    }
+    objects[page][slot & (PAGE_ROWS - 1)] = object;
+  }
+
+  /** The rows as they are now, for any one thread to read. It costs a few bytes a page. */
+  public Rows<A> freeze() {
+    Rows<A> frozen = new Rows<>(width);
+    frozen.pages = pages.clone();
+    frozen.objects = objects.clone();
+    frozen.shared = new boolean[shared.length];
+    frozen.used = used.clone();
+    frozen.size = size;
+    Arrays.fill(shared, true);
+    return frozen;
+  }
+
+  long[] pageOf(int slot) {
+    int page = slot >>> PAGE_BITS;
+    unshare(page);
+    return pages[page];
+  }
+
+  int startOf(int slot) {
+    return (slot & (PAGE_ROWS - 1)) * width;
+  }
+
+  private void unshare(int page) {
+    if (shared[page]) {
+      shared[page] = false;
+      pages[page] = pages[page].clone();
+      objects[page] = objects[page].clone();
+    }
+  }
+
+  private void resize(int count) {
+    int before = pages.length;
+    pages = Arrays.copyOf(pages, count);
+    objects = Arrays.copyOf(objects, count);
+    shared = Arrays.copyOf(shared, count);
+    used = Arrays.copyOf(used, count);
+    Arrays.fill(pages, before, count, NO_WORDS);
+    Arrays.fill(objects, before, count, NO_OBJECTS);
+  }
+}

@@ -1,0 +1,79 @@
+package org.tidewater.ledger.trade;
+
+import java.util.List;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.OrderCodec;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Timeline;
+import org.tidewater.ledger.trade.PartyRow.Course;
+import org.tidewater.ledger.trade.PartyRow.Getting;
+import org.tidewater.ledger.trade.PartyRow.Giving;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/** A party in a snapshot. Its row's layout is no part of the format. */
+final class PartyCodec {
+  /** Makes the row of a party as it was instructed. */
+  interface Maker {
+    PartyRow make(long number, Command.Instruct request, HashLock hash);
+  }
+
+  private PartyCodec() {}
+
+  static void write(PartyRow row, Ladder ladder, ByteWriter out) {
+    row.client().write(out.writeLong(row.number()));
+    row.reference().write(out);
+    OrderCodec.write(row.order(), out);
+    row.hash().write(out);
+    out.writeNullable(row.holdsSecret() ? row.secret() : null, Secret::write);
+
+    out.writeBoolean(row.getting() == Getting.EXPECTING)
+        .writeNullable(row.lockOf(Direction.OUT), Cutoff::write)
+        .writeNullable(row.lockOf(Direction.IN), Cutoff::write)
+        .writeBoolean(row.giving() == Giving.PAID)
+        .writeBoolean(row.getting() == Getting.RECEIVED)
+        .writeBoolean(row.course() == Course.CANCELLING)
+        .writeBoolean(row.course() == Course.FINISHED);
+    out.writeByte(row.failures()).writeLong(row.restsUntilMillis()).writeLong(row.timerMillis());
+    row.hold().write(out);
+    row.timeline(ladder).write(out.writeBoolean(row.isShadowed()).writeByte(row.priority()));
+    row.priorityRevision().write(out);
+  }
+
+  static PartyRow read(ByteReader in, Maker maker) {
+    long number = in.readLong();
+    ClientId client = ClientId.read(in);
+    Reference reference = Reference.read(in);
+    Order order = OrderCodec.read(in);
+    HashLock hash = HashLock.read(in);
+    Secret secret = in.readNullable(Secret::read);
+    PartyRow row = maker.make(number, new Command.Instruct(client, reference, order, secret), hash);
+
+    row.become(in.readBoolean() ? Getting.EXPECTING : Getting.OPEN);
+    for (Direction direction : List.of(Direction.OUT, Direction.IN)) {
+      if (in.readBoolean()) {
+        row.lock(direction, Cutoff.read(in));
+      }
+    }
+    row.become(in.readBoolean() ? Giving.PAID : row.giving());
+    row.become(in.readBoolean() ? Getting.RECEIVED : row.getting());
+    row.become(in.readBoolean() ? Course.CANCELLING : Course.WANTED);
+    row.become(in.readBoolean() ? Course.FINISHED : row.course());
+    row.setBackoff(in.readByte(), in.readLong());
+    row.setTimer(in.readLong());
+    row.setHold(HoldState.read(in));
+    row.setShadowed(in.readBoolean());
+    row.setPriority(in.readByte());
+    row.setTimeline(Timeline.read(in));
+    row.setPriorityRevision(Revision.read(in));
+    return row;
+  }
+}

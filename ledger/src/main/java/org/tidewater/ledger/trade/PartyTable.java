@@ -1,0 +1,98 @@
+package org.tidewater.ledger.trade;
+
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.table.Index;
+import org.tidewater.ledger.table.Rows;
+import org.tidewater.ledger.table.Salt;
+import org.tidewater.protocol.value.HashLock;
+
+/** The parties' rows, found by number, and until they finish by reference and by hash. */
+final class PartyTable {
+  private final Rows<Brief> rows = new Rows<>(PartyRow.WIDTH);
+  private final Index byNumber = new Index();
+  private final Index byReference = new Index();
+  private final Index byHash = new Index();
+  private final Salt salt;
+
+  PartyTable(Salt salt) {
+    this.salt = salt;
+  }
+
+  Rows<Brief> rows() {
+    return rows;
+  }
+
+  PartyRow at(int slot) {
+    return new PartyRow(rows, slot);
+  }
+
+  PartyRow blank() {
+    return at(rows.add());
+  }
+
+  void index(PartyRow row, Reference reference) {
+    byNumber.add(salt.of(row.number(), 0), row.slot());
+    if (!row.isFinished()) {
+      byReference.add(digest(row.client(), reference), row.slot());
+      byHash.add(salt.of(row.hash(), 0), row.slot());
+    }
+  }
+
+  void finish(PartyRow row, Reference reference) {
+    byReference.remove(digest(row.client(), reference), row.slot());
+    byHash.remove(salt.of(row.hash(), 0), row.slot());
+  }
+
+  void remove(PartyRow row) {
+    byNumber.remove(salt.of(row.number(), 0), row.slot());
+    rows.remove(row.slot());
+  }
+
+  @Nullable PartyRow find(long number) {
+    long digest = salt.of(number, 0);
+    for (int place = byNumber.first(digest);
+        place != Index.END;
+        place = byNumber.next(digest, place)) {
+      PartyRow row = at(byNumber.slot(place));
+      if (row.number() == number) {
+        return row;
+      }
+    }
+    return null;
+  }
+
+  @Nullable PartyRow find(ClientId client, Reference reference) {
+    long digest = digest(client, reference);
+    for (int place = byReference.first(digest);
+        place != Index.END;
+        place = byReference.next(digest, place)) {
+      PartyRow row = at(byReference.slot(place));
+      if (row.client().equals(client) && row.reference().equals(reference)) {
+        return row;
+      }
+    }
+    return null;
+  }
+
+  /** The oldest that plays this part and passes the test. Later ones are shadowed. */
+  @Nullable PartyRow firstPlayer(HashLock hash, boolean holdsSecret, Predicate<PartyRow> wanted) {
+    long digest = salt.of(hash, 0);
+    PartyRow first = null;
+    for (int place = byHash.first(digest); place != Index.END; place = byHash.next(digest, place)) {
+      PartyRow row = at(byHash.slot(place));
+      if (row.plays(hash, holdsSecret)
+          && wanted.test(row)
+          && (first == null || row.number() < first.number())) {
+        first = row;
+      }
+    }
+    return first;
+  }
+
+  private long digest(ClientId client, Reference reference) {
+    return salt.of(reference.value(), client.value().hashCode());
+  }
+}

@@ -1,0 +1,96 @@
+package org.tidewater.protocol.message;
+
+import java.util.AbstractList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.protocol.value.Hasher;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
+
+/**
+ * Messages that stay as bytes from one ledger's outbox to the next one's log. Only their tags have
+ * been checked, so reading one may throw {@link MalformedException}.
+ */
+public final class MessageRun extends AbstractList<Message> {
+  public static final MessageRun EMPTY = new MessageRun(new byte[0], 0, 0, 0);
+
+  private final byte[] bytes;
+  private final int start;
+  private final int end;
+  private final int size;
+
+  private MessageRun(byte[] bytes, int start, int end, int size) {
+    this.bytes = bytes;
+    this.start = start;
+    this.end = end;
+    this.size = size;
+  }
+
+  /** Keeps the array, which holds so many messages as {@link MessageCodec} wrote them. */
+  public static MessageRun wrap(byte[] bytes, int size) {
+    return new MessageRun(bytes, 0, bytes.length, size);
+  }
+
+  public static MessageRun of(List<Message> messages) {
+    if (messages instanceof MessageRun run) {
+      return run;
+    }
+    ByteWriter out = new ByteWriter();
+    messages.forEach(message -> MessageCodec.write(message, out));
+    return wrap(out.toArray(), messages.size());
+  }
+
+  public static MessageRun read(ByteReader in) {
+    int size = in.readCount();
+    int length = 0;
+    for (int i = 0; i < size; i++) {
+      length += MessageCodec.bytesOf(in.peekByte(length));
+    }
+    return wrap(in.readRaw(length), size);
+  }
+
+  public void write(ByteWriter out) {
+    out.writeInt(size).writeRaw(bytes, start, end - start);
+  }
+
+  @Override
+  public int size() {
+    return size;
+  }
+
+  @Override
+  public Message get(int index) {
+    int at = skip(start, Objects.checkIndex(index, size));
+    return MessageCodec.read(new ByteReader(bytes, at, end - at));
+  }
+
+  @Override
+  public MessageRun subList(int from, int to) {
+    Objects.checkFromToIndex(from, to, size);
+    int first = skip(start, from);
+    return new MessageRun(bytes, first, to == size ? end : skip(first, to - from), to - from);
+  }
+
+  /** All of them, with null for any whose fields are impossible. */
+  public @Nullable Message[] decode(Hasher hasher) {
+    @Nullable Message[] messages = new Message[size];
+    for (int i = 0, at = start; i < size; i++, at = skip(at, 1)) {
+      try {
+        messages[i] = MessageCodec.read(new ByteReader(bytes, at, end - at), hasher);
+      } catch (MalformedException e) {
+        messages[i] = null;
+      }
+    }
+    return messages;
+  }
+
+  private int skip(int from, int count) {
+    int at = from;
+    for (int i = 0; i < count; i++) {
+      at += MessageCodec.bytesOf(bytes[at]);
+    }
+    return at;
+  }
+}
