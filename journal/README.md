@@ -36,6 +36,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [A truthful console](console-truth.md) | How does a page add up, and know that its figures are old? |
 | [Misread files](misread-files.md) | Which columns are passed over, how is a shifted cell seen, and when are two references one? |
 | [True listings and messages](true-listings.md) | How does a listing miss no row, and what may an ISO 20022 message say or leave unread? |
+| [Whole pages](whole-pages.md) | How does a torn write spare what was synced, and how is rot told from a write that never ended? |
 | [History on disk](history-on-disk.md) | Where do outcomes and postings live, and how is a reference found without reading the disk? |
 | [First settlement](first-settlement.md) | Which commit is the baseline, and what did it do? |
 | **The checks** | |

@@ -132,3 +132,4 @@ These were found by reading our code against [its sources](../docs/assumptions.m
 | A look-up said `locked` after the other party was told `settled`, and a party with one leg booked was told that its lock was kept. | [Cutting off a custodian](false-answers.md); `LookUpTest`, `WaitsTest` | `31b0ae4` |
 | A restore booked a move twice, and waited for ever for a child that had left. A forgotten token could be issued again. | Following the runbooks; `RunbooksTest`, `RecoveryTest`, `CredentialsTest` | `eb2666a` |
 | `status` said that none of 2,001 serving replicas answered. | Running it; `CanvassTest` | `692b328` |
+| A torn write ruined synced batches on its page, and a rotted last batch passed for a torn one. A replica that held what a vouch had lost spun for ever. | Damaging real files; `DamagedTailTest`, `RejoinTest` | `a229343` |

@@ -75,11 +75,40 @@ groups:
           summary: "A replica of {{ $labels.ledger }} is down or has not caught up"
 
       - alert: TidewaterNoMetrics
-        expr: up{job="tidewater"} == 0
+        expr: up{job=~"tidewater.*"} == 0 or (up == 0 and on (job, instance) max_over_time(tidewater_replicas[1d]))
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} does not answer"
+
+      # A ledger with no replica left has no series, so no rule on its majority can fire.
+      - alert: TidewaterLedgerSilent
+        expr: max by (ledger) (max_over_time(tidewater_replicas[1d])) unless max by (ledger) (tidewater_replicas)
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "No replica of {{ $labels.ledger }} answers"
+
+      - alert: TidewaterDiskFilling
+        expr: tidewater_disk_free_bytes / tidewater_disk_size_bytes < 0.2 or predict_linear(tidewater_disk_free_bytes[6h], 86400) < 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk at {{ $labels.instance }} is over 80% full, or will be full within a day"
+
+      - alert: TidewaterDiskNearlyFull
+        expr: tidewater_disk_free_bytes / tidewater_disk_size_bytes < 0.05
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk at {{ $labels.instance }} is over 95% full, and a full disk halts its host"
+
+      - alert: TidewaterHeapFilling
+        expr: tidewater_process_heap_after_gc_bytes / tidewater_heap_max_bytes > 0.8
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The heap at {{ $labels.instance }} stays over 80% full after collections"
 
       - alert: TidewaterFollowerLags
         expr: tidewater_follower_lag_entries > 1000 or tidewater_follower_heard == 0

@@ -3,6 +3,7 @@ package org.tidewater.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -60,6 +61,25 @@ class HistoryOnDiskTest {
 
     assertThat(shelf.find(Series.POSTINGS, 0)).isNotNull();
     assertThat(shelf.find(Series.POSTINGS, 1)).isNull();
+  }
+
+  @Test
+  void smallPagesThatReleaseOnePackedTogetherStillOpen() {
+    follower.kill();
+    for (String name : follower.disk.list().stream().filter(n -> n.contains("+")).toList()) {
+      byte[] wide = follower.disk.get(name);
+      ByteArrayOutputStream packed = new ByteArrayOutputStream();
+      for (int at = 0; at < wide.length; at += MemoryDisk.PAGE_BYTES) {
+        packed.write(wide, at, LIMITS.pageBytes());
+      }
+      follower.disk.delete(name);
+      follower.disk.put(name.replace('+', '-'), packed.toByteArray());
+    }
+    follower.start();
+
+    assertWhole(follower, COUNT);
+    assertThat(follower.warnings).isEmpty();
+    assertThat(follower.disk.named("postings-")).isNotEmpty().allMatch(name -> name.contains("+"));
   }
 
   @Test

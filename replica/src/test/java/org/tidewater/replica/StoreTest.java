@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -23,7 +22,6 @@ import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.Image;
 import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.Position;
-import org.tidewater.replica.log.Replay;
 import org.tidewater.replica.log.Run;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.port.Background;
@@ -154,26 +152,7 @@ class StoreTest {
   }
 
   @Test
-  void aSegmentOfVersionOneStillOpens() throws IOException {
-    MemoryDisk disk = new MemoryDisk();
-    String sample =
-        "5457414c0100000000000000050000000000000000eb9d9001" // header
-            + "00000043116b3ef2da95834c" // batch
-            + "00000003637364010000000700000002" // a vote
-            + "0000000363736402000000000000000100000000000000000000000000000001" // a committed run
-            + "000000070000000b0100000000000003e80107"; // of one tick
-    disk.put("wal-0000000000000001", HexFormat.of().parseHex(sample));
-
-    try (Store store = open(disk, Rig.CSD)) {
-      assertThat(store.of(Rig.CSD).vote()).isEqualTo(new Vote(7, 2));
-      Replay replay = store.of(Rig.CSD).open(() -> null);
-      assertThat(replay.applied()).isEqualTo(new Position(7, 1));
-      assertThat(replay.ledger().nowMillis()).isEqualTo(1_000);
-    }
-  }
-
-  @Test
-  void aSpareOfVersionOneIsNotTakenForDamage() throws IOException {
+  void aSpareWithBadPagesIsNotUsedAndThenTakenForDamage() throws IOException {
     MemoryDisk disk = new MemoryDisk();
     disk.put("spare-0000000000000000", new byte[Rig.SMALL.segmentBytes()]);
     open(disk, Rig.CSD).close();

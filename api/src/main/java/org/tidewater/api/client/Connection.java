@@ -63,6 +63,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         new Bootstrap()
             .group(loop)
             .channel(NioSocketChannel.class)
+            .resolver(NameLookup.GROUP)
             .option(ChannelOption.TCP_NODELAY, true)
             .handler(
                 new ChannelInitializer<>() {

@@ -41,6 +41,7 @@ final class Session {
   /** How overdue a reply or a heartbeat may be before another replica is asked who leads. */
   private static final Duration QUIET = Duration.ofMillis(150);
 
+  private static final Duration LONGEST_FILE = Duration.ofSeconds(Wire.FILE_RETRY_SECONDS + 5);
   private static final int MAX_PATIENCE_FACTOR = 5;
   private static final long FIRST_BACKOFF_MILLIS = 25;
   private static final long MAX_BACKOFF_MILLIS = 400;
@@ -121,6 +122,7 @@ final class Session {
         .headers()
         .add(HttpHeaderNames.HOST, profile.addresses().get(replica))
         .add(HttpHeaderNames.AUTHORIZATION, authorization)
+        .add(HttpHeaderNames.CONNECTION, Wire.HEARTBEAT_HEADER)
         .add(Wire.HEARTBEAT_HEADER, "on");
     if (body != null) {
       request
@@ -144,6 +146,9 @@ final class Session {
       connections.put(route, connection);
       if (isWatched(lane)) {
         connection.onQuiet(QUIET, () -> lookOut(replica));
+      } else if (lane == Lane.FILES && mayRoam() && failuresInARow >= replicas) {
+        // Every replica has seemed silent, as behind a proxy, which gets no heartbeats.
+        connection.allowSilence(LONGEST_FILE);
       }
     }
     return connection;

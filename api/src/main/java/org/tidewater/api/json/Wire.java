@@ -15,7 +15,10 @@ public final class Wire {
 
   public static final String LEDGERS_PATH = "/v1/ledgers/";
 
-  /** In a request: asks for heartbeats, as {@code 102 Processing}, until the reply. */
+  /**
+   * In a request: asks for heartbeats, as {@code 102 Processing}, until the reply. It counts only
+   * if {@code Connection} names it, which no proxy passes on: many take a 102 for the reply.
+   */
   public static final String HEARTBEAT_HEADER = "tidewater-heartbeat";
 
   /** In a follower's reply: its own place among the ledger's replicas. */

@@ -15,8 +15,10 @@ import picocli.CommandLine.Parameters;
 @Command(name = "package", description = "Writes the release archive, and prints its path.")
 public final class PackageCommand implements Callable<Integer> {
   private static final String LAUNCHER = "bin/tidewater";
-  private static final List<String> READING =
-      List.of("README.md", "CHANGELOG.md", "docs", "journal");
+  private static final List<String> READING = List.of("CHANGELOG.md", "docs", "journal");
+
+  /** The Java client, and the one module that it needs. */
+  private static final List<String> CLIENT_MODULES = List.of("api", "protocol");
 
   @Parameters(paramLabel = "DIR", description = "The folder to write it in.")
   Path folder = Path.of("");
@@ -40,6 +42,7 @@ public final class PackageCommand implements Callable<Integer> {
       try (ReleaseArchive archive = new ReleaseArchive(draft, name)) {
         archive.add(checkout.resolve("release"), "");
         archive.add(jar, "lib/tidewater.jar");
+        addClient(checkout, archive);
         for (String reading : READING) {
           archive.add(checkout.resolve(reading), reading);
         }
@@ -51,6 +54,21 @@ public final class PackageCommand implements Callable<Integer> {
     } finally {
       Files.deleteIfExists(draft);
     }
+  }
+
+  /** As a Maven repository, since the client is published nowhere else. */
+  private static void addClient(Path checkout, ReleaseArchive archive) throws IOException {
+    archive.add(checkout.resolve("pom.xml"), inRepository("tidewater") + ".pom");
+    for (String module : CLIENT_MODULES) {
+      String artifact = "tidewater-" + module;
+      Path built = checkout.resolve(module, "target", artifact + "-" + Version.number() + ".jar");
+      archive.add(checkout.resolve(module, "pom.xml"), inRepository(artifact) + ".pom");
+      archive.add(built, inRepository(artifact) + ".jar");
+    }
+  }
+
+  private static String inRepository(String artifact) {
+    return "maven/org/tidewater/%1$s/%2$s/%1$s-%2$s".formatted(artifact, Version.number());
   }
 
   private static Path checkoutAround(Path jar) throws IOException {

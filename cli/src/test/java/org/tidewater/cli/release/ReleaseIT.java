@@ -34,6 +34,16 @@ class ReleaseIT {
       Path release = Path.of(terminal.type("pwd").strip());
       assertThat(release.resolve("docs/runbooks/install.md")).isRegularFile();
       assertThat(brokenLinks(release)).isEmpty();
+      assertThat(release.resolve("README.md")).content().doesNotContain("mvn ", ".ci/");
+      String version = release.getFileName().toString().replaceFirst("tidewater-", "");
+      assertThat(release.resolve("docs/api.md")).content().contains("<version>" + version + "<");
+      for (String file : List.of("tidewater.pom", "tidewater-api.jar", "tidewater-protocol.jar")) {
+        assertThat(
+                release.resolve(
+                    file.replaceFirst(
+                        "(.*)\\.", "maven/org/tidewater/$1/" + version + "/$1-" + version + ".")))
+            .isNotEmptyFile();
+      }
       assertThat(release.resolve("systemd/tidewater@.service"))
           .content()
           .contains("/bin/tidewater node --config");

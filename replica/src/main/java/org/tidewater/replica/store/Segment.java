@@ -14,7 +14,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 final class Segment {
   /** The part of the header that every version has. */
-  static final int HEAD_BYTES = 25;
+  private static final int HEAD_BYTES = 25;
 
   private static final int MAGIC = 0x5457414c; // "TWAL"
   private static final int VERSION = 2;
@@ -51,9 +51,6 @@ final class Segment {
         || bytes.getInt(0) != MAGIC
         || bytes.getInt(HEAD_BYTES - 4) != LogPage.checksum(bytes.slice(0, HEAD_BYTES - 4))) {
       return null;
-    }
-    if (file[Integer.BYTES] == SegmentVersionOne.VERSION) {
-      return SegmentVersionOne.scan(file, batches);
     }
     ByteReader header = new ByteReader(file, Integer.BYTES, file.length - Integer.BYTES);
     header.expectVersion(VERSION, "the write-ahead log");

@@ -2,6 +2,7 @@ package org.tidewater.server.metrics;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.File;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ public record Metrics(
     Directory directory,
     PeerNetwork network,
     Clock clock,
+    File dataFolder,
     Supplier<Instant> certificateExpiry) {
 
   /** Call it on the host's loop. */
@@ -109,6 +111,9 @@ public record Metrics(
     page.counter("host.refused.connections", network.refusedConnections());
     Runtime runtime = Runtime.getRuntime();
     page.gauge("heap.used.bytes", runtime.totalMemory() - runtime.freeMemory());
+    page.gauge("heap.max.bytes", runtime.maxMemory());
+    page.gauge("disk.free.bytes", dataFolder.getUsableSpace());
+    page.gauge("disk.size.bytes", dataFolder.getTotalSpace());
     page.gauge("process.heap.after.gc.bytes", ProcessUse.heapAfterGcBytes());
     page.counter("process.cpu.milliseconds", ProcessUse.cpuTime().toMillis());
     page.gauge("certificate.expiry.timestamp.seconds", certificateExpiry.get().getEpochSecond());

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.FixedSettings;
+import org.tidewater.server.config.ListenNames;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NamedFiles;
 import org.tidewater.server.config.NodeConfig;
@@ -33,6 +34,7 @@ public final class Node implements AutoCloseable {
   public static Node start(Path configFile, Consumer<Throwable> onHalt) throws IOException {
     NodeConfig config = ConfigFiles.readNode(configFile);
     NamedFiles.check(config, configFile);
+    ListenNames.check(config, configFile);
     Path folder = Objects.requireNonNull(configFile.toAbsolutePath().getParent());
     CredentialList credentials = CredentialList.read(folder.resolve(config.credentials()));
     KeyWatch keys = new KeyWatch(config, folder);

@@ -3,6 +3,7 @@ package org.tidewater.server.node;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
+import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +35,7 @@ final class RunningHost implements AutoCloseable {
   private final Clock clock = new SystemClock();
   private final LoopConfig config;
   private final HostConfig hostConfig;
+  private final File dataFolder;
   private final int number;
   private final long descriptors;
   private final EventLoop loop;
@@ -49,6 +51,7 @@ final class RunningHost implements AutoCloseable {
     HostId id = config.host();
     hostConfig = files.config().hostConfig(config);
     Disk disk = files.data().disk(id);
+    dataFolder = files.data().file(id.value()).toFile();
     loop = new EventLoop(id.value(), clock, onHalt);
     try {
       connections = new Connections(files, config, loop, onHalt);
@@ -115,7 +118,12 @@ final class RunningHost implements AutoCloseable {
   private HttpApi api(Host host, CredentialList credentials) {
     Metrics metrics =
         new Metrics(
-            host, connections.directory(), connections.network(), clock, connections.tls()::expiry);
+            host,
+            connections.directory(),
+            connections.network(),
+            clock,
+            dataFolder,
+            connections.tls()::expiry);
     return new HttpApi(
         host.replicas(), credentials.credentials(), metrics::scrape, connections, descriptors);
   }

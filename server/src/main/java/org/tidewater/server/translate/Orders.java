@@ -65,14 +65,14 @@ public final class Orders {
             request.isin(),
             request.quantity(),
             request.securitiesAccount(),
-            request.securitiesAllocations());
+            given(request.securitiesAllocations()));
     Split cash =
         split(
             CASH,
             request.currency(),
             request.amount(),
             cashAccount(request),
-            request.cashAllocations());
+            given(request.cashAllocations()));
     if (securities == null && cash == null) {
       throw new ApiException(
           ErrorCode.MISSING_FIELD,
@@ -132,11 +132,16 @@ public final class Orders {
     };
   }
 
+  /** Generated clients send an empty list for one that was never set. */
+  private static @Nullable List<Share> given(@Nullable List<Share> shares) {
+    return shares == null || shares.isEmpty() ? null : shares;
+  }
+
   private static @Nullable String cashAccount(InstructionRequest request) {
     boolean leftOut =
         request.currency() != null
             && request.cashAccount() == null
-            && request.cashAllocations() == null;
+            && given(request.cashAllocations()) == null;
     return leftOut ? request.securitiesAccount() : request.cashAccount();
   }
 

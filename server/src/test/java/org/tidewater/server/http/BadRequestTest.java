@@ -87,7 +87,8 @@ class BadRequestTest {
           {"internal":-1}                         | invalid_value | internal
           {"ticket":"tw1.AAAA"}                   | invalid_value | ticket
           {"qty":"5"}                             | unknown_field | qty
-          {"securities_allocations":[]}           | invalid_value | securities_allocations
+          {"securities_allocations":[{"account":"a","amount":"5"}]}                           | invalid_value | securities_allocations
+          {"securities_account":null,"securities_allocations":[]}                             | missing_field | securities_account
           {"securities_account":null,"securities_allocations":[null]}                         | missing_field | securities_allocations[0]
           {"securities_account":null,"securities_allocations":[{"account":"a","amount":1}]}   | invalid_value | securities_allocations[0].amount
           {"securities_account":null,"securities_allocations":[{"account":"a","amount":"4"}]} | invalid_value | quantity

@@ -86,7 +86,8 @@ class ClientFailoverTest extends WithClient {
   void hearsHeartbeatsFromASlowReplica() throws IOException {
     rig.replicas.getFirst().slow = true;
     String request =
-        "GET /v1/ledgers/csd/balances HTTP/1.1\r\nTidewater-Heartbeat: on\r\nAuthorization: Bearer "
+        "GET /v1/ledgers/csd/balances HTTP/1.1\r\nConnection: Tidewater-Heartbeat\r\n"
+            + "Tidewater-Heartbeat: on\r\nAuthorization: Bearer "
             + ApiRig.DESK
             + "\r\n\r\n";
     CompletableFuture<Receipt> waiting = client.issue(issue(1));

@@ -12,9 +12,11 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -52,6 +54,7 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.server.http.route.Endpoint;
 import org.tidewater.server.http.route.Router;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BooleanNode;
 
 /** Keeps the served OpenAPI document true. */
 @Timeout(120)
@@ -215,6 +218,36 @@ class OpenApiTest {
     assertThat(faults(error, "{\"error\":{\"code\":\"new\"}}")).isNotEmpty();
   }
 
+  @Test
+  void everyBodyHasASchemaAndEveryReplyMayGainFields() {
+    for (JsonNode content : document.get("paths").findValues("content")) {
+      assertThat(content.valueStream()).allMatch(type -> type.has("schema"));
+    }
+    Set<JsonNode> reached = new HashSet<>();
+    document.findValues("responses").forEach(replies -> reach(replies, reached));
+
+    assertThat(reached)
+        .filteredOn(node -> node.has("properties"))
+        .hasSizeGreaterThan(30)
+        .allMatch(object -> object.path("additionalProperties").equals(BooleanNode.TRUE));
+  }
+
+  private static void reach(JsonNode node, Set<JsonNode> reached) {
+    if (reached.add(node)) {
+      node.values().forEach(inner -> reach(inner, reached));
+      if (node.has("$ref")) {
+        reach(document.at(node.get("$ref").asString().substring(1)), reached);
+      }
+    }
+  }
+
+  private static void close(JsonNode node) {
+    if (node.path("additionalProperties").equals(BooleanNode.TRUE)) {
+      node.asObject().put("additionalProperties", false);
+    }
+    node.values().forEach(OpenApiTest::close);
+  }
+
   private static void write(Endpoint single, Endpoint batch, Object first, Object second)
       throws Exception {
     call(single, single.path(), first);
@@ -246,7 +279,9 @@ class OpenApiTest {
             .requiredAt("/content/application~1json/schema")
             .deepCopy()
             .asObject()
-            .set("components", document.get("components"));
+            .set("components", document.get("components").deepCopy());
+    // Clients must allow for later fields, but today's server may send none that is not described.
+    close(schema);
     return SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12)
         .getSchema(schema)
         .validate(json, InputFormat.JSON);

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Edition;
+import org.tidewater.server.StubResolver;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.Examples;
@@ -89,6 +90,20 @@ class StartErrorsTest {
 
     Files.delete(given);
     assertRefused("another machine has replaced harbor-0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"peerListen, 7400", "apiListen, 7401"})
+  void aNameThatIsLoopbackHereWhileAPeerIsElsewhere(String setting, int port) throws IOException {
+    String listen = "\"" + setting + "\": \"%s:" + port;
+    String text =
+        Examples.CUSTODIAN
+            .replace(listen.formatted("127.0.0.1"), listen.formatted(StubResolver.OWN_NAME))
+            .replaceAll("\\w+\\.example", "192.0.2.1");
+    Files.writeString(folder.resolve("node.json"), text);
+    // So that a process that got past the check would stop before it dialled anyone.
+    Files.writeString(folder.resolve("credentials.json"), "");
+    assertRefused("loops[0]." + setting, "loopback address 127.0.1.1", "0.0.0.0");
   }
 
   @Test

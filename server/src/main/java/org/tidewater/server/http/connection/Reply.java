@@ -68,7 +68,10 @@ public final class Reply {
     method = head.method();
     modern = head.protocolVersion().equals(HttpVersion.HTTP_1_1);
     keepsAlive = modern && HttpUtil.isKeepAlive(head);
-    wantsHeartbeats = head.headers().contains(Wire.HEARTBEAT_HEADER);
+    wantsHeartbeats =
+        modern
+            && head.headers().containsValue(HttpHeaderNames.CONNECTION, Wire.HEARTBEAT_HEADER, true)
+            && head.headers().contains(Wire.HEARTBEAT_HEADER);
     headBytes = BoundedDecoder.heapBytes(head);
     expectation = HttpUtil.is100ContinueExpected(head) ? Expectation.UNDECIDED : Expectation.NONE;
   }
@@ -171,6 +174,8 @@ public final class Reply {
 
   /** Gives the rest of the connection to a stream, whose end is the connection's. */
   public void stream(Flow events) {
+    // Otherwise nginx holds events back until they fill a buffer.
+    headers.set("x-accel-buffering", "no");
     flow(events, HttpHeaderValues.TEXT_EVENT_STREAM);
   }
 
