@@ -23,6 +23,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Standing;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
@@ -194,6 +195,7 @@ class PauseTest {
     net.hops.clear();
     net.pass(20);
     assertThat(handle.status()).isEqualTo(PENDING);
+    assertThat(handle.now().standing().cause()).isEqualTo(Standing.Cause.PAUSE);
     assertThat(net.hops).noneMatch(hop -> hop.from().equals("alpha"));
     net.pass(LONGEST_MILLIS);
     assertThat(handle.status()).isEqualTo(SETTLED);

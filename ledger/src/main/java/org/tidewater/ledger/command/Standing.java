@@ -23,6 +23,8 @@ public record Standing(
     HOLD,
     SETTLEMENT_DATE,
     OTHER_SIDE,
+    /** It was short and is now funded, and must not show by which credit. */
+    PAUSE,
     NETWORK
   }
 }

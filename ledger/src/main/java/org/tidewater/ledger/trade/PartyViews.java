@@ -24,6 +24,7 @@ final class PartyViews {
   private static final Wait NO_CASH = new Wait(Status.SHORT, Standing.Cause.OWN_CASH);
   private static final Wait NO_SHARES = new Wait(Status.SHORT, Standing.Cause.OWN_SECURITIES);
   private static final Wait STRANDED = new Wait(Status.PENDING, Standing.Cause.NETWORK);
+  private static final Wait PAUSED = new Wait(Status.PENDING, Standing.Cause.PAUSE);
   private static final Wait READY = new Wait(Status.PENDING, Standing.Cause.OTHER_SIDE);
 
   private final Parties parties;
@@ -43,6 +44,8 @@ final class PartyViews {
       return SCHEDULED;
     } else if (parties.room().isShort(row.number())) {
       return row.tree(OUT) == Tree.CASH ? NO_CASH : NO_SHARES;
+    } else if (parties.room().isPaused(row.number())) {
+      return PAUSED;
     }
     return parties.isStranded(row.number()) ? STRANDED : READY;
   }

@@ -86,6 +86,7 @@ final class Waits {
       case SETTLEMENT_DATE ->
           "its settlement date, "
               + SettlementDay.format(Instant.ofEpochMilli(order.notBeforeMillis()));
+      case PAUSE -> "a random pause to end: it is funded, and must not show by which credit";
       case OTHER_SIDE -> "the other side";
       case NETWORK -> "the network: this ledger's parent is taking no new work";
     };
@@ -114,7 +115,7 @@ final class Waits {
       case HOLD -> Waiting.Cause.HOLD;
       case SETTLEMENT_DATE -> Waiting.Cause.SETTLEMENT_DATE;
       case OTHER_SIDE -> Waiting.Cause.OTHER_SIDE;
-      case NETWORK -> Waiting.Cause.NETWORK;
+      case PAUSE, NETWORK -> Waiting.Cause.NETWORK;
     };
   }
 }
