@@ -46,6 +46,7 @@ import org.tidewater.cli.operate.ConditionCommand;
 import org.tidewater.cli.operate.DrainCommand;
 import org.tidewater.cli.operate.ExcuseCommand;
 import org.tidewater.cli.operate.HandOverCommand;
+import org.tidewater.cli.operate.LimitsCommand;
 import org.tidewater.cli.operate.RestartCommand;
 import org.tidewater.cli.operate.RestoreCommand;
 import org.tidewater.cli.operate.ResumeCommand;
@@ -104,6 +105,7 @@ final class Commands {
               List.of(
                   CredentialCommand.class,
                   ConditionCommand.class,
+                  LimitsCommand.class,
                   HandOverCommand.class,
                   RestartCommand.class,
                   SuspendCommand.class,

@@ -26,6 +26,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.context.Context;
@@ -185,6 +186,11 @@ public final class Ledger {
 
   public LedgerConfig config() {
     return context.config();
+  }
+
+  /** As they are now, which may be higher than its configuration's. */
+  public Limits limits() {
+    return context.limits();
   }
 
   /** Of all that it has given out. Replicas that have applied the same entries have the same. */

@@ -70,7 +70,7 @@ final class Trees implements Recovery.Children {
       if (config.role().isRoot() || config.role() == Role.INSTITUTION) {
         Bridge bridge =
             config.otherRoot() != null
-                ? new Bridge.Remote(links.get(config.otherRoot()), config.limits())
+                ? new Bridge.Remote(links.get(config.otherRoot()), context)
                 : new Bridge.Local(context, message -> venue(tree.other()).fromOtherVenue(message));
         venues.put(
             tree,

@@ -84,12 +84,18 @@ public final class OperatorClient {
     return ledger.post("excuse", new Procedure.Child(child), DONE);
   }
 
+  /** {@link #condition} has the limits' names and values. None can be lowered. */
+  public CompletableFuture<Done> raiseLimit(String limit, int value) {
+    return ledger.post("limits/raise", new Procedure.RaiseLimit(limit, value), DONE);
+  }
+
   /** The whole ledger, secrets included. The stream blocks, and throws if it is cut short. */
   public CompletableFuture<InputStream> backUp() {
     return Download.start(session, "backup");
   }
 
-  private CompletableFuture<Condition> freshCondition() {
+  /** Reflects every change that was acknowledged before the call. */
+  public CompletableFuture<Condition> freshCondition() {
     return ledger.get(
         Session.Lane.LOOKUPS,
         new Query("condition").with("consistency", Consistency.FRESH).toString(),

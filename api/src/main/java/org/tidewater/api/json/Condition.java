@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param alarms how often each has been raised since they were last cleared
  * @param alarmRevision rises when they are cleared, and when one is raised that was not
  * @param openRecords EXPECTs and locks, its own and its children's
+ * @param limits those that an operator can raise, as they are now
  */
 public record Condition(
     String ledger,
@@ -27,6 +28,7 @@ public record Condition(
     @Nullable Long alarmRevision,
     int openInstructions,
     int openRecords,
+    Map<String, Integer> limits,
     List<LinkCondition> links) {
 
   /** Whether the ledger may have gone back in time. */

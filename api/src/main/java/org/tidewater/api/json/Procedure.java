@@ -9,6 +9,9 @@ public final class Procedure {
   /** {@code to} is a replica's place, from 0. */
   public record HandOver(Integer to) {}
 
+  /** {@code limit} is one of the names in {@link Condition#limits}. */
+  public record RaiseLimit(String limit, Integer value) {}
+
   /** Names the child to suspend or resume. To resume the whole ledger, leave it out. */
   public record Child(@Nullable String child) {}
 }

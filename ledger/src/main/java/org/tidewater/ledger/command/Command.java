@@ -2,6 +2,7 @@ package org.tidewater.ledger.command;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
@@ -19,6 +20,7 @@ public sealed interface Command {
           Command.Open,
           Command.Instruct,
           Command.Admit,
+          Command.RaiseLimit,
           Command.ClearAlarms {}
 
   /** Opens a leaf account. Opening it again changes nothing. */
@@ -53,6 +55,9 @@ public sealed interface Command {
    */
   record Restrict(@Nullable LedgerName child, boolean closed, Revision revision)
       implements Request {}
+
+  /** An operator makes more room. Raising a limit to what it is changes nothing. */
+  record RaiseLimit(Limit limit, int value) implements Request {}
 
   /** An operator clears the ledger's alarms, which also ends a freeze. */
   record ClearAlarms(Revision revision) implements Request {}

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.command;
 
+import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.protocol.message.MessageRun;
 import org.tidewater.protocol.value.LedgerName;
@@ -39,6 +40,8 @@ public final class CommandCodec {
         out.writeBoolean(state.stalled());
       }
       case Command.Admit admit -> admit.child().write(out.writeByte(20));
+      case Command.RaiseLimit raise ->
+          out.writeByte(25).writeEnum(raise.limit()).writeInt(raise.value());
       case Command.Tick _ -> out.writeByte(7);
       case Command.Restrict restrict -> {
         out.writeByte(30).writeNullable(restrict.child(), LedgerName::write);
@@ -81,6 +84,7 @@ public final class CommandCodec {
       case 6 -> new Command.LinkState(LedgerName.read(in), in.readBoolean());
       case 7 -> new Command.Tick();
       case 20 -> new Command.Admit(Newcomer.read(in));
+      case 25 -> new Command.RaiseLimit(in.readEnum(Limit.values()), in.readInt());
       case 30 ->
           new Command.Restrict(
               in.readNullable(LedgerName::read), in.readBoolean(), Revision.read(in));

@@ -54,7 +54,8 @@ public enum Refusal {
   CHILD_NEEDED(
       "only that child's own answer can show that the backup is right about what it holds or has open"),
   UNCLEAR_REFERENCE(
-      "a new reference has no space or invisible character at either end, and no U+FFFD, which is what a wrong encoding leaves");
+      "a new reference has no space or invisible character at either end, and no U+FFFD, which is what a wrong encoding leaves"),
+  LIMIT_LOWERED("the limit is higher than that already, and a limit is never lowered");
 
   private final String explanation;
 

@@ -1,5 +1,8 @@
 package org.tidewater.ledger.config;
 
+import java.util.Map;
+import java.util.function.ToIntFunction;
+
 /**
  * The bounds on a ledger's tables. Work past a bound is refused or waits, with nothing locked.
  *
@@ -60,6 +63,33 @@ public record Limits(
     if (limit <= 0) {
       throw new IllegalArgumentException(name + " must be 1 or more, or left out for its default");
     }
+  }
+
+  public int of(Limit limit) {
+    return switch (limit) {
+      case ACCOUNTS -> accounts;
+      case OPEN_INSTRUCTIONS -> openInstructions;
+      case KEPT_INSTRUCTIONS -> keptInstructions;
+      case EXPECTS_PER_CHILD -> expectsPerChild;
+      case LOCKS_PER_CHILD -> locksPerChild;
+      case UNACKNOWLEDGED -> unacknowledged;
+    };
+  }
+
+  /** These limits, but with each at least as high as {@code floors} says. */
+  public Limits atLeast(Map<Limit, Integer> floors) {
+    ToIntFunction<Limit> raised = limit -> Math.max(of(limit), floors.getOrDefault(limit, 0));
+    return new Limits(
+        raised.applyAsInt(Limit.ACCOUNTS),
+        raised.applyAsInt(Limit.OPEN_INSTRUCTIONS),
+        raised.applyAsInt(Limit.KEPT_INSTRUCTIONS),
+        keepMillis,
+        raised.applyAsInt(Limit.EXPECTS_PER_CHILD),
+        raised.applyAsInt(Limit.LOCKS_PER_CHILD),
+        raised.applyAsInt(Limit.UNACKNOWLEDGED),
+        openAttempts,
+        postingsMillis,
+        pageBytes);
   }
 
   public Limits withHistory(long otherPostingsMillis, int otherPageBytes) {

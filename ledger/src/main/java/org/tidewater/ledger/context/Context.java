@@ -8,6 +8,7 @@ import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.view.Alarm;
@@ -21,6 +22,7 @@ public final class Context {
   private static final Alarm[] ALARMS = Alarm.values();
 
   private final LedgerConfig config;
+  private final LoggedLimits limits;
   private final Map<Alarm, Long> alarms = new EnumMap<>(Alarm.class);
   private final Queue<Runnable> errands = new ArrayDeque<>();
   private final Hasher hasher = new Hasher();
@@ -37,6 +39,7 @@ public final class Context {
   public Context(LedgerConfig config, Salt salt) {
     this.salt = salt;
     this.config = config;
+    this.limits = new LoggedLimits(config.limits());
   }
 
   public LedgerConfig config() {
@@ -47,8 +50,13 @@ public final class Context {
     return config.ladder();
   }
 
+  /** An operator can raise them, so ask at each use. */
   public Limits limits() {
-    return config.limits();
+    return limits.current();
+  }
+
+  public Result raiseLimit(Limit limit, int value) {
+    return limits.raise(limit, value);
   }
 
   public Salt salt() {
@@ -136,6 +144,7 @@ public final class Context {
 
   public void write(ByteWriter out) {
     closures.write(out.writeLong(nowMillis));
+    limits.write(out);
     alarmRevision.write(out);
     out.writeList(
         alarms.entrySet(), (alarm, to) -> to.writeEnum(alarm.getKey()).writeLong(alarm.getValue()));
@@ -145,6 +154,7 @@ public final class Context {
   public void restore(ByteReader in) {
     nowMillis = in.readLong();
     closures.restore(in);
+    limits.restore(in);
     alarmRevision = Revision.read(in);
     for (int left = in.readCount(); left > 0; left--) {
       alarms.put(in.readEnum(ALARMS), in.readLong());

@@ -1,7 +1,6 @@
 package org.tidewater.ledger.match;
 
 import java.util.function.Consumer;
-import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.protocol.message.Message;
@@ -18,7 +17,7 @@ public interface Bridge {
   boolean isRemote();
 
   /** Between the two roots. */
-  record Remote(Link link, Limits limits) implements Bridge {
+  record Remote(Link link, Context context) implements Bridge {
     @Override
     public void send(Message.Across message) {
       link.send(message);
@@ -26,12 +25,12 @@ public interface Bridge {
 
     @Override
     public boolean isCongested() {
-      return link.isCongested(limits);
+      return link.isCongested(context.limits());
     }
 
     @Override
     public boolean isFull() {
-      return link.isFull(limits);
+      return link.isFull(context.limits());
     }
 
     @Override

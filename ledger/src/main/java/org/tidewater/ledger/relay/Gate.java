@@ -13,15 +13,21 @@ final class Gate {
 
   private final Context context;
   private final @Nullable Link parent;
-  private final int locksPerChild;
+  private final int depth;
 
   Gate(Context context, @Nullable Link parent, int depth) {
     this.context = context;
     this.parent = parent;
-    // Each level allows a little less than the one above. Otherwise one stalled child could use up
-    // this ledger's own allowance at its parent, and stop its siblings.
+    this.depth = depth;
+  }
+
+  /**
+   * Each level allows a little less than the one above. Otherwise one stalled child could use up
+   * this ledger's own allowance at its parent, and stop its siblings.
+   */
+  private int locksPerChild() {
     int atRoot = context.limits().locksPerChild();
-    this.locksPerChild = atRoot - atRoot / HEADROOM_DIVISOR * (depth - 1);
+    return atRoot - atRoot / HEADROOM_DIVISOR * (depth - 1);
   }
 
   /** False where this ledger decides: at a root, or at the top of an internal trade. */
@@ -44,12 +50,12 @@ final class Gate {
   }
 
   boolean hasJustFilled(Child child) {
-    return child.locks == locksPerChild;
+    return child.locks == locksPerChild();
   }
 
   /** Whether nothing more should be locked for this child, which is slow or holds its limit. */
   private boolean isCongested(Child child) {
-    return child.link.isCongested(context.limits()) || child.locks >= locksPerChild;
+    return child.link.isCongested(context.limits()) || child.locks >= locksPerChild();
   }
 
   private boolean isShutOut(Child child) {

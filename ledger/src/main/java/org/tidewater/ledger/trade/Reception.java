@@ -85,6 +85,7 @@ public final class Reception {
                 requireNonNull(credentials.find(signed.signer())).grant().subtree());
       }
       case Command.Restrict restrict -> restrictions.change(restrict);
+      case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
       case Command.ClearAlarms clear -> context.clearAlarms(clear.revision());
     };
   }

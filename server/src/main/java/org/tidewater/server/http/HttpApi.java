@@ -169,6 +169,7 @@ public final class HttpApi {
       case STATUS -> Reads.status(request, reply);
       case HEALTH -> Reads.health(request, reply);
       case METRICS -> sendMetrics(caller, reply);
+      case RAISE_LIMIT -> ProcedureEndpoints.raiseLimit(caller, body, reply);
       case EXCUSE -> ProcedureEndpoints.excuse(caller, body, reply);
       case VOUCH -> ProcedureEndpoints.vouch(caller, reply);
     }

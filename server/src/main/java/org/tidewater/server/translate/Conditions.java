@@ -1,11 +1,16 @@
 package org.tidewater.server.translate;
 
 import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Condition;
 import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.Json;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.config.Limit;
+import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.view.Health;
@@ -40,7 +45,16 @@ public final class Conditions {
         fresh ? ledger.alarmRevision().number() : null,
         health.openInstructions(),
         health.expects() + health.locks(),
+        limits(ledger.limits()),
         ledger.links().all().stream().map(link -> link(ledger, link, fresh)).toList());
+  }
+
+  private static Map<String, Integer> limits(Limits limits) {
+    Map<String, Integer> byName = new LinkedHashMap<>();
+    for (Limit limit : Limit.values()) {
+      byName.put(Json.name(limit), limits.of(limit));
+    }
+    return byName;
   }
 
   private static Condition.LinkCondition link(Ledger ledger, Link link, boolean fresh) {

@@ -98,7 +98,7 @@ public final class Refusals {
       case OVERLOADED -> ErrorCode.OVERLOADED;
       case FROZEN, WITHHELD -> ErrorCode.FROZEN;
       case DRAINING -> ErrorCode.DRAINING;
-      case NOT_WAITING, CHILD_NEEDED -> ErrorCode.INVALID_VALUE;
+      case NOT_WAITING, CHILD_NEEDED, LIMIT_LOWERED -> ErrorCode.INVALID_VALUE;
       case NOT_A_CHILD -> ErrorCode.NOT_A_CHILD;
       // The server draws the secret, so a bad one is no fault of the client's.
       case BAD_SECRET -> ErrorCode.INTERNAL_ERROR;

@@ -203,6 +203,7 @@ class OpenApiTest {
     call(Endpoint.CONDITION, "condition", null);
     call(Endpoint.CONDITION, "condition?consistency=fresh", null);
     call(Endpoint.RESUME, "resume?drain_revision=1", new Procedure.Child(null));
+    call(Endpoint.RAISE_LIMIT, "limits/raise", new Procedure.RaiseLimit("accounts", 3_000_000));
     call(Endpoint.HAND_OVER, "hand-over", new Procedure.HandOver(0));
     call(Endpoint.STATUS, "status?hash=true", null);
     call(Endpoint.CLEAR_ALARMS, "alarms/clear?alarm_revision=0", null);

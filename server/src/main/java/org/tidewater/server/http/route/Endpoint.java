@@ -55,6 +55,7 @@ public enum Endpoint {
   ADMIT("POST", "children"),
   PUBLISH_CARD("POST", "card"),
   PEERS("GET", "peers"),
+  RAISE_LIMIT("POST", "limits/raise"),
   CLEAR_ALARMS("POST", "alarms/clear"),
   EXCUSE("POST", "excuse"),
   VOUCH("POST", "vouch");
@@ -121,7 +122,7 @@ public enum Endpoint {
   public boolean isForOperators() {
     return switch (this) {
       case INTRODUCTION, ADMIT, PUBLISH_CARD, PEERS -> true;
-      case AUDIT -> true;
+      case AUDIT, RAISE_LIMIT -> true;
       case CREDENTIALS, ISSUE_CREDENTIAL, REVOKE_CREDENTIAL -> true;
       case CONDITION, BACKUP, HAND_OVER, SUSPEND, DRAIN, RESUME, EXCUSE -> true;
       case ISSUE, ISSUE_BATCH, REDEEM, REDEEM_BATCH, METRICS, CLEAR_ALARMS, VOUCH -> true;

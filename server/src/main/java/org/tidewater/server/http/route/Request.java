@@ -114,7 +114,7 @@ public record Request(
     return chosen != null ? chosen : Set.of(constants);
   }
 
-  private static <E extends Enum<E>> E constant(String text, E[] constants) {
+  public static <E extends Enum<E>> E constant(String text, E[] constants) {
     return Arrays.stream(constants)
         .filter(constant -> Json.name(constant).equals(text))
         .findAny()
