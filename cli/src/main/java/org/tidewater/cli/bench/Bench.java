@@ -40,6 +40,7 @@ import org.tidewater.harness.ideal.IdealSettler;
 import org.tidewater.harness.reads.BalanceReads;
 import org.tidewater.harness.reads.Reading;
 import org.tidewater.harness.replay.Answers;
+import org.tidewater.harness.replay.Playback;
 import org.tidewater.harness.replay.Replay;
 import org.tidewater.harness.replay.WarmUp;
 import org.tidewater.harness.workload.Holding;
@@ -55,11 +56,16 @@ public final class Bench {
   /** One loop drives about 20,000 trades a second. */
   private static final int LOOPS_BESIDE_NODES = 4;
 
-  private static final int LOOPS_ON_OWN_MACHINE = 8;
+  static final int LOOPS_ON_OWN_MACHINE = 8;
 
   /** What is done with a network while it runs. */
   public interface Use<T> {
     T of(LocalNetwork network) throws IOException, InterruptedException;
+  }
+
+  /** Whoever sends the instructions, which is this process unless it is told of others. */
+  interface Sender {
+    Playback prepare(List<Trade> trades, Clients clients);
   }
 
   private record Replayed(Answers answers, CpuMeter cpu, String faults, List<Reading> readings) {}
@@ -70,6 +76,7 @@ public final class Bench {
   private final Consumer<String> out;
   private final Probes probes;
   private final List<String> setUp = new ArrayList<>();
+  private Sender sender;
   private Instant stepStart = Instant.now();
 
   public Bench(Workload workload, ResultFiles results, Duration warmUp, Consumer<String> out) {
@@ -87,6 +94,11 @@ public final class Bench {
     this.results = results;
     this.warmUp = warmUp;
     this.out = out;
+    sender = (trades, clients) -> new Replay(workload.topology(), trades, clients);
+  }
+
+  void sendThrough(Sender others) {
+    sender = others;
   }
 
   /**
@@ -141,7 +153,7 @@ public final class Bench {
       setUp.add(done("Funded"));
       Replayed replayed;
       try (Vitals vitals = probes.every() == null ? null : new Vitals(folder, clients, out)) {
-        new WarmUp(opening, clients).run(warmUp, out);
+        new WarmUp(opening, clients, trades -> sender.prepare(trades, clients)).run(warmUp, out);
         done("Warmed up");
         replayed = replay(clients, local, scenario, vitals);
       }
@@ -196,7 +208,7 @@ public final class Bench {
     return newConnector(LOOPS_BESIDE_NODES);
   }
 
-  private static Connector newConnector(int mostLoops) {
+  static Connector newConnector(int mostLoops) {
     return new Connector(
         Math.clamp(Runtime.getRuntime().availableProcessors() * 2L / 3, 1, mostLoops));
   }
@@ -216,7 +228,7 @@ public final class Bench {
   private Replayed replay(
       Clients clients, @Nullable LocalNetwork local, Scenario scenario, @Nullable Vitals vitals)
       throws IOException, InterruptedException {
-    Replay replay = new Replay(workload.topology(), workload.trades(), clients);
+    Playback replay = sender.prepare(workload.trades(), clients);
     BalanceReads reads = new BalanceReads(workload.trades(), probes.readsPerSecond(), clients);
     if (vitals != null) {
       replay.reportingEvery(requireNonNull(probes.every()));

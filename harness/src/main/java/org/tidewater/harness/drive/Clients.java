@@ -73,9 +73,15 @@ public final class Clients implements AutoCloseable {
     }
   }
 
+  /** Ends every event stream, until {@link #follow} is called again. */
+  public void unfollow() {
+    streams.values().forEach(Subscription::close);
+    streams.clear();
+  }
+
   @Override
   public void close() {
-    streams.values().forEach(Subscription::close);
+    unfollow();
   }
 
   private void openStream(LedgerName ledger) {

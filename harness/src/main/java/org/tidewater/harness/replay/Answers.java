@@ -35,7 +35,7 @@ public final class Answers {
     }
   }
 
-  void refuse(int trade, Party party, String reason, long atMillis) {
+  public void refuse(int trade, Party party, String reason, long atMillis) {
     refusals.merge(reason, 1, Integer::sum);
     tell(trade, party, Answer.REFUSED, atMillis);
   }

@@ -18,7 +18,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
@@ -38,7 +37,10 @@ import org.tidewater.protocol.value.Scope;
  * One open-loop replay: instructions fall due by the clock, whatever the network is doing. The
  * thread that calls {@link #run} owns all state, and the clients' threads post to its mailbox.
  */
-public final class Replay {
+public final class Replay implements Playback {
+  /** Why a buyer is refused, as of its own time, when its seller was. */
+  public static final String NO_TICKET = "no_ticket";
+
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long RESEND_MILLIS = 250;
 
@@ -64,8 +66,9 @@ public final class Replay {
   private final @Nullable String[] tickets;
   private final BitSet buyersWaiting = new BitSet();
   private final long lastDeadlineMillis;
-  private final Histogram recentWaits = new Histogram(3);
-  private long reportMillis = 5_000;
+  private final BitSet sellersRefused = new BitSet();
+  private final Share share;
+  private final Report report;
   private int mostOpen = Integer.MAX_VALUE;
   private long lastStartMillis = Long.MAX_VALUE;
   private volatile long startNanos;
@@ -73,11 +76,18 @@ public final class Replay {
 
   /** Does all the slow preparation, connections included, so that {@link #run} starts at once. */
   public Replay(Topology topology, List<Trade> trades, Clients clients) {
+    this(topology, trades, clients, Share.WHOLE);
+  }
+
+  /** The same, for only some of the parties. */
+  public Replay(Topology topology, List<Trade> trades, Clients clients, Share share) {
+    this.share = share;
     this.topology = topology;
     this.trades = trades;
     this.clients = clients;
-    schedule = new Schedule(trades);
+    schedule = new Schedule(trades, share);
     answers = new Answers(trades.size());
+    report = new Report(trades, answers);
     tickets = new String[trades.size()];
     lastDeadlineMillis =
         trades.stream()
@@ -89,6 +99,7 @@ public final class Replay {
       trays.computeIfAbsent(trade.seller().ledger(), Tray::new);
       trays.computeIfAbsent(trade.buyer().ledger(), Tray::new);
     }
+    trays.keySet().removeIf(ledger -> !share.drives(ledger));
     clients.follow(trays.keySet());
     job = clients.startJob(this::onOutcome);
   }
@@ -103,9 +114,9 @@ public final class Replay {
     return this;
   }
 
-  /** How often {@link #run} reports its progress. */
+  @Override
   public Replay reportingEvery(Duration period) {
-    reportMillis = period.toMillis();
+    report.every(period);
     return this;
   }
 
@@ -119,12 +130,11 @@ public final class Replay {
     return run(progress, () -> {});
   }
 
-  /** As {@link #run(Consumer)}, first starting whatever runs beside it by {@link #now}. */
+  @Override
   public Answers run(Consumer<String> progress, Runnable atTimeZero) throws InterruptedException {
     startNanos = System.nanoTime();
     startEpochMillis = System.currentTimeMillis();
     atTimeZero.run();
-    long reportAtMillis = reportMillis;
     try (job) {
       while (answers.count() < schedule.size() && now() < lastDeadlineMillis + GRACE_MILLIS) {
         LockSupport.parkNanos(TICK_NANOS);
@@ -133,13 +143,28 @@ public final class Replay {
         }
         clients.checkStreams();
         turn();
-        if (now() >= reportAtMillis) {
-          progress.accept(describe());
-          reportAtMillis += reportMillis;
+        if (report.isDue(now())) {
+          progress.accept(report.describe(now(), schedule.released()));
         }
       }
     }
     return answers;
+  }
+
+  /** From a seller whom another driver speaks for. Any thread may call it. */
+  public void hearTicket(int trade, String ticket) {
+    mailbox.add(() -> {
+      tickets[trade] = ticket;
+      releaseBuyer(trade);
+    });
+  }
+
+  /** As {@link #hearTicket}, when that seller will have none. */
+  public void hearRefusal(int trade) {
+    mailbox.add(() -> {
+      sellersRefused.set(trade);
+      releaseBuyer(trade);
+    });
   }
 
   private void turn() {
@@ -172,8 +197,16 @@ public final class Replay {
   }
 
   private void giveUp(int trade, long nowMillis) {
-    answers.refuse(trade, Party.SELLER, "overloaded", nowMillis);
+    refuse(trade, Party.SELLER, "overloaded", nowMillis);
     releaseBuyer(trade);
+  }
+
+  private void refuse(int trade, Party party, String reason, long atMillis) {
+    answers.refuse(trade, party, reason, atMillis);
+    share.refused(trade, party, reason);
+    if (party == Party.SELLER) {
+      sellersRefused.set(trade);
+    }
   }
 
   /** A buyer goes once its time has come and its seller has a ticket or a refusal. */
@@ -184,9 +217,9 @@ public final class Replay {
     if (tickets[trade] != null) {
       buyersWaiting.clear(trade);
       enqueue(Party.BUYER.instruction(trade));
-    } else if (answers.answer(trade, Party.SELLER) == Answer.REFUSED) {
+    } else if (sellersRefused.get(trade)) {
       buyersWaiting.clear(trade);
-      answers.refuse(trade, Party.BUYER, "no_ticket", trades.get(trade).buyerAtMillis());
+      refuse(trade, Party.BUYER, NO_TICKET, trades.get(trade).buyerAtMillis());
     }
   }
 
@@ -256,7 +289,9 @@ public final class Replay {
     int trade = Party.tradeOf(instruction);
     Party party = Party.of(instruction);
     ApiError error = result.error();
-    if (error == null) {
+    if (error == null && !share.drives(trades.get(trade).buyer().ledger())) {
+      share.passTicket(trade, requireNonNull(result.orThrow().ticket()));
+    } else if (error == null) {
       // Once the buyer is accepted, the ticket need not be kept.
       tickets[trade] = party == Party.SELLER ? result.orThrow().ticket() : null;
     } else if (error.code() == ErrorCode.OVERLOADED && party == Party.SELLER) {
@@ -265,7 +300,7 @@ public final class Replay {
     } else if (error.retry()) {
       resends.add(new Resend(instruction, atMillis + RESEND_MILLIS));
     } else {
-      answers.refuse(trade, party, error.code().name().toLowerCase(Locale.ROOT), atMillis);
+      refuse(trade, party, error.code().name().toLowerCase(Locale.ROOT), atMillis);
     }
     releaseBuyer(trade);
   }
@@ -288,31 +323,11 @@ public final class Replay {
   }
 
   private void tell(int trade, Party party, Answer answer, long atMillis) {
-    int settledBefore = answers.settledTrades();
-    answers.tell(trade, party, answer, atMillis);
-    if (answers.settledTrades() > settledBefore) {
-      recentWaits.recordValue(answers.finalMillis(trade) - trades.get(trade).buyerAtMillis());
-    }
+    report.tell(trade, party, answer, atMillis);
+    share.told(trade, party, answer);
   }
 
-  /** The rate and waits are of the trades that settled since the last report. */
-  private String describe() {
-    String line =
-        String.format(
-            Locale.ROOT,
-            "  %3d s: %,d of %,d settled; %,d/s, p50 %d ms, p99 %d ms; %,d instructions open",
-            now() / 1_000,
-            answers.settledTrades(),
-            trades.size(),
-            recentWaits.getTotalCount() * 1_000 / reportMillis,
-            recentWaits.getValueAtPercentile(50),
-            recentWaits.getValueAtPercentile(99),
-            schedule.released() - answers.count());
-    recentWaits.reset();
-    return line;
-  }
-
-  /** Milliseconds from time zero. Any thread may ask. */
+  @Override
   public long now() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }

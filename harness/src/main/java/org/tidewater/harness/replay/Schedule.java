@@ -12,10 +12,12 @@ final class Schedule {
   private int next;
   private int size;
 
-  Schedule(List<Trade> trades) {
+  Schedule(List<Trade> trades, Share share) {
     entries =
         IntStream.range(0, 2 * trades.size())
             .filter(number -> Party.of(number).instructs(trades.get(Party.tradeOf(number))))
+            .filter(number ->
+                share.drives(Party.of(number).account(trades.get(Party.tradeOf(number))).ledger()))
             .mapToLong(number ->
                 (Party.of(number).atMillis(trades.get(Party.tradeOf(number))) << TIME_SHIFT)
                     | number)

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,13 +51,15 @@ public final class WarmUp {
 
   private final Workload workload;
   private final Clients clients;
+  private final Function<List<Trade>, Playback> prepare;
   private final List<Trade> models;
   private final Asset isin;
   private final Asset currency;
   private final RandomGenerator random = new SplittableRandom(0);
   private final Map<Position, Long> balances = new LinkedHashMap<>();
 
-  public WarmUp(Workload workload, Clients clients) {
+  public WarmUp(Workload workload, Clients clients, Function<List<Trade>, Playback> prepare) {
+    this.prepare = prepare;
     this.workload = workload;
     this.clients = clients;
     models =
@@ -117,7 +120,7 @@ public final class WarmUp {
     for (int index = 0; index < count; index++) {
       trades.add(draw((long) index * ROUND_MILLIS / count));
     }
-    Answers answers = new Replay(workload.topology(), trades, clients).run(_ -> {});
+    Answers answers = prepare.apply(trades).run(_ -> {}, () -> {});
     long[] waits = new long[count];
     for (int index = 0; index < count; index++) {
       Trade trade = trades.get(index);

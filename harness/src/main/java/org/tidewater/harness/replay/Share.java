@@ -1,0 +1,39 @@
+package org.tidewater.harness.replay;
+
+import org.tidewater.protocol.value.LedgerName;
+
+/**
+ * One driver's part of a replay: the parties at some of the ledgers. Trades are named by their
+ * index in that driver's own list, and any thread may call.
+ */
+public interface Share {
+  /** For a replay that has no other driver. */
+  Share WHOLE =
+      new Share() {
+        @Override
+        public boolean drives(LedgerName ledger) {
+          return true;
+        }
+
+        @Override
+        public void passTicket(int trade, String ticket) {
+          throw new IllegalStateException("there is no other driver");
+        }
+
+        @Override
+        public void told(int trade, Party party, Answer answer) {}
+
+        @Override
+        public void refused(int trade, Party party, String reason) {}
+      };
+
+  boolean drives(LedgerName ledger);
+
+  /** For a buyer whom another driver speaks for. */
+  void passTicket(int trade, String ticket);
+
+  /** Every outcome that an event stream brings, repeats included. */
+  void told(int trade, Party party, Answer answer);
+
+  void refused(int trade, Party party, String reason);
+}
