@@ -1,0 +1,275 @@
+import module java.base;
+import org.tidewater.harness.generate.*;
+import org.tidewater.harness.topology.*;
+import org.tidewater.harness.workload.*;
+import org.tidewater.ledger.*;
+import org.tidewater.ledger.command.*;
+import org.tidewater.ledger.config.*;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.*;
+import java.util.ArrayList;
+import java.util.TreeMap;
+import org.tidewater.harness.generate.Load;
+import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.view.BalanceQuery;
+import org.tidewater.ledger.view.Balances;
+import org.tidewater.ledger.command.CommandCodec;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * Times applying log entries, for one replica of every ledger on one thread. Each ledger gets one
+ * entry for each step of a virtual clock, so its data goes cold between entries as it does on a
+ * shared loop. It ends with a digest of every outcome and balance, by which two builds are compared.
+ *
+ * <p>Arguments: a workload's name, its seed, rate and seconds, and the step in ms.
+ */
+public final class ApplyCost {
+  private static final long ZERO = 1_800_000_000_000L;
+  private static final java.lang.reflect.Method WARM =
+      java.util.Arrays.stream(Ledger.class.getMethods()).filter(m -> m.getName().equals("warm")).findAny().orElse(null);
+  private static final ClientId CLIENT = new ClientId("replay");
+  private static final AccountPath ISSUER = new AccountPath("issuer");
+
+  private final Map<LedgerName, Node> nodes = new LinkedHashMap<>();
+  private final Map<Role, long[]> nanos = new TreeMap<>();
+  private final com.sun.management.ThreadMXBean threads =
+      (com.sun.management.ThreadMXBean) java.lang.management.ManagementFactory.getThreadMXBean();
+  private final Random random = new Random(1);
+  private final Topology topology;
+  private final int stepMillis;
+  private long nowMillis = ZERO - 20_000;
+  private long references;
+  private long allocated;
+  private long logged;
+
+  private final class Node {
+    final Ledger ledger;
+    final List<Command.Request> requests = new ArrayList<>();
+    final List<java.util.function.Consumer<Ticket>> callbacks = new ArrayList<>();
+    final List<Command> deliveries = new ArrayList<>();
+    final Map<LedgerName, Long> sent = new HashMap<>();
+
+    Node(LedgerConfig config) {
+      ledger = new Ledger(config);
+    }
+
+    void request(Command.Request request, java.util.function.Consumer<Ticket> then) {
+      requests.add(request);
+      callbacks.add(then);
+    }
+
+    void instruct(Order order, java.util.function.Consumer<Ticket> then) {
+      var secret = new Secret(random.nextLong(), random.nextLong(), 0, 0);
+      request(new Command.Instruct(CLIENT, new Reference("T" + references++), order, secret), then);
+    }
+
+    void commit() {
+      if (requests.isEmpty() && deliveries.isEmpty() && ledger.nextTimerMillis() > nowMillis) {
+        return;
+      }
+      List<Command> commands = new ArrayList<>(deliveries);
+      commands.addAll(requests);
+      ByteWriter out = new ByteWriter();
+      for (Command command : commands.isEmpty() ? List.<Command>of(new Command.Tick()) : commands) {
+        CommandCodec.write(command, out);
+      }
+      byte[] entry = out.toArray();
+      var waiting = List.copyOf(callbacks);
+      List.of(requests, callbacks, deliveries).forEach(List::clear);
+      List<Result> results = new ArrayList<>();
+      logged += entry.length;
+      allocated -= threads.getCurrentThreadAllocatedBytes();
+      long start = System.nanoTime();
+      commands.clear();
+      for (ByteReader in = new ByteReader(entry); in.remaining() > 0; ) {
+        commands.add(CommandCodec.read(in));
+      }
+      warm(commands);
+      for (Command command : commands) {
+        Result result = ledger.apply(nowMillis, command);
+        if (command instanceof Command.Request) {
+          results.add(result);
+        }
+      }
+      nanos.computeIfAbsent(ledger.config().role(), _ -> new long[1])[0] += System.nanoTime() - start;
+      allocated += threads.getCurrentThreadAllocatedBytes();
+      for (int i = 0; i < results.size(); i++) {
+        if (results.get(i) instanceof Result.Accepted accepted) {
+          waiting.get(i).accept(accepted.instruction().ticket());
+        }
+      }
+    }
+
+    /** By reflection, since the first release has no such step. */
+    void warm(List<Command> commands) {
+      try {
+        if (WARM != null) {
+          WARM.invoke(ledger, commands);
+        }
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+
+    void send() {
+      for (Link link : ledger.links().all()) {
+        long from = sent.getOrDefault(link.neighbour(), 0L);
+        if (from < link.sent()) {
+          List<Message> messages = link.after(from, Integer.MAX_VALUE);
+          nodes.get(link.neighbour()).deliveries.add(
+              new Command.Deliver(ledger.config().name(), from + 1, messages, link.received()));
+          sent.put(link.neighbour(), link.sent());
+        }
+      }
+    }
+  }
+
+  private ApplyCost(Topology topology, int stepMillis) {
+    this.topology = topology;
+    this.stepMillis = stepMillis;
+    for (var member : topology.members()) {
+      Role role = Role.valueOf(member.kind().name());
+      LedgerName name = member.name();
+      LedgerName otherRoot =
+          !role.isRoot() ? null : topology.root(role.isIn(Tree.CASH) ? Tree.SECURITIES : Tree.CASH);
+      Function<Tree, Branch> branch =
+          tree ->
+              role.isIn(tree)
+                  ? new Branch(member.parent(tree), topology.depth(name, tree), topology.children(name, tree))
+                  : null;
+      nodes.put(name, new Node(new LedgerConfig(
+          name, role, branch.apply(Tree.SECURITIES), branch.apply(Tree.CASH), otherRoot, Ladder.DEFAULT, Limits.DEFAULT)));
+      nodes.get(name).request(new Command.Open(ISSUER), _ -> {});
+    }
+  }
+
+  private void step() {
+    nowMillis += stepMillis;
+    nodes.values().forEach(Node::commit);
+    nodes.values().forEach(Node::send);
+  }
+
+  private void fund(List<Holding> holdings) {
+    Map<Map.Entry<LedgerName, Asset>, List<Allocation>> blocks = new LinkedHashMap<>();
+    for (Holding holding : holdings) {
+      var account = new AccountPath(holding.account().path());
+      nodes.get(holding.account().ledger()).request(new Command.Open(account), _ -> {});
+      if (holding.amount() > 0) {
+        blocks.computeIfAbsent(Map.entry(holding.account().ledger(), holding.asset()), _ -> new ArrayList<>())
+            .add(new Allocation(account, new Amount(holding.amount())));
+      }
+    }
+    List<Runnable> payments = new ArrayList<>();
+    blocks.forEach((key, all) -> {
+      for (int i = 0; i < all.size(); i += 1_000) {
+        Split split = new Split(key.getValue(), all.subList(i, Math.min(all.size(), i + 1_000)));
+        Node root = nodes.get(topology.root(split.asset().tree()));
+        root.instruct(new Order.Issue(ISSUER, split.leg()), _ -> {});
+        nodes.get(key.getKey()).instruct(transfer(Side.RECEIVE, split, null), ticket ->
+            payments.add(() -> root.instruct(
+                transfer(Side.DELIVER, Split.of(split.asset(), split.leg().amount(), ISSUER), ticket), _ -> {})));
+      }
+    });
+    for (int i = 0; nowMillis < ZERO; i++) {
+      step();
+      if (i == 10) {
+        payments.forEach(Runnable::run);
+      }
+    }
+  }
+
+  private static Order transfer(Side side, Split split, Ticket ticket) {
+    boolean cash = split.asset().tree() == Tree.CASH;
+    return new Order.Settle(
+        side, cash ? null : split, cash ? split : null, new Deadline(ZERO), Scope.NETWORK, 0, ticket);
+  }
+
+  private void instruct(Trade trade, Ticket ticket, java.util.function.Consumer<Ticket> then) {
+    Account own = ticket == null ? trade.seller() : trade.buyer();
+    Account other = ticket == null ? trade.buyer() : trade.seller();
+    var account = new AccountPath(own.path());
+    nodes.get(own.ledger()).instruct(
+        new Order.Settle(
+            ticket == null ? Side.DELIVER : Side.RECEIVE,
+            Split.of(trade.isin(), new Amount(trade.quantity()), account),
+            Split.of(trade.currency(), new Amount(trade.amount()), account),
+            new Deadline(ZERO + trade.deadlineMillis()),
+            topology.scope(own.ledger(), other.ledger()),
+            0,
+            ticket),
+        then);
+  }
+
+  /** The first half only warms up. */
+  private void replay(List<Trade> trades) {
+    TreeMap<Long, List<Runnable>> buyers = new TreeMap<>();
+    int next = 0;
+    int timedFrom = 0;
+    while (next < trades.size()) {
+      if (timedFrom == 0 && next >= trades.size() / 2) {
+        timedFrom = next;
+        nanos.clear();
+        allocated = 0;
+        logged = 0;
+      }
+      for (; next < trades.size() && ZERO + trades.get(next).sellerAtMillis() <= nowMillis; next++) {
+        Trade trade = trades.get(next);
+        instruct(trade, null, ticket -> {
+          if (trade.hasBuyer()) {
+            buyers.computeIfAbsent(ZERO + trade.buyerAtMillis(), _ -> new ArrayList<>())
+                .add(() -> instruct(trade, ticket, _ -> {}));
+          }
+        });
+      }
+      stepWith(buyers);
+    }
+    double timed = next - timedFrom;
+    nanos.forEach((role, sum) -> System.out.printf("%s %.2f, ", role, sum[0] / timed / 1e3));
+    System.out.printf(
+        "all %.2f us a trade; %.1f KB allocated, %.0f bytes logged%n",
+        nanos.values().stream().mapToLong(sum -> sum[0]).sum() / timed / 1e3, allocated / timed / 1e3, logged / timed);
+    for (long end = nowMillis + 26_000; nowMillis < end; ) {
+      stepWith(buyers);
+    }
+  }
+
+  private void stepWith(TreeMap<Long, List<Runnable>> buyers) {
+    while (!buyers.isEmpty() && buyers.firstKey() <= nowMillis) {
+      buyers.pollFirstEntry().getValue().forEach(Runnable::run);
+    }
+    step();
+  }
+
+  private void printDigest() {
+    long digest = 0;
+    long settled = 0;
+    for (Node node : nodes.values()) {
+      List<Instruction> outcomes;
+      for (long seen = 0; !(outcomes = node.ledger.events(CLIENT, seen, 5_000).outcomes()).isEmpty(); seen += outcomes.size()) {
+        for (Instruction outcome : outcomes) {
+          digest += (outcome.reference() + " " + outcome.status() + " " + outcome.hash()).hashCode();
+          settled += outcome.status() == Status.SETTLED ? 1 : 0;
+        }
+      }
+      var page = (Balances.Page) node.ledger.balances(new BalanceQuery(null, null, null, 5, null, Integer.MAX_VALUE));
+      for (Balances.Row row : page.accounts()) {
+        for (Balances.Holding held : row.holdings()) {
+          digest += (row.account() + " " + held.asset()).hashCode() * (held.balance().units() + 3 * held.locked().units());
+        }
+      }
+    }
+    System.out.printf("%d instructions settled; digest %016x%n", settled, digest);
+  }
+
+  public static void main(String[] args) {
+    Load load = new Load(Integer.parseInt(args[2]), Integer.parseInt(args[3]));
+    Workload workload = Recipe.named(args[0]).generate(Long.parseLong(args[1]), load);
+    ApplyCost run = new ApplyCost(workload.topology(), Integer.parseInt(args[4]));
+    run.fund(workload.holdings());
+    run.replay(workload.trades());
+    run.printDigest();
+  }
+}
