@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.tidewater.api.json.ApiException;
@@ -51,6 +52,11 @@ public final class LedgerClient implements AutoCloseable {
 
   public String ledger() {
     return session.profile().ledger();
+  }
+
+  /** The client's event loop. A busy caller that prepares its calls there spares its own thread. */
+  public Executor executor() {
+    return session.loop();
   }
 
   public FileClient files() {

@@ -1,6 +1,7 @@
 package org.tidewater.cli.bench;
 
 import static java.util.Objects.requireNonNull;
+import static org.tidewater.harness.drive.Parallel.result;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,7 +14,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
@@ -43,7 +43,7 @@ import org.tidewater.harness.replay.Answers;
 import org.tidewater.harness.replay.Playback;
 import org.tidewater.harness.replay.Replay;
 import org.tidewater.harness.replay.WarmUp;
-import org.tidewater.harness.workload.Holding;
+import org.tidewater.harness.workload.Holdings;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.protocol.value.LedgerName;
@@ -53,8 +53,8 @@ public final class Bench {
   private static final ClientOptions PATIENT =
       ClientOptions.DEFAULT.withTimeout(Duration.ofMinutes(2));
 
-  /** One loop drives about 20,000 trades a second. */
-  private static final int LOOPS_BESIDE_NODES = 4;
+  /** Enough for the spikes of 100,000 trades a second, and for reading the books afterwards. */
+  private static final int LOOPS_BESIDE_NODES = 6;
 
   static final int LOOPS_ON_OWN_MACHINE = 8;
 
@@ -170,11 +170,18 @@ public final class Bench {
     Answers answers = replayed.answers();
     List<Trade> trades = workload.trades();
     Future<Ideal> settling = beside("ideal", () -> IdealSettler.settle(opening));
-    results.writeOutcomes(trades, answers);
+    Future<?> writing =
+        beside(
+            "outcomes",
+            () -> {
+              results.writeOutcomes(trades, answers);
+              return trades;
+            });
     List<Books> books = Books.read(workload.topology(), clients, out);
     done("Read the books");
     Future<List<Check>> auditing = beside("audit", () -> Audit.of(opening, answers, books));
     results.writeBooks(workload, books);
+    result(writing);
 
     Ideal ideal = result(settling);
     List<String> otherWaits = new ArrayList<>();
@@ -218,7 +225,7 @@ public final class Bench {
   }
 
   private Workload withPresentHoldings(Clients clients) {
-    List<Holding> holdings = new ArrayList<>(workload.holdings());
+    Holdings holdings = Holdings.copyOf(workload.holdings(), workload.trades().catalogue());
     Books.read(workload.topology(), clients, out)
         .forEach(books -> holdings.addAll(books.holdings()));
     done("Read the opening books");
@@ -235,6 +242,8 @@ public final class Bench {
       vitals.accept("  Before time zero");
       vitals.awaitReported();
     }
+    // What reading and funding left behind would otherwise be collected during the replay.
+    System.gc();
     CountDownLatch ended = new CountDownLatch(1);
     FutureTask<String> faults =
         new FutureTask<>(() -> local == null ? "none injected" : scenario.run(local, ended, out));
@@ -263,14 +272,6 @@ public final class Bench {
 
   private static void start(String name, Runnable task) {
     Thread.ofPlatform().daemon().name(name).start(task);
-  }
-
-  private static <T> T result(Future<T> task) throws IOException, InterruptedException {
-    try {
-      return task.get();
-    } catch (ExecutionException e) {
-      throw new IOException(String.valueOf(e.getCause()), e);
-    }
   }
 
   /** Prints and returns how long the step took. */

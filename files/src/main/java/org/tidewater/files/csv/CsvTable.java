@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.tidewater.files.FileException;
 import org.tidewater.files.Problem;
@@ -37,12 +39,20 @@ public record CsvTable(List<String> required, List<String> optional) {
 
   /** As {@link #read(String, InputStream, Consumer)}, for a file. */
   public void read(Path file, Consumer<CsvRow> action) throws IOException {
-    if (!Files.exists(file) || Files.isDirectory(file)) {
-      throw problem(file.toString(), 0, "there is no such file");
-    }
-    try (InputStream in = Files.newInputStream(file)) {
+    try (InputStream in = open(file)) {
       read(file.toString(), in, action);
     }
+  }
+
+  /** For a long file: rows are parsed on several threads, and kept in order on this one. */
+  public <T> void read(Path file, Function<CsvRow, T> parse, BiConsumer<CsvRow, T> keep)
+      throws IOException {
+    ParsedAhead<T> ahead = new ParsedAhead<>(file.toString(), parse, keep);
+    try (InputStream in = open(file)) {
+      scan(in, ahead.problems, ahead::add);
+    }
+    ahead.catchUp();
+    ahead.problems.throwIfAny();
   }
 
   /**
@@ -53,6 +63,20 @@ public record CsvTable(List<String> required, List<String> optional) {
    */
   public void read(String source, InputStream bytes, Consumer<CsvRow> action) throws IOException {
     Problems problems = new Problems(source);
+    scan(bytes, problems, row -> noting(problems, () -> action.accept(row)));
+    problems.throwIfAny();
+  }
+
+  private static InputStream open(Path file) throws IOException {
+    if (!Files.exists(file) || Files.isDirectory(file)) {
+      throw problem(file.toString(), 0, "there is no such file");
+    }
+    return Files.newInputStream(file);
+  }
+
+  private void scan(InputStream bytes, Problems problems, Consumer<CsvRow> action)
+      throws IOException {
+    String source = problems.source();
     new CsvScanner(required, this::columnOf)
         .read(
             bytes,
@@ -60,15 +84,21 @@ public record CsvTable(List<String> required, List<String> optional) {
             header -> {
               Map<String, Integer> positions = positions(source, header);
               return fields -> {
-                try {
-                  refuseSplitNumber(source, header, positions, fields);
+                if (splitsNumber(header, positions, fields)) {
+                  problems.add(new Problem(fields.getStartingLineNumber(), "", CsvRow.TOO_WIDE));
+                } else {
                   action.accept(new CsvRow(source, positions, fields));
-                } catch (FileException e) {
-                  e.problems().forEach(problems::add);
                 }
               };
             });
-    problems.throwIfAny();
+  }
+
+  static void noting(Problems problems, Runnable step) {
+    try {
+      step.run();
+    } catch (FileException e) {
+      e.problems().forEach(problems::add);
+    }
   }
 
   /** Empty for a column of the user's own. */
@@ -105,15 +135,13 @@ public record CsvTable(List<String> required, List<String> optional) {
   }
 
   /** An unquoted 1,000 before an empty last column makes a row longer by only an empty cell. */
-  private static void refuseSplitNumber(
-      String source, CsvHeader header, Map<String, Integer> positions, CsvRecord fields) {
-    if (fields.getFieldCount() > header.width()
+  private static boolean splitsNumber(
+      CsvHeader header, Map<String, Integer> positions, CsvRecord fields) {
+    return fields.getFieldCount() > header.width()
         && positions.values().stream()
             .anyMatch(at ->
                 CsvRow.text(fields, at).matches("\\d+")
-                    && CsvRow.text(fields, at + 1).matches("\\d{3}"))) {
-      throw problem(source, fields.getStartingLineNumber(), CsvRow.TOO_WIDE);
-    }
+                    && CsvRow.text(fields, at + 1).matches("\\d{3}"));
   }
 
   private static FileException problem(String source, long row, String message) {

@@ -1,28 +1,34 @@
 package org.tidewater.harness.audit;
 
-import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.harness.replay.Answer;
 import org.tidewater.harness.replay.Answers;
 import org.tidewater.harness.replay.Party;
 import org.tidewater.harness.topology.Topology;
+import org.tidewater.harness.workload.Catalogue;
 import org.tidewater.harness.workload.Holding;
+import org.tidewater.harness.workload.Holdings;
 import org.tidewater.harness.workload.Position;
 import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Trades;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 
 /** Holds what the parties were told, and what the ledgers say, against the workload. */
 public final class Audit {
+  private static final int[] NONE = {};
+
   private record Omnibus(@Nullable LedgerName parent, LedgerName child, Asset asset) {}
 
   private final Workload workload;
@@ -53,7 +59,7 @@ public final class Audit {
   private Check neverOneLeg() {
     Check check = new Check("no trade is half done");
     for (int index = 0; index < workload.trades().size(); index++) {
-      String id = workload.trades().get(index).id();
+      String id = workload.trades().id(index);
       Answer seller = answers.answer(index, Party.SELLER);
       Answer buyer = answers.answer(index, Party.BUYER);
       if ((seller == Answer.SETTLED) != (buyer == Answer.SETTLED)) {
@@ -87,33 +93,48 @@ public final class Audit {
 
   /** Ledger by ledger, because one table of a long run's balances would take gigabytes. */
   private Check balancesFollowFromTrades() {
-    Map<LedgerName, List<Holding>> opening =
-        workload.holdings().stream().collect(groupingBy(holding -> holding.account().ledger()));
-    Map<LedgerName, List<Trade>> settled = new HashMap<>();
-    for (int index = 0; index < workload.trades().size(); index++) {
-      if (answers.isSettled(index)) {
-        Trade trade = workload.trades().get(index);
-        settled.computeIfAbsent(trade.seller().ledger(), _ -> new ArrayList<>()).add(trade);
-        if (!trade.buyer().ledger().equals(trade.seller().ledger())) {
-          settled.computeIfAbsent(trade.buyer().ledger(), _ -> new ArrayList<>()).add(trade);
-        }
-      }
-    }
+    Holdings holdings = workload.holdings();
+    Trades trades = workload.trades();
+    Map<LedgerName, int[]> opening = byLedger(IntStream.range(0, holdings.size()), holdings::key);
+    Map<LedgerName, int[]> sales = byLedger(settled(), trades::sellerShares);
+    Map<LedgerName, int[]> purchases = byLedger(settled(), trades::buyerCash);
     Check check = new Check("every balance is its opening balance plus its settled trades");
     books.parallelStream()
         .forEach(ledger -> {
           LedgerName name = ledger.ledger();
-          Map<Position, Long> expected = Holding.tableOf(opening.getOrDefault(name, List.of()));
-          for (Trade trade : settled.getOrDefault(name, List.of())) {
-            trade.book((position, change) -> {
-              if (position.account().ledger().equals(name)) {
-                expected.merge(position, change, Long::sum);
-              }
-            });
+          Map<Position, Long> expected = HashMap.newHashMap(ledger.lines().size());
+          for (int index : opening.getOrDefault(name, NONE)) {
+            expected.merge(holdings.get(index).position(), holdings.amount(index), Long::sum);
+          }
+          for (int index : sales.getOrDefault(name, NONE)) {
+            Trade trade = trades.get(index);
+            expected.merge(trade.sellerShares(), -trade.quantity(), Long::sum);
+            expected.merge(trade.sellerCash(), trade.amount(), Long::sum);
+          }
+          for (int index : purchases.getOrDefault(name, NONE)) {
+            Trade trade = trades.get(index);
+            expected.merge(trade.buyerShares(), trade.quantity(), Long::sum);
+            expected.merge(trade.buyerCash(), -trade.amount(), Long::sum);
           }
           check.compare(expected, Holding.tableOf(ledger.holdings()), Position::toString);
         });
     return check;
+  }
+
+  private IntStream settled() {
+    return IntStream.range(0, workload.trades().size()).filter(answers::isSettled);
+  }
+
+  private Map<LedgerName, int[]> byLedger(IntStream indexes, IntToLongFunction key) {
+    Catalogue catalogue = workload.trades().catalogue();
+    Map<LedgerName, IntStream.Builder> found = new HashMap<>();
+    indexes.forEach(index ->
+        found
+            .computeIfAbsent(
+                catalogue.account(key.applyAsLong(index)).ledger(), _ -> IntStream.builder())
+            .add(index));
+    return found.entrySet().stream()
+        .collect(toMap(Map.Entry::getKey, entry -> entry.getValue().build().toArray()));
   }
 
   private Check conservation() {

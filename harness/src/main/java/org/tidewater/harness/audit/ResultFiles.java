@@ -1,14 +1,12 @@
 package org.tidewater.harness.audit;
 
-import static java.util.stream.Collectors.toSet;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.tidewater.files.csv.CsvOutput;
 import org.tidewater.files.csv.CsvTable;
 import org.tidewater.harness.audit.Books.Line;
@@ -16,7 +14,6 @@ import org.tidewater.harness.replay.Answer;
 import org.tidewater.harness.replay.Answers;
 import org.tidewater.harness.replay.Party;
 import org.tidewater.harness.workload.Account;
-import org.tidewater.harness.workload.Holding;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
 
@@ -38,7 +35,7 @@ public record ResultFiles(Path folder) {
     CsvOutput.write(
         folder.resolve(OUTCOMES),
         CsvTable.of("id", "seller_outcome", "buyer_outcome", "seller_final_ms", "buyer_final_ms"),
-        IntStream.range(0, trades.size()).boxed().toList(),
+        trades.size(),
         index ->
             List.of(
                 trades.get(index).id(),
@@ -50,7 +47,7 @@ public record ResultFiles(Path folder) {
 
   /** The accounts that the workload names, and every omnibus account. */
   public void writeBooks(Workload workload, List<Books> books) throws IOException {
-    Set<Account> named = workload.holdings().stream().map(Holding::account).collect(toSet());
+    Set<Account> named = new HashSet<>(workload.holdings().accounts());
     CsvOutput.write(
         folder.resolve(BALANCES),
         CsvTable.of("ledger", "account", "asset", "balance", "locked"),
@@ -77,7 +74,10 @@ public record ResultFiles(Path folder) {
   }
 
   private static List<Line> lines(List<Books> books, Predicate<Line> wanted) {
-    return books.stream().flatMap(ledger -> ledger.lines().stream()).filter(wanted).toList();
+    return books.parallelStream()
+        .flatMap(ledger -> ledger.lines().stream())
+        .filter(wanted)
+        .toList();
   }
 
   private static Object time(Answers answers, int trade, Party party) {

@@ -1,5 +1,6 @@
 package org.tidewater.harness.audit;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.IntPredicate;
@@ -36,7 +37,8 @@ public final class Waits {
   }
 
   private Waits(LongStream millis) {
-    sortedMillis = millis.sorted().toArray();
+    sortedMillis = millis.toArray();
+    Arrays.parallelSort(sortedMillis);
   }
 
   public int count() {

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.Receipt;
@@ -25,6 +26,7 @@ import org.tidewater.harness.drive.Progress;
 import org.tidewater.harness.topology.Topology;
 import org.tidewater.harness.workload.Account;
 import org.tidewater.harness.workload.Holding;
+import org.tidewater.harness.workload.Holdings;
 import org.tidewater.harness.workload.Position;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
@@ -51,23 +53,23 @@ public final class Funding {
 
   /** Opens the accounts and adds the holdings to them. */
   public void fund(List<Holding> holdings) {
-    Plan plan = new Plan(holdings);
-    open(holdings);
+    Holdings rows = Holdings.of(holdings);
+    Plan plan = new Plan(rows);
+    open(rows.accounts());
     plan.supply(LedgerClient::issue);
     plan.transfer(true);
   }
 
   /** Takes the holdings back to the roots and redeems them. They must have been funded. */
   public void withdraw(List<Holding> holdings) {
-    Plan plan = new Plan(holdings);
+    Plan plan = new Plan(Holdings.of(holdings));
     plan.transfer(false);
     plan.supply(LedgerClient::redeem);
   }
 
-  private void open(List<Holding> holdings) {
+  private void open(List<Account> accounts) {
     Map<LedgerName, Set<String>> paths =
-        holdings.stream()
-            .map(Holding::account)
+        accounts.stream()
             .collect(
                 groupingBy(
                     Account::ledger,
@@ -104,20 +106,21 @@ public final class Funding {
     private final Map<Position, Long> supplies = new LinkedHashMap<>();
     private final List<Parcel> parcels;
 
-    Plan(List<Holding> holdings) {
-      List<Holding> travelling = new ArrayList<>();
-      for (Holding holding : holdings) {
+    Plan(Holdings holdings) {
+      IntStream.Builder travelling = IntStream.builder();
+      for (int row = 0; row < holdings.size(); row++) {
+        Holding holding = holdings.get(row);
         if (holding.amount() == 0) {
           continue;
         }
         Account source = holding.account();
         if (!isAtRoot(holding)) {
           source = new Account(topology.root(holding.asset().tree()), ISSUANCE);
-          travelling.add(holding);
+          travelling.add(row);
         }
         supplies.merge(new Position(source, holding.asset()), holding.amount(), Math::addExact);
       }
-      parcels = Parcel.pack(travelling);
+      parcels = Parcel.pack(holdings, travelling.build());
     }
 
     void supply(

@@ -1,18 +1,15 @@
 package org.tidewater.harness.generate;
 
-import static java.util.Comparator.comparingLong;
-
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.tidewater.harness.topology.Topology;
 import org.tidewater.harness.workload.Account;
-import org.tidewater.harness.workload.Holding;
+import org.tidewater.harness.workload.Catalogue;
+import org.tidewater.harness.workload.Holdings;
 import org.tidewater.harness.workload.Position;
+import org.tidewater.harness.workload.Tally;
 import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Trades;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.protocol.value.Asset;
 
@@ -29,9 +26,13 @@ final class Draft {
   }
 
   private final Topology topology;
-  private final Map<Position, Long> holdings = new LinkedHashMap<>();
-  private final Set<Account> opened = new HashSet<>();
-  private final List<Trade> trades = new ArrayList<>();
+  private final Catalogue catalogue = new Catalogue();
+  private final Holdings holdings = new Holdings(catalogue);
+  private final Trades trades = new Trades(catalogue);
+  private final BitSet opened = new BitSet();
+
+  /** From a position's key to one more than its index in the holdings. */
+  private final Tally places = new Tally();
 
   Draft(Topology topology) {
     this.topology = topology;
@@ -71,23 +72,46 @@ final class Draft {
   }
 
   void hold(Position position, long amount) {
-    holdings.merge(position, amount, Math::addExact);
-    opened.add(position.account());
+    hold(catalogue.key(position.account(), position.asset()), amount);
+  }
+
+  private void hold(long key, long amount) {
+    int place = (int) places.get(key);
+    if (place > 0) {
+      holdings.increase(place - 1, amount);
+    } else {
+      holdings.add(key, amount);
+      places.add(key, holdings.size());
+      opened.set(Catalogue.accountNumber(key));
+    }
   }
 
   boolean isOpen(Account account) {
-    return opened.contains(account);
+    int number = catalogue.find(account);
+    return number >= 0 && opened.get(number);
   }
 
   Workload build() {
-    for (Trade trade : trades) {
-      for (Position position : List.of(trade.sellerShares(), trade.buyerCash())) {
-        if (!isOpen(position.account())) {
-          hold(position, 0);
-        }
-      }
+    boolean sorted = true;
+    for (int index = 0; index < trades.size(); index++) {
+      open(trades.sellerShares(index));
+      open(trades.buyerCash(index));
+      sorted &= index == 0 || trades.sellerAtMillis(index - 1) <= trades.sellerAtMillis(index);
     }
-    trades.sort(comparingLong(Trade::sellerAtMillis));
-    return new Workload(topology, Holding.listOf(holdings), trades);
+    return new Workload(topology, holdings, sorted ? trades : bySellersTime());
+  }
+
+  private void open(long key) {
+    if (!opened.get(Catalogue.accountNumber(key))) {
+      hold(key, 0);
+    }
+  }
+
+  private Trades bySellersTime() {
+    Trades sorted = new Trades(catalogue);
+    for (int index : Trades.inOrder(IntStream.range(0, trades.size()), trades::sellerAtMillis)) {
+      sorted.add(trades.get(index));
+    }
+    return sorted;
   }
 }

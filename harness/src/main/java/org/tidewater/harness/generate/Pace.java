@@ -18,7 +18,7 @@ enum Pace {
     WeightedChoice second = new WeightedChoice(seconds, index -> weight(index, seconds));
     long[] millis = new long[count];
     Arrays.setAll(millis, _ -> second.draw(random) * 1_000L + random.nextInt(1_000));
-    Arrays.sort(millis);
+    Arrays.parallelSort(millis);
     return millis;
   }
 

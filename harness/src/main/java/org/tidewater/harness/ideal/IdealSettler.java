@@ -6,16 +6,17 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import org.tidewater.harness.topology.LedgerKind;
 import org.tidewater.harness.workload.Account;
-import org.tidewater.harness.workload.Holding;
-import org.tidewater.harness.workload.Position;
+import org.tidewater.harness.workload.Catalogue;
+import org.tidewater.harness.workload.Holdings;
+import org.tidewater.harness.workload.Tally;
 import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Trades;
 import org.tidewater.harness.workload.Workload;
 
 /**
@@ -32,16 +33,25 @@ public final class IdealSettler {
   }
 
   private final Workload workload;
-  private final Map<Position, Long> balances;
-  private final Map<Position, PriorityQueue<Need>> waiting = new HashMap<>();
-  private final Queue<Position> credited = new ArrayDeque<>();
+  private final Trades trades;
+
+  // By the keys of positions.
+  private final Tally balances = new Tally();
+  private final Map<Long, PriorityQueue<Need>> waiting = new HashMap<>();
+  private final Queue<Long> credited = new ArrayDeque<>();
+
+  private final BitSet accountsWaiting = new BitSet();
   private final BitSet settled = new BitSet();
   private final BitSet atOnce = new BitSet();
   private long nowMillis;
 
   private IdealSettler(Workload workload) {
     this.workload = workload;
-    balances = Holding.tableOf(workload.holdings());
+    trades = workload.trades();
+    Holdings holdings = workload.holdings();
+    for (int index = 0; index < holdings.size(); index++) {
+      balances.add(holdings.key(index), holdings.amount(index));
+    }
   }
 
   public static Ideal settle(Workload workload) {
@@ -49,16 +59,13 @@ public final class IdealSettler {
   }
 
   private Ideal run() {
-    List<Trade> trades = workload.trades();
-    IntStream.range(0, trades.size())
-        .filter(index -> isMatched(trades.get(index)))
-        .boxed()
-        .sorted(comparingLong(index -> trades.get(index).buyerAtMillis()))
-        .forEachOrdered(index -> {
-          nowMillis = trades.get(index).buyerAtMillis();
-          attempt(index);
-          retryCredited();
-        });
+    IntStream matched =
+        IntStream.range(0, trades.size()).parallel().filter(index -> isMatched(trades.get(index)));
+    for (int index : Trades.inOrder(matched, trades::buyerAtMillis)) {
+      nowMillis = trades.buyerAtMillis(index);
+      attempt(index);
+      retryCredited();
+    }
     return new Ideal(settled, atOnce);
   }
 
@@ -76,40 +83,47 @@ public final class IdealSettler {
   }
 
   private void attempt(int index) {
-    Trade trade = workload.trades().get(index);
-    if (trade.deadlineMillis() - nowMillis < LEAST_MILLIS_LEFT) {
+    if (trades.deadlineMillis(index) - nowMillis < LEAST_MILLIS_LEFT) {
       return;
     }
-    if (balance(trade.sellerShares()) < trade.quantity()) {
-      await(trade.sellerShares(), new Need(trade.quantity(), index));
-    } else if (balance(trade.buyerCash()) < trade.amount()) {
-      await(trade.buyerCash(), new Need(trade.amount(), index));
+    long quantity = trades.quantity(index);
+    long amount = trades.amount(index);
+    if (balances.get(trades.sellerShares(index)) < quantity) {
+      await(trades.sellerShares(index), new Need(quantity, index));
+    } else if (balances.get(trades.buyerCash(index)) < amount) {
+      await(trades.buyerCash(index), new Need(amount, index));
     } else {
-      trade.book(balances);
-      credited.add(trade.buyerShares());
-      credited.add(trade.sellerCash());
+      balances.add(trades.sellerShares(index), -quantity);
+      balances.add(trades.buyerCash(index), -amount);
+      credit(trades.buyerShares(index), quantity);
+      credit(trades.sellerCash(index), amount);
       settled.set(index);
-      if (nowMillis == trade.buyerAtMillis()) {
+      if (nowMillis == trades.buyerAtMillis(index)) {
         atOnce.set(index);
       }
     }
   }
 
-  private void await(Position position, Need need) {
+  private void credit(long position, long amount) {
+    balances.add(position, amount);
+    credited.add(position);
+  }
+
+  private void await(long position, Need need) {
+    accountsWaiting.set(Catalogue.accountNumber(position));
     waiting.computeIfAbsent(position, _ -> new PriorityQueue<>(Need.SMALLEST_FIRST)).add(need);
   }
 
   private void retryCredited() {
     while (!credited.isEmpty()) {
-      Position position = credited.remove();
-      PriorityQueue<Need> needs = waiting.get(position);
-      while (needs != null && !needs.isEmpty() && needs.element().amount() <= balance(position)) {
+      long position = credited.remove();
+      PriorityQueue<Need> needs =
+          accountsWaiting.get(Catalogue.accountNumber(position)) ? waiting.get(position) : null;
+      while (needs != null
+          && !needs.isEmpty()
+          && needs.element().amount() <= balances.get(position)) {
         attempt(needs.remove().trade());
       }
     }
-  }
-
-  private long balance(Position position) {
-    return balances.getOrDefault(position, 0L);
   }
 }

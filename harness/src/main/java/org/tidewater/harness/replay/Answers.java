@@ -1,6 +1,5 @@
 package org.tidewater.harness.replay;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Map;
@@ -8,7 +7,9 @@ import java.util.TreeMap;
 
 /** What each party was told and when, by its trade's index in the workload. Not thread-safe. */
 public final class Answers {
-  private final Answer[] answers;
+  private static final Answer[] BY_ORDINAL = Answer.values();
+
+  private final byte[] answers;
   private final long[] millis;
   private final BitSet contradicted = new BitSet();
   private final Map<String, Integer> refusals = new TreeMap<>();
@@ -17,20 +18,21 @@ public final class Answers {
   private long putOffs;
 
   public Answers(int trades) {
-    answers = new Answer[2 * trades];
+    answers = new byte[2 * trades];
     millis = new long[2 * trades];
-    Arrays.fill(answers, Answer.NONE);
   }
 
   /** The first answer stands. A later one that differs marks the trade as contradicted. */
+  @SuppressWarnings("EnumOrdinal") // Never stored.
   public void tell(int trade, Party party, Answer answer, long atMillis) {
     int slot = party.instruction(trade);
-    if (answers[slot] == Answer.NONE) {
-      answers[slot] = answer;
+    Answer first = answer(trade, party);
+    if (first == Answer.NONE) {
+      answers[slot] = (byte) answer.ordinal();
       millis[slot] = atMillis;
       count++;
       settled += isSettled(trade) ? 1 : 0;
-    } else if (answers[slot] != answer) {
+    } else if (first != answer) {
       contradicted.set(trade);
     }
   }
@@ -50,7 +52,7 @@ public final class Answers {
   }
 
   public Answer answer(int trade, Party party) {
-    return answers[party.instruction(trade)];
+    return BY_ORDINAL[answers[party.instruction(trade)]];
   }
 
   /** From the start of the replay. Meaningless if the answer is {@link Answer#NONE}. */

@@ -1,6 +1,7 @@
 package org.tidewater.harness.replay;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -14,11 +15,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
@@ -29,6 +33,7 @@ import org.tidewater.api.json.Receipt;
 import org.tidewater.harness.drive.Clients;
 import org.tidewater.harness.topology.Topology;
 import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Trades;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Scope;
@@ -51,10 +56,19 @@ public final class Replay implements Playback {
   private static final long LAST_CALL_MILLIS =
       Ladder.DEFAULT.descentMillis() + Ladder.DEFAULT.shortestAttemptMillis();
 
+  /**
+   * Small batches are spaced so that all ledgers together get about this many requests a second, at
+   * most: a request costs both ends as much as ten instructions do. The time counts as waiting.
+   */
+  private static final int REQUESTS_A_SECOND = 12_000;
+
+  /** A lighter load is spaced less, by a millisecond for this many instructions a second. */
+  private static final int RATE_A_MILLISECOND = 4_000;
+
   private record Resend(int instruction, long atMillis) {}
 
   private final Topology topology;
-  private final List<Trade> trades;
+  private final Trades trades;
   private final Clients clients;
   private final Schedule schedule;
   private final Answers answers;
@@ -69,6 +83,7 @@ public final class Replay implements Playback {
   private final BitSet sellersRefused = new BitSet();
   private final Share share;
   private final Report report;
+  private final long spacingMillis;
   private int mostOpen = Integer.MAX_VALUE;
   private long lastStartMillis = Long.MAX_VALUE;
   private volatile long startNanos;
@@ -83,23 +98,27 @@ public final class Replay implements Playback {
   public Replay(Topology topology, List<Trade> trades, Clients clients, Share share) {
     this.share = share;
     this.topology = topology;
-    this.trades = trades;
+    this.trades = Trades.of(trades);
     this.clients = clients;
-    schedule = new Schedule(trades, share);
+    schedule = new Schedule(this.trades, number -> share.drives(ledgerOf(number)));
     answers = new Answers(trades.size());
     report = new Report(trades, answers);
     tickets = new String[trades.size()];
     lastDeadlineMillis =
-        trades.stream()
+        trades.parallelStream()
             .mapToLong(
                 t -> Math.max(t.deadlineMillis(), Math.max(t.sellerAtMillis(), t.buyerAtMillis())))
             .max()
             .orElse(0);
-    for (Trade trade : trades) {
-      trays.computeIfAbsent(trade.seller().ledger(), Tray::new);
-      trays.computeIfAbsent(trade.buyer().ledger(), Tray::new);
-    }
-    trays.keySet().removeIf(ledger -> !share.drives(ledger));
+    IntStream.range(0, 2 * trades.size())
+        .parallel()
+        .mapToObj(this::ledgerOf)
+        .filter(share::drives)
+        .collect(toSet())
+        .forEach(ledger -> trays.put(ledger, new Tray(ledger)));
+    spacingMillis =
+        Math.min(
+            1_000L * trays.size() / REQUESTS_A_SECOND, schedule.meanRate() / RATE_A_MILLISECOND);
     clients.follow(trays.keySet());
     job = clients.startJob(this::onOutcome);
   }
@@ -189,11 +208,12 @@ public final class Replay implements Playback {
     }
     for (Tray tray : stirred) {
       tray.review(nowMillis, seller -> giveUp(Party.tradeOf(seller), nowMillis));
-      while (tray.canSend()) {
+      while (tray.canSend(nowMillis)) {
         send(tray, tray.takeBatch());
+        tray.gatherUntil(nowMillis + spacingMillis);
       }
     }
-    stirred.removeIf(tray -> !tray.hasPutOff());
+    stirred.removeIf(Tray::isIdle);
   }
 
   private void giveUp(int trade, long nowMillis) {
@@ -224,27 +244,42 @@ public final class Replay implements Playback {
   }
 
   private void enqueue(int instruction) {
-    Trade trade = trades.get(Party.tradeOf(instruction));
-    Tray tray = requireNonNull(trays.get(Party.of(instruction).account(trade).ledger()));
+    Tray tray = requireNonNull(trays.get(ledgerOf(instruction)));
     tray.add(instruction);
     stirred.add(tray);
   }
 
+  private LedgerName ledgerOf(int instruction) {
+    int trade = Party.tradeOf(instruction);
+    long position =
+        Party.of(instruction) == Party.SELLER
+            ? trades.sellerShares(trade)
+            : trades.buyerCash(trade);
+    return trades.catalogue().account(position).ledger();
+  }
+
+  /** The requests are made on the client's thread, so that this one only keeps the time. */
   private void send(Tray tray, int[] batch) {
-    List<InstructionRequest> requests = Arrays.stream(batch).mapToObj(this::request).toList();
+    @Nullable String[] held = new String[batch.length];
+    Arrays.setAll(held, index -> tickets[Party.tradeOf(batch[index])]);
+    LedgerClient client = clients.of(tray.ledger);
     var _ =
-        clients
-            .of(tray.ledger)
-            .offer(requests)
+        CompletableFuture.supplyAsync(() -> requests(batch, held), client.executor())
+            .thenCompose(client::offer)
             .whenComplete((results, failure) -> {
               long atMillis = now();
               mailbox.add(() -> onReply(tray, batch, results, failure, atMillis));
             });
   }
 
-  private InstructionRequest request(int instruction) {
-    int index = Party.tradeOf(instruction);
-    Trade trade = trades.get(index);
+  private List<InstructionRequest> requests(int[] batch, @Nullable String[] held) {
+    return IntStream.range(0, batch.length)
+        .mapToObj(index -> request(batch[index], held[index]))
+        .toList();
+  }
+
+  private InstructionRequest request(int instruction, @Nullable String ticket) {
+    Trade trade = trades.get(Party.tradeOf(instruction));
     Party party = Party.of(instruction);
     String reference = job.reference(instruction);
     Instant deadline = Instant.ofEpochMilli(startEpochMillis + trade.deadlineMillis());
@@ -254,7 +289,7 @@ public final class Replay implements Playback {
     InstructionRequest.Builder builder =
         party == Party.SELLER
             ? InstructionRequest.deliver(reference, deadline)
-            : InstructionRequest.receive(reference, deadline).ticket(tickets[index]);
+            : InstructionRequest.receive(reference, deadline).ticket(ticket);
     return builder
         .leg(trade.isin(), trade.quantity(), account)
         .leg(trade.currency(), trade.amount(), account)
@@ -289,7 +324,7 @@ public final class Replay implements Playback {
     int trade = Party.tradeOf(instruction);
     Party party = Party.of(instruction);
     ApiError error = result.error();
-    if (error == null && !share.drives(trades.get(trade).buyer().ledger())) {
+    if (error == null && !share.drives(ledgerOf(Party.BUYER.instruction(trade)))) {
       share.passTicket(trade, requireNonNull(result.orThrow().ticket()));
     } else if (error == null) {
       // Once the buyer is accepted, the ticket need not be kept.

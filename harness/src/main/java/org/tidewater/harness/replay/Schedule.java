@@ -1,29 +1,39 @@
 package org.tidewater.harness.replay;
 
-import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Trades;
 
-/** Every instruction of a workload in order of time, each packed with its time into one long. */
+/** Every instruction of a workload in order of time. */
 final class Schedule {
-  private static final int TIME_SHIFT = 31;
-
-  private final long[] entries;
+  private final Trades trades;
+  private final int[] instructions;
   private int next;
   private int size;
 
-  Schedule(List<Trade> trades, Share share) {
-    entries =
-        IntStream.range(0, 2 * trades.size())
-            .filter(number -> Party.of(number).instructs(trades.get(Party.tradeOf(number))))
-            .filter(number ->
-                share.drives(Party.of(number).account(trades.get(Party.tradeOf(number))).ledger()))
-            .mapToLong(number ->
-                (Party.of(number).atMillis(trades.get(Party.tradeOf(number))) << TIME_SHIFT)
-                    | number)
-            .sorted()
-            .toArray();
-    size = entries.length;
+  Schedule(Trades trades, IntPredicate driven) {
+    this.trades = trades;
+    instructions =
+        Trades.inOrder(
+            IntStream.range(0, 2 * trades.size())
+                .parallel()
+                .filter(number -> millis(number) != Trade.ABSENT)
+                .filter(driven),
+            this::millis);
+    size = instructions.length;
+  }
+
+  private long millis(int instruction) {
+    int trade = Party.tradeOf(instruction);
+    return Party.of(instruction) == Party.SELLER
+        ? trades.sellerAtMillis(trade)
+        : trades.buyerAtMillis(trade);
+  }
+
+  /** Instructions a second, from time zero to the last. */
+  long meanRate() {
+    return size == 0 ? 0 : size * 1_000L / Math.max(1_000, millis(instructions[size - 1]));
   }
 
   int size() {
@@ -35,7 +45,7 @@ final class Schedule {
   }
 
   boolean isDue(long nowMillis) {
-    return next < size && entries[next] >>> TIME_SHIFT <= nowMillis;
+    return next < size && millis(instructions[next]) <= nowMillis;
   }
 
   /** Drops every trade that has not begun, where each buyer is due just after its seller. */
@@ -45,6 +55,6 @@ final class Schedule {
 
   /** The number of the next instruction. */
   int release() {
-    return (int) (entries[next++] & Integer.MAX_VALUE);
+    return instructions[next++];
   }
 }

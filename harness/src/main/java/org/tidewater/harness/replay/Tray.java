@@ -22,6 +22,9 @@ final class Tray {
   /** A full batch gains nothing by waiting, and holding it back would lighten the offered load. */
   private static final int FULL_BATCHES_IN_FLIGHT = 16;
 
+  /** A batch of this many shares its request's cost well enough not to wait for more. */
+  private static final int WORTH_SENDING = 64;
+
   private static final int FIRST_RETURN = 8;
 
   private record PutOff(long expiryMillis, int seller) {}
@@ -34,6 +37,7 @@ final class Tray {
   private int inFlight;
   private int nextReturn;
   private long restUntilMillis;
+  private long gatherUntilMillis;
 
   Tray(LedgerName ledger) {
     this.ledger = ledger;
@@ -66,9 +70,18 @@ final class Tray {
     }
   }
 
-  boolean canSend() {
+  boolean isIdle() {
+    return buyers.isEmpty() && sellers.isEmpty() && !hasPutOff();
+  }
+
+  /** Until then, a few instructions wait for company. */
+  void gatherUntil(long millis) {
+    gatherUntilMillis = millis;
+  }
+
+  boolean canSend(long nowMillis) {
     int waiting = buyers.size() + sellers.size();
-    return waiting > 0
+    return waiting >= (nowMillis < gatherUntilMillis ? WORTH_SENDING : 1)
         && inFlight < (waiting < Wire.MAX_BATCH_ITEMS ? BATCHES_IN_FLIGHT : FULL_BATCHES_IN_FLIGHT);
   }
 

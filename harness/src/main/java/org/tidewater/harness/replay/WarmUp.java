@@ -26,6 +26,7 @@ import org.tidewater.harness.workload.Account;
 import org.tidewater.harness.workload.Holding;
 import org.tidewater.harness.workload.Position;
 import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Trades;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Asset;
@@ -37,10 +38,17 @@ import org.tidewater.protocol.value.LedgerName;
  * assets that the workload does not, and redeems them afterwards, so every balance is as it was.
  */
 public final class WarmUp {
-  private static final String ACCOUNT = "tidewater.warm-up";
+  /** Of several depths, since the code for groups must be compiled too. */
+  private static final List<String> ACCOUNTS =
+      Stream.of("a", "b/a", "b/b/a", "b/b/b/a").map(path -> "tidewater.warm-ups/" + path).toList();
+
+  /** Enough to find every route that matters. */
+  private static final int MOST_MODELS = 200_000;
+
   private static final int ROUND_MILLIS = 2_000;
   private static final int FIRST_RATE = 250;
-  private static final int MAX_RATE = 50_000;
+  private static final int LONG_RUN_TRADES = 2_000_000;
+  private static final int MAX_RATE = 500_000;
   private static final int KEEPING_UP_MILLIS = 1_000;
   private static final long FLOAT = 1_000_000_000;
   private static final int ONE_FAILS_IN = 25;
@@ -53,6 +61,7 @@ public final class WarmUp {
   private final Clients clients;
   private final Function<List<Trade>, Playback> prepare;
   private final List<Trade> models;
+  private final int target;
   private final Asset isin;
   private final Asset currency;
   private final RandomGenerator random = new SplittableRandom(0);
@@ -62,11 +71,18 @@ public final class WarmUp {
     this.prepare = prepare;
     this.workload = workload;
     this.clients = clients;
+    Trades trades = workload.trades();
+    int stride = Math.ceilDiv(trades.size() + 1, MOST_MODELS);
     models =
-        workload.trades().stream()
+        IntStream.iterate(0, index -> index < trades.size(), index -> index + stride)
+            .mapToObj(trades::get)
             .filter(trade -> isInstitution(trade.seller()) && isInstitution(trade.buyer()))
             .toList();
-    Set<Asset> used = workload.holdings().stream().map(Holding::asset).collect(toSet());
+    long spanMillis = models.stream().mapToLong(Trade::sellerAtMillis).max().orElse(0);
+    target =
+        Math.clamp(
+            1_000L * stride * models.size() / Math.max(5_000, spanMillis), FIRST_RATE, MAX_RATE);
+    Set<Asset> used = workload.holdings().parallelStream().map(Holding::asset).collect(toSet());
     isin =
         firstUnused(IntStream.iterate(999_999_999, n -> n - 1).mapToObj(Instruments::isin), used);
     currency =
@@ -74,9 +90,12 @@ public final class WarmUp {
             CurrencyScales.ALL.keySet().stream().filter(code -> AssetCodes.scale(code) == 2), used);
   }
 
-  /** Long enough to matter for a workload of this size, and no longer than twenty seconds. */
+  /**
+   * Long enough to matter for a workload of this size, and to reach its rate: 30 seconds at most.
+   */
   public static Duration suitableFor(Workload workload) {
-    return Duration.ofSeconds(Math.clamp(workload.trades().size() / 500, 2, 20));
+    int trades = workload.trades().size();
+    return Duration.ofSeconds(trades >= LONG_RUN_TRADES ? 30 : Math.clamp(trades / 500, 2, 20));
   }
 
   /** Doubles the rate after each round that keeps up, until it is the workload's. */
@@ -88,13 +107,13 @@ public final class WarmUp {
     models.stream()
         .flatMap(trade -> Stream.of(trade.seller().ledger(), trade.buyer().ledger()))
         .distinct()
-        .forEach(ledger -> {
-          balances.put(new Position(accountAt(ledger), isin), FLOAT);
-          balances.put(new Position(accountAt(ledger), currency), FLOAT);
+        .flatMap(ledger -> ACCOUNTS.stream().map(path -> new Account(ledger, path)))
+        .forEach(account -> {
+          balances.put(new Position(account, isin), FLOAT);
+          balances.put(new Position(account, currency), FLOAT);
         });
     funding.fund(holdings());
 
-    int target = targetRate();
     int rate = Math.max(FIRST_RATE, target / 16);
     Instant end = Instant.now().plus(duration);
     while (Instant.now().isBefore(end)) {
@@ -106,11 +125,6 @@ public final class WarmUp {
       }
     }
     funding.withdraw(holdings());
-  }
-
-  private int targetRate() {
-    long spanMillis = models.stream().mapToLong(Trade::sellerAtMillis).max().orElseThrow();
-    return Math.clamp(models.size() * 1_000L / Math.max(5_000, spanMillis), FIRST_RATE, MAX_RATE);
   }
 
   /** Returns the median wait. */
@@ -156,8 +170,8 @@ public final class WarmUp {
     return Holding.listOf(balances);
   }
 
-  private static Account accountAt(LedgerName ledger) {
-    return new Account(ledger, ACCOUNT);
+  private Account accountAt(LedgerName ledger) {
+    return new Account(ledger, ACCOUNTS.get(random.nextInt(ACCOUNTS.size())));
   }
 
   private boolean isInstitution(Account account) {

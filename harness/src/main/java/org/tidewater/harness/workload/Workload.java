@@ -5,10 +5,19 @@ import java.util.Locale;
 import org.tidewater.harness.topology.Topology;
 
 /** A network, what it holds at the start, and the trades to replay on it. */
-public record Workload(Topology topology, List<Holding> holdings, List<Trade> trades) {
+public record Workload(Topology topology, Holdings holdings, Trades trades) {
   public Workload {
-    holdings = List.copyOf(holdings);
-    trades = List.copyOf(trades);
+    if (trades.catalogue() != holdings.catalogue()) {
+      trades = Trades.copyOf(trades, holdings.catalogue());
+    }
+  }
+
+  public Workload(Topology topology, List<Holding> holdings, List<Trade> trades) {
+    this(topology, holdings, Trades.of(trades));
+  }
+
+  public Workload(Topology topology, List<Holding> holdings, Trades trades) {
+    this(topology, Holdings.copyOf(holdings, trades.catalogue()), trades);
   }
 
   public String describe() {

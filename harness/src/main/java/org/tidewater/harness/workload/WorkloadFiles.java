@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.tidewater.files.FileException;
 import org.tidewater.files.csv.CsvOutput;
 import org.tidewater.files.csv.CsvTable;
+import org.tidewater.harness.drive.Parallel;
 import org.tidewater.harness.topology.Topology;
 import org.tidewater.harness.topology.TopologyFile;
 
@@ -37,8 +39,10 @@ public final class WorkloadFiles {
   public static Workload read(Path folder) throws IOException {
     Topology topology = TopologyFile.read(folder.resolve(TopologyFile.NAME));
     WorkloadReader reader = new WorkloadReader(topology);
-    List<Holding> holdings = reader.holdings(folder.resolve(HOLDINGS));
-    return new Workload(topology, holdings, reader.trades(folder.resolve(TRADES)));
+    FutureTask<Trades> trades = new FutureTask<>(() -> reader.trades(folder.resolve(TRADES)));
+    Thread.ofPlatform().daemon().name("trades").start(trades);
+    return new Workload(
+        topology, reader.holdings(folder.resolve(HOLDINGS)), Parallel.result(trades));
   }
 
   /** Only the trades, which must be among this network's ledgers. */

@@ -2,13 +2,12 @@ package org.tidewater.harness.workload;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.files.csv.CsvRow;
 import org.tidewater.harness.topology.Member;
@@ -19,79 +18,110 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Names;
 import org.tidewater.protocol.value.Tree;
 
-/** Checks the rows of one workload. Equal accounts and assets share one object, to save heap. */
+/** Checks the rows of one workload. Its two tables may be read at once. */
 final class WorkloadReader {
   private static final int MAX_SEGMENTS = 5;
   private static final int MAX_SEGMENT_LENGTH = 64;
 
+  private record Held(Holding holding, long key) {}
+
+  private record Traded(Trade trade, long sellerShares, long buyerCash) {}
+
   private final Topology topology;
-  private final Map<String, Asset> assets = new HashMap<>();
-  private final Map<Account, Account> leaves = new HashMap<>();
+  private final Catalogue catalogue = new Catalogue();
+  private final Map<String, Asset> assets = new ConcurrentHashMap<>();
+  private final BitSet leaves = new BitSet();
   private final Set<Account> groups = new HashSet<>();
-  private final Map<Asset, Long> issued = new HashMap<>();
+  private final Tally issued = new Tally();
 
   WorkloadReader(Topology topology) {
     this.topology = topology;
   }
 
-  List<Holding> holdings(Path file) throws IOException {
-    List<Holding> holdings = new ArrayList<>();
-    WorkloadFiles.HOLDINGS_TABLE.read(file, row -> holdings.add(holding(row)));
+  Holdings holdings(Path file) throws IOException {
+    Holdings holdings = new Holdings(catalogue);
+    WorkloadFiles.HOLDINGS_TABLE.read(
+        file,
+        this::held,
+        (row, held) -> {
+          issue(row, held);
+          if (!leaves.get(Catalogue.accountNumber(held.key()))) {
+            checkLeaf(row, held.holding().account());
+            leaves.set(Catalogue.accountNumber(held.key()));
+          }
+          holdings.add(held.key(), held.holding().amount());
+        });
     return holdings;
   }
 
-  List<Trade> trades(Path file) throws IOException {
-    List<Trade> trades = new ArrayList<>();
-    Set<String> ids = new HashSet<>();
+  Trades trades(Path file) throws IOException {
+    Trades trades = new Trades(catalogue);
+    // From an id's hash, or the next free key after it, to one more than its trade's index.
+    Tally ids = new Tally();
     WorkloadFiles.TRADES_TABLE.read(
         file,
-        row -> {
-          Trade trade = trade(row);
-          if (!ids.add(trade.id())) {
-            throw row.problem("id", "an earlier trade has this id");
+        this::traded,
+        (row, traded) -> {
+          String id = traded.trade().id();
+          long key = Integer.toUnsignedLong(id.hashCode()) << 30;
+          for (; ids.get(key) != 0; key++) {
+            if (trades.id((int) ids.get(key) - 1).equals(id)) {
+              throw row.problem("id", "an earlier trade has this id");
+            }
           }
-          trades.add(trade);
+          trades.add(traded.trade(), traded.sellerShares(), traded.buyerCash());
+          ids.add(key, trades.size());
         });
     return trades;
   }
 
-  private Holding holding(CsvRow row) {
+  private Held held(CsvRow row) {
     Account account = account(row, "ledger", "account");
     Asset asset = asset(row, "asset");
     long amount = row.wholeNumber("amount");
     if (amount > 0 && !topology.member(account.ledger()).kind().isIn(asset.tree())) {
       throw row.problem("asset", account.ledger() + " is not in the tree that holds " + asset);
     }
-    if (amount > 0 && issued.getOrDefault(asset, 0L) == 0) {
+    return new Held(new Holding(account, asset, amount), catalogue.key(account, asset));
+  }
+
+  private void issue(CsvRow row, Held held) {
+    Asset asset = held.holding().asset();
+    long amount = held.holding().amount();
+    long before = issued.get(asset.packed());
+    if (amount > 0 && before == 0) {
       // A root would refuse to issue it, but only once the network had started.
       var _ = row.parse("asset", _ -> AssetCodes.parse(asset.code()));
     }
-    long total = issued.getOrDefault(asset, 0L) + amount;
-    if (total < 0) {
+    if (before + amount < 0) {
       throw row.problem("amount", "the holdings of " + asset + " add up to more than 63 bits");
     }
-    issued.put(asset, total);
-    if (!leaves.containsKey(account)) {
-      addLeaf(row, account);
-    }
-    return new Holding(account, asset, amount);
+    issued.add(asset.packed(), amount);
   }
 
-  private void addLeaf(CsvRow row, Account account) {
+  private void checkLeaf(CsvRow row, Account account) {
     if (groups.contains(account)) {
       throw row.problem("account", account.path() + " has sub-accounts, and only leaves hold");
     }
     String path = account.path();
     for (int slash = path.lastIndexOf('/'); slash > 0; slash = path.lastIndexOf('/', slash - 1)) {
       Account group = new Account(account.ledger(), path.substring(0, slash));
-      if (leaves.containsKey(group)) {
+      int number = catalogue.find(group);
+      if (number >= 0 && leaves.get(number)) {
         throw row.problem("account", group.path() + " holds, so it cannot have sub-accounts");
       }
       if (!groups.add(group)) {
         break;
       }
     }
-    leaves.put(account, account);
+  }
+
+  private Traded traded(CsvRow row) {
+    Trade trade = trade(row);
+    return new Traded(
+        trade,
+        catalogue.key(trade.seller(), trade.isin()),
+        catalogue.key(trade.buyer(), trade.currency()));
   }
 
   private Trade trade(CsvRow row) {
@@ -123,15 +153,16 @@ final class WorkloadReader {
 
   private Account account(CsvRow row, String ledgerField, String pathField) {
     Member member = row.parse(ledgerField, name -> topology.member(new LedgerName(name)));
-    Account account = new Account(member.name(), row.parse(pathField, WorkloadReader::checkPath));
-    return leaves.getOrDefault(account, account);
+    return new Account(member.name(), row.parse(pathField, WorkloadReader::checkPath));
   }
 
   private static String checkPath(String path) {
-    String[] segments = path.split("/", -1);
-    boolean valid = segments.length <= MAX_SEGMENTS;
-    for (String segment : segments) {
-      valid &= Names.isName(segment, 0, segment.length(), MAX_SEGMENT_LENGTH);
+    boolean valid = true;
+    for (int start = 0, level = 1; valid && start <= path.length(); level++) {
+      int slash = path.indexOf('/', start);
+      int end = slash < 0 ? path.length() : slash;
+      valid = level <= MAX_SEGMENTS && Names.isName(path, start, end, MAX_SEGMENT_LENGTH);
+      start = end + 1;
     }
     if (!valid) {
       throw new IllegalArgumentException(
@@ -150,6 +181,12 @@ final class WorkloadReader {
 
   private Asset asset(CsvRow row, String field) {
     return row.parse(
-        field, text -> assets.computeIfAbsent(text, _ -> Asset.of(text.toUpperCase(Locale.ROOT))));
+        field,
+        text -> {
+          Asset known = assets.get(text);
+          return known != null
+              ? known
+              : assets.computeIfAbsent(text, _ -> Asset.of(text.toUpperCase(Locale.ROOT)));
+        });
   }
 }
