@@ -2,6 +2,7 @@ package org.tidewater.simulator.seed;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -160,10 +161,17 @@ final class Strikes {
   /** The operator tells the truth: it is the same disk, though its last batch may have rotted. */
   private Fault vouchWithLeaderDown(LedgerName ledger) {
     Machine gone = cluster.leader(ledger).orElseGet(() -> member(ledger));
-    Machine machine = member(ledger);
+    // The follower that is furthest on may hold the only other copy of an entry.
+    Machine machine =
+        cluster.group(ledger).stream()
+            .filter(other -> !other.equals(gone))
+            .max(
+                Comparator.comparing(
+                    m -> m.replica(ledger).map(r -> r.status().lastIndex()).orElse(0L)))
+            .orElseThrow();
     Fault down = faults.cutPower(gone);
-    if (!machine.equals(gone) && !machine.isDiskSuspect()) {
-      boolean rots = maySpoilDisk(machine) && dice.nextBoolean();
+    if (!machine.isDiskSuspect()) {
+      boolean rots = maySpoilDisk(machine) && dice.percent(70);
       (rots ? faults.corruptLastBatch(machine) : faults.cutPower(machine)).heal();
       faults.vouch(machine, ledger);
     }
