@@ -67,6 +67,12 @@ groups:
         annotations:
           summary: "{{ $labels.ledger }} has no majority"
 
+      - alert: TidewaterReplicaDiverged
+        expr: tidewater_replica_diverged == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has other books for {{ $labels.ledger }} than its peers, and has stopped"
+
       - alert: TidewaterReplicaMissing
         expr: sum by (ledger) (tidewater_replica_caught_up) < max by (ledger) (tidewater_replicas)
         for: 5m

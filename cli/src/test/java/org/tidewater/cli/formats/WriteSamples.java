@@ -44,6 +44,9 @@ import org.tidewater.replica.config.Tuning;
  * named. See docs/formats.md.
  */
 class WriteSamples {
+  /** Not the samples' own folder, which holds what earlier releases wrote. */
+  private static final Path FOLDER = Path.of("target/samples");
+
   private static final LedgerName SLATE = new LedgerName("slate");
   private static final Topology SHAPE =
       new Topology(
@@ -72,11 +75,11 @@ class WriteSamples {
 
   @Test
   void write() throws IOException, InterruptedException {
-    if (Files.exists(Samples.FOLDER)) {
-      NetworkFolder.deleteTree(Samples.FOLDER);
+    if (Files.exists(FOLDER)) {
+      NetworkFolder.deleteTree(FOLDER);
     }
     for (String ledger : Samples.LEDGERS) {
-      Files.createDirectories(Samples.file(ledger + "/api"));
+      Files.createDirectories(FOLDER.resolve(ledger + "/api"));
     }
     try (LiveNetwork started = LiveNetwork.start(scratch.resolve("network"), SHAPE, SETTINGS)) {
       live = started;
@@ -134,7 +137,7 @@ class WriteSamples {
 
   private void leaveSomeOpen() throws IOException {
     String ticket = instruct("alder", "held", "--side sell" + TERMS + ACCOUNT);
-    Files.writeString(Samples.file("ticket.txt"), ticket + "\n");
+    Files.writeString(FOLDER.resolve("ticket.txt"), ticket + "\n");
     live.succeed("hold --ledger alder held");
     live.succeed("prioritise --ledger alder held 7");
     instruct("birch", "waiting", "--side buy --ticket " + ticket + TERMS + ACCOUNT);
@@ -185,21 +188,21 @@ class WriteSamples {
       leaders.put(ledger, live.network().leader(new LedgerName(ledger)).orElseThrow());
     }
     String cursor = live.client(ALDER).desk().open(InstructionFilter.ALL, null, 1).join().next();
-    Files.writeString(Samples.file("cursor.txt"), requireNonNull(cursor) + "\n");
+    Files.writeString(FOLDER.resolve("cursor.txt"), requireNonNull(cursor) + "\n");
     live.network().stop();
 
     // Named one by one, so that no key is among them.
     for (var leader : leaders.entrySet()) {
-      Path folder = Samples.file(leader.getKey());
+      Path folder = FOLDER.resolve(leader.getKey());
       Samples.copy(leader.getValue().dataDirectory(), folder.resolve("data"));
       for (String name : List.of("node.json", "credentials.json")) {
         Files.copy(leader.getValue().home().resolve(name), folder.resolve(name));
       }
     }
-    Files.copy(live.network().folder().planFile(), Samples.file("network.json"));
+    Files.copy(live.network().folder().planFile(), FOLDER.resolve("network.json"));
     new ClientProfile(
-            "alder", List.of("alder.example:8443"), Samples.file("alder.crt"), "not-a-token")
-        .write(Samples.file("profile.json"));
+            "alder", List.of("alder.example:8443"), FOLDER.resolve("alder.crt"), "not-a-token")
+        .write(FOLDER.resolve("profile.json"));
   }
 
   /** Returns the last word that it printed, which for a seller is the ticket. */
@@ -209,10 +212,10 @@ class WriteSamples {
   }
 
   private static void save(String name, CompletableFuture<?> answer) throws IOException {
-    Files.writeString(Samples.file(name), Json.MAPPER.writeValueAsString(answer.join()) + "\n");
+    Files.writeString(FOLDER.resolve(name), Json.MAPPER.writeValueAsString(answer.join()) + "\n");
   }
 
   private static String path(String name) {
-    return Samples.file(name).toString();
+    return FOLDER.resolve(name).toString();
   }
 }
