@@ -31,7 +31,7 @@ old ground. Against it stand the module's tests, the simulator's judges of elect
 In the simulator, seven pauses in turn now take 1.7 s of the 5.75 s descent; 2.7 s with replicas 20 ms apart, and 4.6 s at 60 ms.
 
 The wait follows each host's own stalls. At first each stall could only double it, and replicas that stalled for 350 ms every three seconds held seven elections before they
-had learnt. It may now grow fourfold, and a stall of over a second teaches nothing, or a run of real pauses would slow every later failover.
+had learnt. It may now grow fivefold, and a stall of over a second teaches nothing, or a run of real pauses would slow every later failover.
 
 The Java client gave a silent replica 1.2 s. A shorter wait would have sent every call again whenever a server was merely busy. It now asks a second replica who leads, and moves when the group has.
 

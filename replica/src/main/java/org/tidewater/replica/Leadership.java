@@ -20,9 +20,13 @@ import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.Peers;
 import org.tidewater.replica.write.Intake;
+import org.tidewater.replica.write.Pace;
 
 /** All that a replica does as leader of one term. None of it is needed by the next leader. */
 final class Leadership {
+  /** A timer this near would be missed if the leader of a resting group fell silent. */
+  private static final int NEAR_TIMER_MILLIS = 2 * RaftGroup.REST_MILLIS;
+
   private final Member member;
   private final RaftGroup raft;
   private final Ledger ledger;
@@ -37,6 +41,11 @@ final class Leadership {
   private final Uplink uplink;
 
   private final RecentPeak queueDelay = new RecentPeak();
+  private final Pace pace = new Pace();
+  private long proposedTimeMillis;
+
+  /** The last entry of findings. What may follow it depends on it, so nothing overlaps it. */
+  private long findingsIndex;
 
   /** Since when there has been work that no entry has taken. */
   private long queuedMillis = Long.MAX_VALUE;
@@ -127,11 +136,10 @@ final class Leadership {
     }
     due = Math.min(due, links.step(nowMillis));
     queuedMillis = hasWork() ? Math.min(queuedMillis, nowMillis) : Long.MAX_VALUE;
-    // The library sends a follower one append at a time, so a second entry would get there no
-    // sooner. Waiting makes entries larger just when the load is high.
-    if (isIdle()) {
-      due = Math.min(due, propose(nowMillis));
+    if (!handover.isUnderWay() && !guard.needsEntry() && member.appliedIndex() >= findingsIndex) {
+      due = Math.min(due, hasWork() ? proposeWork(nowMillis) : proposeTick(nowMillis));
     }
+    watchOrRest();
     return Math.min(due, barriers.step(nowMillis));
   }
 
@@ -148,7 +156,11 @@ final class Leadership {
   }
 
   private boolean isIdle() {
-    return raft.last().index() == member.appliedIndex() && !handover.isUnderWay();
+    return entriesInFlight() == 0 && !handover.isUnderWay();
+  }
+
+  private long entriesInFlight() {
+    return raft.last().index() - member.appliedIndex();
   }
 
   /** In an entry of their own, which lets no time pass. */
@@ -156,33 +168,64 @@ final class Leadership {
     body.begin(ledger.config().rules(), ledger.nowMillis());
     guard.contribute(body);
     raft.propose(body.finish());
+    findingsIndex = raft.last().index();
   }
 
-  private long propose(long nowMillis) {
-    boolean commands = hasWork();
-    long timerMillis = ledger.nextTimerMillis();
-    OptionalLong agreed =
-        commands || timerMillis != Long.MAX_VALUE ? raft.agreedMillis() : OptionalLong.empty();
+  private long proposeWork(long nowMillis) {
+    long messages = links.messagesWaiting();
+    long dueMillis = pace.dueMillis(entriesInFlight(), messages);
+    if (nowMillis < dueMillis) {
+      return dueMillis;
+    }
+    OptionalLong agreed = raft.agreedMillis();
     if (agreed.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    long timeMillis = Math.max(agreed.getAsLong(), ledger.nowMillis());
-    if (!commands && timeMillis < timerMillis) {
+    begin(agreed.getAsLong());
+    links.contribute(body, nowMillis);
+    if (takesRequests()) {
+      intake.contribute(body);
+    }
+    boolean full = body.isFull();
+    queueDelay.note(nowMillis - queuedMillis, nowMillis);
+    queuedMillis = full ? queuedMillis : Long.MAX_VALUE;
+    pace.proposed(messages > 0, full, nowMillis);
+    raft.propose(body.finish());
+    return full ? nowMillis : Long.MAX_VALUE;
+  }
+
+  /** Any entry lets time pass, so a tick is needed only while none is in flight. */
+  private long proposeTick(long nowMillis) {
+    long timerMillis = ledger.nextTimerMillis();
+    OptionalLong agreed =
+        isIdle() && timerMillis != Long.MAX_VALUE ? raft.agreedMillis() : OptionalLong.empty();
+    if (agreed.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    if (Math.max(agreed.getAsLong(), ledger.nowMillis()) < timerMillis) {
       return nowMillis + (timerMillis - agreed.getAsLong());
     }
-    body.begin(ledger.config().rules(), timeMillis);
-    if (commands) {
-      links.contribute(body, nowMillis);
-
-      if (takesRequests()) {
-        intake.contribute(body);
-      }
-      queueDelay.note(nowMillis - queuedMillis, nowMillis);
-      queuedMillis = body.isFull() ? queuedMillis : Long.MAX_VALUE;
-    } else {
-      body.add(new Command.Tick());
-    }
+    begin(agreed.getAsLong());
+    body.add(new Command.Tick());
     raft.propose(body.finish());
     return Long.MAX_VALUE;
+  }
+
+  private void begin(long agreedMillis) {
+    proposedTimeMillis = Math.max(agreedMillis, Math.max(proposedTimeMillis, ledger.nowMillis()));
+    body.begin(ledger.config().rules(), proposedTimeMillis);
+  }
+
+  /**
+   * Keeps the followers watching while there is work that only this leader knows of. A resting
+   * group is visited on its beat, which is often enough to see a timer come near.
+   */
+  private void watchOrRest() {
+    long timerMillis = ledger.nextTimerMillis();
+    raft.setWatchful(
+        hasWork()
+            || links.awaitsAcknowledgement()
+            || (timerMillis != Long.MAX_VALUE
+                && timerMillis - NEAR_TIMER_MILLIS < raft.agreedMillis().orElse(timerMillis)));
   }
 }

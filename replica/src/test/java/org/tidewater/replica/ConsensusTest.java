@@ -106,6 +106,19 @@ class ConsensusTest {
   }
 
   @Test
+  void aWriteDoesNotWaitForTheEntryInFlight() {
+    rig.latencyMillis = 50;
+    rig.run(1_000);
+    leader.replica().submit(List.of(Orders.open("a")), _ -> {});
+    rig.run(20);
+    long start = rig.nowMillis;
+
+    rig.commit(leader, Orders.open("b"));
+
+    assertThat(rig.nowMillis - start).isLessThan(120);
+  }
+
+  @Test
   void aLostAppendIsSentAgainBeforeAnyElection() {
     int term = leader.status().term();
     long lostUntil = rig.nowMillis + 5;
@@ -358,6 +371,6 @@ class ConsensusTest {
     quiet.run(10_000);
     HostStats after = idle.host.stats();
     assertThat(after.syncs()).isEqualTo(before.syncs());
-    assertThat(after.turns() - before.turns()).isLessThan(90);
+    assertThat(after.turns() - before.turns()).isLessThan(20);
   }
 }

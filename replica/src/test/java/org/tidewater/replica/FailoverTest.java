@@ -31,7 +31,7 @@ class FailoverTest {
 
       assertThat(rig.nowMillis - paused).isLessThan(mostMillis);
       assertThat(follower.status().term()).isEqualTo(term + 1);
-      rig.run(2_000); // Short pauses, so often, would be learnt as normal.
+      rig.run(4_000); // Short pauses, so often, would be learnt as normal.
       leader.paused = false;
       rig.assertAgreed(Rig.CSD);
     }
@@ -94,6 +94,23 @@ class FailoverTest {
 
     assertThat(learnt - term).isLessThanOrEqualTo(mostElections);
     assertThat(rig.leader(Rig.CSD).status().term()).isEqualTo(learnt);
+  }
+
+  @Test
+  void aRestingLedgerWhoseLeaderFallsSilentStillKeepsItsTimers() {
+    for (int aheadMillis : new int[] {1, 300, 1_900, 3_900, 6_000}) {
+      Rig rig = Orders.funded(Rig.network(1));
+      Orders.expectInVain(rig, Rig.BUYER, "vain", 30_000);
+      long expiresInMillis =
+          rig.leader(Rig.BUYER).replica().inspect().nextTimerMillis() - rig.wallMillis();
+      rig.run(expiresInMillis - aheadMillis);
+      rig.leader(Rig.BUYER).paused = true;
+      long paused = rig.nowMillis;
+
+      Orders.awaitStatus(rig, Rig.BUYER, "vain", Status.EXPIRED);
+
+      assertThat(rig.nowMillis - paused).isLessThan(aheadMillis + 550);
+    }
   }
 
   @Test

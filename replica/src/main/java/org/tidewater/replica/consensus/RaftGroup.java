@@ -21,6 +21,9 @@ import org.tidewater.replica.wire.PeerMessage;
  * sends, only a leader's appends leave before that.
  */
 public final class RaftGroup {
+  /** The time between heartbeats in a group that has nothing to do. */
+  public static final int REST_MILLIS = 2_000;
+
   /** Entries in memory are trimmed in this many steps for each {@code retainedEntries}. */
   private static final int TRIMS = 32;
 
@@ -245,6 +248,11 @@ public final class RaftGroup {
     if (leading != null && replica != seat.self()) {
       leading.attend(replica, now());
     }
+  }
+
+  /** Whether a leader has work ahead, so that its followers should soon notice its silence. */
+  public void setWatchful(boolean watchful) {
+    Objects.requireNonNull(leading).setWatchful(watchful, now());
   }
 
   /** Hears that a client or a neighbour is waiting for the leader, which may be gone. */

@@ -57,6 +57,7 @@ final class Replication {
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
   private long committed;
   private long round;
+  private boolean watchful = true;
 
   /** Since when an entry or a confirmation has waited with no progress. */
   private long waitingSinceMillis = NEVER;
@@ -92,6 +93,14 @@ final class Replication {
   /** For a while this follower gets everything at once. */
   void attend(int peer, long nowMillis) {
     follower(peer).attendedUntilMillis = nowMillis + ATTEND_MILLIS;
+  }
+
+  void setWatchful(boolean wanted, long nowMillis) {
+    if (wanted && !watchful) {
+      long beatMillis = nextBeat(nowMillis, LAG_MILLIS);
+      followers.forEach(follower -> follower.dueMillis = Math.min(follower.dueMillis, beatMillis));
+    }
+    watchful = wanted;
   }
 
   /** Only answers to appends that leave after this call count towards it. */
@@ -168,11 +177,15 @@ final class Replication {
   long firstNeeded(long nowMillis) {
     long first = NEVER;
     for (Progress follower : followers) {
-      if (nowMillis - follower.heardMillis < ABSENT_MILLIS) {
+      if (!isAbsent(follower, nowMillis)) {
         first = Math.min(first, follower.match);
       }
     }
     return first;
+  }
+
+  private static boolean isAbsent(Progress follower, long nowMillis) {
+    return nowMillis - follower.heardMillis >= ABSENT_MILLIS;
   }
 
   /** Sends all that may wait no longer, and returns when more will be due. */
@@ -290,7 +303,10 @@ final class Replication {
   /** On common beats, one wake and one sync at a host serve all the ledgers led from here. */
   private long nextWordMillis(Progress follower, long nowMillis) {
     if (follower.toldCommitted == log.lastIndex() && confirmations.isEmpty()) {
-      return nextBeat(nowMillis + HEARTBEAT_MILLIS / 5, HEARTBEAT_MILLIS);
+      boolean rests =
+          !watchful && (follower.match == log.lastIndex() || isAbsent(follower, nowMillis));
+      int periodMillis = rests ? RaftGroup.REST_MILLIS : HEARTBEAT_MILLIS;
+      return nextBeat(nowMillis + periodMillis / 5, periodMillis);
     }
     return follower.spare ? nextBeat(nowMillis, LAG_MILLIS) : nowMillis + LAG_MILLIS;
   }

@@ -21,7 +21,7 @@ public final class Stalls {
   public void note(long stallMillis, long nowMillis) {
     long remembered = remembered(nowMillis);
     if (stallMillis > remembered && stallMillis <= MOST_PATIENCE_MILLIS) {
-      longestMillis = Math.min(stallMillis, Math.max(4 * remembered, LEAST_PATIENCE_MILLIS));
+      longestMillis = Math.min(stallMillis, Math.max(5 * remembered, LEAST_PATIENCE_MILLIS));
       notedMillis = nowMillis;
     }
   }

@@ -19,7 +19,7 @@ import org.tidewater.replica.wire.LinkFrame;
  */
 public final class LinkEnd {
   /** How many messages may be sent and not acknowledged, or held and not committed. */
-  private static final int WINDOW = 16_384;
+  private static final int WINDOW = 65_536;
 
   /**
    * The most messages in one frame or one delivery, and the most left unacknowledged at leisure.
@@ -49,6 +49,7 @@ public final class LinkEnd {
   private long retryAt = NEVER;
   private long logAckAt = NEVER;
   private boolean stalled;
+  private boolean proposedStalled;
 
   // Inward.
   private final Deque<MessageRun> unproposed = new ArrayDeque<>();
@@ -65,6 +66,7 @@ public final class LinkEnd {
     acknowledged = link.acknowledged();
     sent = acknowledged;
     stalled = link.isStalled();
+    proposedStalled = stalled;
     held = link.received();
     proposed = held;
     toldReceived = held;
@@ -205,7 +207,7 @@ public final class LinkEnd {
 
   /** Silence is met with a question, not a resend, which would only add to a neighbour's load. */
   private void watch(long nowMillis) {
-    if (acknowledged == link.sent()) {
+    if (!awaitsAcknowledgement()) {
       stalled = false;
       return;
     }
@@ -220,9 +222,17 @@ public final class LinkEnd {
     }
   }
 
+  boolean awaitsAcknowledgement() {
+    return acknowledged != link.sent();
+  }
+
+  long messagesWaiting() {
+    return held - proposed;
+  }
+
   /** Whether this end has something that is worth an entry of its own. */
   boolean needsEntry(long nowMillis) {
-    return !unproposed.isEmpty() || stalled != link.isStalled() || mustLogAck(nowMillis);
+    return !unproposed.isEmpty() || stalled != proposedStalled || mustLogAck(nowMillis);
   }
 
   private boolean mustLogAck(long atMillis) {
@@ -245,7 +255,8 @@ public final class LinkEnd {
   }
 
   void contributeState(EntryBody body) {
-    if (stalled != link.isStalled()) {
+    if (stalled != proposedStalled) {
+      proposedStalled = stalled;
       body.add(new Command.LinkState(link.neighbour(), stalled));
     }
   }

@@ -15,6 +15,8 @@ public final class LinkEnds {
   private final List<LinkEnd> ends = new ArrayList<>();
   private int nextToServe;
   private boolean needsEntry;
+  private long messagesWaiting;
+  private boolean awaitsAcknowledgement;
 
   /** Announces the new leader to every neighbour. */
   public LinkEnds(Ledger ledger, Map<LedgerName, Courier> couriers) {
@@ -35,16 +37,28 @@ public final class LinkEnds {
   public long step(long nowMillis) {
     long due = Long.MAX_VALUE;
     needsEntry = false;
+    messagesWaiting = 0;
+    awaitsAcknowledgement = false;
     for (LinkEnd end : ends) {
       due = Math.min(due, end.step(nowMillis));
       needsEntry |= end.needsEntry(nowMillis);
+      messagesWaiting += end.messagesWaiting();
+      awaitsAcknowledgement |= end.awaitsAcknowledgement();
     }
     return due;
   }
 
-  /** As of the last {@link #step}. */
+  /** As of the last {@link #step}, as are the next two. */
   public boolean needsEntry() {
     return needsEntry;
+  }
+
+  public long messagesWaiting() {
+    return messagesWaiting;
+  }
+
+  public boolean awaitsAcknowledgement() {
+    return awaitsAcknowledgement;
   }
 
   /** Fills an entry from the links in turn, so that no neighbour can crowd out another. */
