@@ -3,6 +3,7 @@ package org.tidewater.ledger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -96,7 +97,7 @@ public final class Ledger {
     this.shelf = shelf;
     context = new Context(config, salt);
     links = new Links(config.neighbours(), digest);
-    book = new Book(this::freed, this::posted);
+    book = new Book(salt, this::freed, this::posted);
     journal = new Journal(context, book, shelf);
     trees = new Trees(context, links, book, this::owner);
     archive = new Archive(context, shelf);
@@ -122,7 +123,7 @@ public final class Ledger {
 
   private void posted(Account account, Asset asset, long amount, Cause cause) {
     journal.post(account, asset, amount, cause);
-    digest.posted(account.path().value().hashCode(), asset, amount);
+    digest.posted(account.pathHash(), asset, amount);
   }
 
   /** Runs the timers that are due, then the command. An exception means a broken invariant. */
@@ -263,14 +264,22 @@ public final class Ledger {
     if (context.isFrozen()) {
       return new Balances.Refused(Refusal.FROZEN);
     }
-    return new BalanceSheet(book, query, omnibus -> links.get(omnibus.child()).sent())
-        .read(trees.parentPositions());
+    return book.sheet(query)
+        .page(
+            new BalanceSheet.Positions(trees.parentPositions(), child -> links.get(child).sent()));
   }
 
   /** Every row that a query with no limit gives, as of now. Any thread may take the answer. */
   public Supplier<Balances> allBalances(BalanceQuery query) {
-    Balances all = balances(query);
-    return () -> all;
+    if (context.isFrozen()) {
+      return () -> new Balances.Refused(Refusal.FROZEN);
+    }
+    Map<LedgerName, Long> sent = new LinkedHashMap<>();
+    links.all().forEach(link -> sent.put(link.neighbour(), link.sent()));
+    var positions =
+        new BalanceSheet.Positions(trees.parentPositions(), child -> sent.getOrDefault(child, 0L));
+    BalanceSheet sheet = book.frozenSheet(query);
+    return () -> sheet.all(positions);
   }
 
   /** The locks on accounts in those of the given trees that this ledger is in. */
@@ -334,9 +343,10 @@ public final class Ledger {
     return journal.freeze();
   }
 
-  /** The journal with the balances at its end. It looks at every account, as a snapshot does. */
+  /** The journal with the balances at its end. It returns at once. */
   public Export export() {
-    return new Export(config().name(), nowMillis(), trees.parents(), book, postings());
+    return new Export(
+        config().name(), nowMillis(), trees.parents(), book.frozenAccounts(), postings());
   }
 
   /** Grows with every outcome of any client: a cheap way to see that there are new events. */
@@ -396,7 +406,7 @@ public final class Ledger {
             Frozen.copyOf(recovery::write),
             Frozen.copyOf(roster::write),
             Frozen.copyOf(links::write),
-            Frozen.copyOf(book::write),
+            book.freeze(),
             open.state(),
             Frozen.copyOf(credentials()::write),
             trees.freeze(open.numbers()),

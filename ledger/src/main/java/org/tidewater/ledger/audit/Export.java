@@ -3,12 +3,12 @@ package org.tidewater.ledger.audit;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
-import org.tidewater.ledger.book.Account;
-import org.tidewater.ledger.book.Book;
+import java.util.stream.Stream;
+import org.tidewater.ledger.book.Accounts;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.posting.Checkpoint;
 import org.tidewater.ledger.posting.Line;
@@ -21,40 +21,26 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /** A ledger's kept journal, and its balances at the journal's end. Any thread may read it. */
 public final class Export implements Iterable<byte[]> {
-  private static final int BLOCK_BYTES = 64 << 10;
+  private static final int BALANCES_PER_BLOCK = 512;
 
-  private final List<byte[]> front = new ArrayList<>();
+  private final LedgerName ledger;
+  private final long nowMillis;
+  private final List<Heading.Parent> parents;
+  private final Accounts accounts;
   private final Postings postings;
 
-  /** Looks at every account, as a snapshot does. */
+  /** Reads nothing yet. The accounts and the postings are frozen, at the same moment. */
   public Export(
       LedgerName ledger,
       long nowMillis,
       List<Heading.Parent> parents,
-      Book book,
+      Accounts accounts,
       Postings postings) {
+    this.ledger = ledger;
+    this.nowMillis = nowMillis;
+    this.parents = parents;
+    this.accounts = accounts;
     this.postings = postings;
-    ByteWriter block = new ByteWriter();
-    for (Account account = book.accountAfter(null);
-        account != null;
-        account = book.accountAfter(account.path())) {
-      AccountPath path = account.path();
-      account.forEachBalance((asset, balance) -> {
-        writeBalance(new Line.Carried(path, asset, balance), block);
-        if (block.size() >= BLOCK_BYTES) {
-          front.add(block.toArray());
-          block.clear();
-        }
-      });
-    }
-    front.add(block.toArray());
-    FrozenTape tape = postings.tape();
-    ChainHead head =
-        ChainHead.of(tape.end(), tape.pages().apply(tape.pageOf(tape.end())), tape.pageBytes());
-    Checkpoint start = postings.checkpoints().getFirst();
-    front.addFirst(
-        new Heading(ledger, nowMillis, parents, front.size(), tape.pageBytes(), start, head)
-            .toBytes());
   }
 
   /** Each block has its length before it. */
@@ -76,14 +62,41 @@ public final class Export implements Iterable<byte[]> {
     return new Line.Carried(AccountPath.read(in), Asset.read(in), in.readLong());
   }
 
-  /** Reads each page from the disk only when it is asked for. */
+  /** Makes each block, and reads each page from the disk, only when it is asked for. */
   @Override
   public Iterator<byte[]> iterator() {
     FrozenTape tape = postings.tape();
-    long first = tape.pageOf(postings.checkpoints().getFirst().address());
-    return LongStream.rangeClosed(-front.size(), tape.pageOf(tape.end()) - first)
-        .mapToObj(place ->
-            place < 0 ? front.get((int) place + front.size()) : tape.pages().apply(first + place))
-        .iterator();
+    Checkpoint start = postings.checkpoints().getFirst();
+    Stream<byte[]> heading = Stream.of(start).map(this::heading);
+    Stream<byte[]> balances =
+        balances().gather(Gatherers.windowFixed(BALANCES_PER_BLOCK)).map(Export::block);
+    Stream<byte[]> pages =
+        LongStream.rangeClosed(tape.pageOf(start.address()), tape.pageOf(tape.end()))
+            .mapToObj(tape.pages());
+    return Stream.concat(Stream.concat(heading, balances), pages).iterator();
+  }
+
+  private byte[] heading(Checkpoint start) {
+    FrozenTape tape = postings.tape();
+    ChainHead head =
+        ChainHead.of(tape.end(), tape.pages().apply(tape.pageOf(tape.end())), tape.pageBytes());
+    int blocks = Math.toIntExact(Math.ceilDiv(balances().count(), BALANCES_PER_BLOCK));
+    return new Heading(ledger, nowMillis, parents, blocks, tape.pageBytes(), start, head).toBytes();
+  }
+
+  private Stream<Line.Carried> balances() {
+    return accounts
+        .all()
+        .mapMulti((account, lines) -> {
+          AccountPath path = account.path();
+          account.forEachBalance(
+              (asset, balance) -> lines.accept(new Line.Carried(path, asset, balance)));
+        });
+  }
+
+  private static byte[] block(List<Line.Carried> balances) {
+    ByteWriter block = new ByteWriter();
+    balances.forEach(line -> writeBalance(line, block));
+    return block.toArray();
   }
 }

@@ -4,15 +4,14 @@ import java.util.function.ObjLongConsumer;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.protocol.value.Asset;
 
-/** A leaf account, or a child's omnibus. Groups are only prefixes of paths. */
+/** A handle on a leaf account, or a child's omnibus. Groups are only prefixes of paths. */
 public final class Account {
+  private final Accounts accounts;
   private final int id;
-  private final AccountPath path;
-  private final Positions positions = new Positions();
 
-  Account(int id, AccountPath path) {
+  Account(Accounts accounts, int id) {
+    this.accounts = accounts;
     this.id = id;
-    this.path = path;
   }
 
   /** Names it in this replica's memory only, for {@link Book#account}. */
@@ -20,30 +19,33 @@ public final class Account {
     return id;
   }
 
+  /** Decodes it, so it is not for a trade's usual path. */
   public AccountPath path() {
-    return path;
+    return accounts.names.path(id);
+  }
+
+  /** The hash code of its path's text, which is the same on every replica. */
+  public int pathHash() {
+    return accounts.names.hash(id);
   }
 
   /** The settled balance, including what is locked. */
   public long balance(Asset asset) {
-    return positions.balance(asset);
+    return accounts.figures.first(accounts.table(id), Figure.HELD.of(asset));
   }
 
   public long available(Asset asset) {
-    return positions.available(asset);
+    return accounts.figures.available(accounts.table(id), asset);
   }
 
   /** Gives each settled balance but those of zero, in order of asset. */
   public void forEachBalance(ObjLongConsumer<Asset> action) {
-    positions.forEachBalance(action);
+    accounts.forEachBalance(id, action);
   }
 
   /** Notes the link position of the SETTLED that has just changed this omnibus. */
   public void markPosted(Asset asset, long linkPosition) {
-    positions.setSince(asset, linkPosition);
-  }
-
-  Positions positions() {
-    return positions;
+    long key = Figure.SINCE.of(asset);
+    accounts.change(id, key, linkPosition - accounts.figures.first(accounts.table(id), key), 0);
   }
 }

@@ -2,99 +2,151 @@ package org.tidewater.ledger.book;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 
-/** Answers one {@link BalanceQuery}. Its cost follows the page's size, not the ledger's. */
+/** Answers one {@link BalanceQuery}. A page's cost is bounded, however large the ledger. */
 public final class BalanceSheet {
-  private final Book book;
-  private final BalanceQuery query;
-  private final ToLongFunction<AccountPath> linkPositionOf;
+  /**
+   * Where the links stand.
+   *
+   * @param parents for each tree with a parent, how many of its messages are applied
+   * @param children how many messages a child has been sent
+   */
+  public record Positions(Map<Tree, Long> parents, ToLongFunction<LedgerName> children) {}
 
-  /** A small group's leaves are wanted twice running: to sum them, and to step past them. */
-  private @Nullable AccountPath small;
+  /** A page ends early once its rows may have read this many accounts and figures. */
+  private static final int MOST_WORK = 500_000;
 
-  private List<Account> smallsLeaves = List.of();
-
-  /** {@code linkPositionOf} gives the position of the link behind a child's omnibus. */
-  public BalanceSheet(Book book, BalanceQuery query, ToLongFunction<AccountPath> linkPositionOf) {
-    this.book = book;
-    this.query = query;
-    this.linkPositionOf = linkPositionOf;
+  private interface Visitor {
+    /** Takes a row and the first account within it, and says whether it did. */
+    boolean take(AccountPath row, int firstAccount);
   }
 
-  public Balances read(Map<Tree, Long> parentPositions) {
+  private final Accounts accounts;
+  private final PathOrder order;
+  private final Function<@Nullable AccountPath, long[]> sums;
+  private final BalanceQuery query;
+  private long pageSize;
+  private long pageWork;
+
+  BalanceSheet(
+      Accounts accounts, Function<@Nullable AccountPath, long[]> sums, BalanceQuery query) {
+    this.accounts = accounts;
+    this.order = accounts.order;
+    this.sums = sums;
+    this.query = query;
+  }
+
+  public Balances page(Positions positions) {
+    List<Balances.Row> rows = new ArrayList<>();
+    AccountPath next =
+        walk((path, first) -> {
+          if (pageSize >= Math.max(1, query.limit()) || pageWork >= MOST_WORK) {
+            return false;
+          }
+          long[] table = tableOf(path, first);
+          rows.add(row(path, first, table, positions));
+          pageSize += 1 + rows.getLast().holdings().size();
+          pageWork += Figures.size(table) + (rows.getLast().leaf() ? 0 : summing(path, table));
+          return true;
+        });
+    return answer(rows, positions, next);
+  }
+
+  /** A bound that follows from the books alone, so that every replica ends a page alike. */
+  private long summing(AccountPath group, long[] sum) {
+    long leaves = order.count(order.startOf(group), order.endOf(group));
+    return Math.min(Totals.LARGE, leaves * (1 + Figures.size(sum)));
+  }
+
+  /** Every row. There may be millions, so each is worked out when it is asked for. */
+  public Balances all(Positions positions) {
+    LongStream.Builder found = LongStream.builder();
+    walk((path, first) -> {
+      found.add((long) path.value().length() << Integer.SIZE | first);
+      return true;
+    });
+    long[] marks = found.build().toArray();
+    List<Balances.Row> rows =
+        new AbstractList<>() {
+          @Override
+          public Balances.Row get(int index) {
+            int first = (int) marks[index];
+            int length = (int) (marks[index] >>> Integer.SIZE);
+            var path = new AccountPath(accounts.names.path(first).value().substring(0, length));
+            return row(path, first, tableOf(path, first), positions);
+          }
+
+          @Override
+          public int size() {
+            return marks.length;
+          }
+        };
+    return answer(rows, positions, null);
+  }
+
+  private Balances answer(
+      List<Balances.Row> rows, Positions positions, @Nullable AccountPath next) {
     AccountPath top = query.account();
-    if (top != null && !isAskedFor(book.accounts().ceilingKey(top))) {
+    if (top != null && !order.hasAnyWithin(top)) {
       return new Balances.Refused(Refusal.UNKNOWN_ACCOUNT);
     }
-    List<Balances.Holding> totals =
-        top == null ? book.totals().holdings(query::covers) : row(top).holdings();
-    List<Balances.Row> rows = new ArrayList<>();
-    AccountPath next = query.levels() == 0 ? null : list(rows);
-    return new Balances.Page(totals, rows, parentPositions, next);
+    long[] total =
+        top == null ? sums.apply(null) : tableOf(top, order.accountAt(order.startOf(top)));
+    return new Balances.Page(
+        accounts.figures.holdings(total, query::covers), rows, positions.parents(), next);
   }
 
-  /** Adds rows in order of path, and returns the cursor if the page fills first. */
-  private @Nullable AccountPath list(List<Balances.Row> rows) {
+  /** Offers the rows in order of path. If one is not taken, returns the one before. */
+  private @Nullable AccountPath walk(Visitor visitor) {
     AccountPath top = query.account();
     AccountPath last = query.after();
     if (last == null || (top != null && top.compareTo(last) > 0)) {
       last = top;
     }
     int deepest = (top == null ? 0 : top.depth()) + query.levels();
-    long size = 0;
-    for (AccountPath leaf = leafAfter(last, deepest);
-        leaf != null && isAskedFor(leaf);
-        leaf = leafAfter(last, deepest)) {
+    int end = query.levels() == 0 ? 0 : order.endOf(top);
+    for (int place = end == 0 ? 0 : placeAfter(last, deepest); place < end; ) {
+      int account = order.accountAt(place);
+      AccountPath leaf = accounts.names.path(account);
       for (AccountPath path : levelsAfter(leaf, last, deepest)) {
-        if (size >= Math.max(1, query.limit())) {
+        if (!visitor.take(path, account)) {
           return last;
         }
-        rows.add(row(path));
-        size += 1 + rows.getLast().holdings().size();
         last = path;
       }
+      place = leaf.equals(last) ? order.next(place) : placeAfter(last, deepest);
     }
     return null;
-  }
-
-  private boolean isAskedFor(@Nullable AccountPath leaf) {
-    return leaf != null && new Subtree(query.account()).covers(leaf);
   }
 
   /**
    * The first leaf past a row, and past all that the row rolls up if nothing below it is listed.
    */
-  private @Nullable AccountPath leafAfter(@Nullable AccountPath row, int deepest) {
-    if (row == null) {
-      return book.accounts().isEmpty() ? null : book.accounts().firstKey();
+  private int placeAfter(@Nullable AccountPath row, int deepest) {
+    if (row == null || row.depth() < deepest) {
+      return order.after(row);
     }
     AccountPath listed = row;
     while (listed.depth() > deepest) {
       listed = requireNonNull(listed.parent());
     }
-    return book.accounts().higherKey(listed.depth() == deepest ? lastUnder(listed) : listed);
-  }
-
-  private AccountPath lastUnder(AccountPath path) {
-    Groups.Group group = book.groups().find(path);
-    if (group != null) {
-      return group.lastLeaf;
-    }
-    List<Account> leaves = leavesOfSmall(path);
-    return leaves.isEmpty() ? path : leaves.getLast().path();
+    return order.endOf(listed);
   }
 
   /** The groups above a leaf, and the leaf, that are still to be listed, outermost first. */
@@ -111,28 +163,15 @@ public final class BalanceSheet {
     return levels;
   }
 
-  private Balances.Row row(AccountPath path) {
-    Account leaf = book.accounts().get(path);
-    Positions positions = leaf != null ? leaf.positions() : sum(path);
-    long linkPosition = path.isOmnibus() ? linkPositionOf.applyAsLong(path) : 0;
-    return new Balances.Row(path, leaf != null, positions.holdings(query::covers), linkPosition);
+  private long[] tableOf(AccountPath path, int first) {
+    return accounts.names.is(first, path) ? accounts.table(first) : sums.apply(path);
   }
 
-  private Positions sum(AccountPath path) {
-    Groups.Group group = book.groups().find(path);
-    if (group != null) {
-      return group.sum;
-    }
-    Positions sum = new Positions();
-    leavesOfSmall(path).forEach(leaf -> sum.absorb(leaf.positions(), query::covers));
-    return sum;
-  }
-
-  private List<Account> leavesOfSmall(AccountPath path) {
-    if (!path.equals(small)) {
-      small = path;
-      smallsLeaves = book.groups().leavesOfSmall(path);
-    }
-    return smallsLeaves;
+  private Balances.Row row(AccountPath path, int first, long[] table, Positions positions) {
+    return new Balances.Row(
+        path,
+        accounts.names.is(first, path),
+        accounts.figures.holdings(table, query::covers),
+        path.isOmnibus() ? positions.children().applyAsLong(path.child()) : 0);
   }
 }

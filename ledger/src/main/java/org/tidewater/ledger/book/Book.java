@@ -1,13 +1,9 @@
 package org.tidewater.ledger.book;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +11,16 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.context.Invariant;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Salt;
+import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /** A ledger's accounts, and its total in each asset, which is its omnibus at its parent. */
 public final class Book {
@@ -29,25 +29,24 @@ public final class Book {
     void post(Account account, Asset asset, long amount, Cause cause);
   }
 
-  private final NavigableMap<AccountPath, Account> accounts = new TreeMap<>();
-
-  /** The same accounts by name, since a search of the tree reads some fifty objects. */
-  private final Map<String, Account> named = new LinkedHashMap<>();
-
-  private final List<Account> byId = new ArrayList<>();
-  private final Positions totals = new Positions();
-  private final Groups groups = new Groups(accounts, totals);
+  private final Accounts accounts;
+  private final Totals totals;
   private final BiConsumer<Account, Asset> onFreed;
   private final Recorder recorder;
 
+  /** Currencies that have run out since this replica started, so that their gauges fall to zero. */
+  private final Set<Asset> spentCurrencies = new TreeSet<>();
+
   /** {@code onFreed} hears of every rise in what an account has available. */
-  public Book(BiConsumer<Account, Asset> onFreed, Recorder recorder) {
+  public Book(Salt salt, BiConsumer<Account, Asset> onFreed, Recorder recorder) {
+    this.accounts = Accounts.none(salt);
+    this.totals = new Totals(accounts, salt);
     this.recorder = recorder;
     this.onFreed = onFreed;
   }
 
   public int size() {
-    return accounts.size();
+    return accounts.names.size();
   }
 
   /** Opens a client's leaf account, or says why not. */
@@ -56,11 +55,12 @@ public final class Book {
     if (refusal != Refusal.UNKNOWN_ACCOUNT) {
       return refusal;
     }
-    AccountPath before = accounts.lowerKey(path);
-    if (before != null && before.contains(path)) {
-      return Refusal.UNDER_A_LEAF;
+    for (AccountPath above = path.parent(); above != null; above = above.parent()) {
+      if (accounts.names.find(above) != AccountNames.NONE) {
+        return Refusal.UNDER_A_LEAF;
+      }
     }
-    if (accounts.size() >= maxAccounts) {
+    if (size() >= maxAccounts) {
       return Refusal.TOO_MANY_ACCOUNTS;
     }
     findOrAdd(path);
@@ -71,16 +71,13 @@ public final class Book {
     return findOrAdd(AccountPath.omnibusOf(child));
   }
 
-  private Account findOrAdd(AccountPath path) {
-    Account account = named.get(path.value());
-    if (account == null) {
-      account = new Account(byId.size(), path);
-      byId.add(account);
-      accounts.put(path, account);
-      named.put(path.value(), account);
-      groups.attach(account);
+  Account findOrAdd(AccountPath path) {
+    int account = accounts.names.find(path);
+    if (account == AccountNames.NONE) {
+      account = accounts.add(path, accounts.order.startOf(path));
+      totals.opened(account, path);
     }
-    return account;
+    return account(account);
   }
 
   /** Why a client cannot post to this account, or null if it can. */
@@ -88,59 +85,88 @@ public final class Book {
     if (path.isOmnibus()) {
       return Refusal.OMNIBUS_ACCOUNT;
     }
-    if (named.containsKey(path.value())) {
+    if (accounts.names.find(path) != AccountNames.NONE) {
       return null;
     }
-    AccountPath next = accounts.ceilingKey(path);
-    return next != null && path.contains(next) ? Refusal.NOT_A_LEAF : Refusal.UNKNOWN_ACCOUNT;
+    return accounts.order.hasAnyWithin(path) ? Refusal.NOT_A_LEAF : Refusal.UNKNOWN_ACCOUNT;
   }
 
   public Account account(int id) {
-    return byId.get(id);
+    return new Account(accounts, id);
   }
 
   public Account get(AccountPath path) {
-    return requireNonNull(named.get(path.value()), "no such account");
+    int account = accounts.names.find(path);
+    Invariant.check(account != AccountNames.NONE, "no such account");
+    return account(account);
+  }
+
+  /**
+   * Only starts the load that a look-up of this name begins with, so that the cache misses of a
+   * batch overlap. The caller keeps a sum of the results, or the loads are optimised away.
+   */
+  public long touch(AccountPath path) {
+    return accounts.names.touch(path);
+  }
+
+  /** The same, for all that a change to one holding reads. */
+  public long touch(int account, Asset asset) {
+    long key = Figure.HELD.of(asset);
+    return accounts.figures.touch(accounts.table(account), key)
+        + totals.touch(key)
+        + accounts.names.hash(account);
+  }
+
+  /** The same, by a name that may be no account's. It is best some time after touching the name. */
+  public long touch(AccountPath path, Asset asset) {
+    int account = accounts.names.find(path);
+    return account == AccountNames.NONE ? 0 : touch(account, asset);
   }
 
   /** The account that follows this one in order of path, or with null the first. */
   public @Nullable Account accountAfter(@Nullable AccountPath path) {
-    var next = path == null ? accounts.firstEntry() : accounts.higherEntry(path);
-    return next == null ? null : next.getValue();
+    int place = accounts.order.after(path);
+    return place == accounts.order.end() ? null : account(accounts.order.accountAt(place));
   }
 
   /** Up to {@code limit} accounts in order: within {@code top}, and past {@code after}. */
   public List<AccountPath> paths(
       @Nullable AccountPath top, @Nullable AccountPath after, int limit) {
-    NavigableMap<AccountPath, Account> rest =
-        after != null
-            ? accounts.tailMap(after, false)
-            : top != null ? accounts.tailMap(top, true) : accounts;
-    List<AccountPath> paths = new ArrayList<>();
-    for (AccountPath path : rest.keySet()) {
-      if (paths.size() == limit || (top != null && !top.contains(path))) {
-        break;
-      }
-      paths.add(path);
-    }
-    return paths;
+    PathOrder order = accounts.order;
+    return order
+        .accounts(Math.max(order.startOf(top), order.after(after)), order.endOf(top))
+        .limit(limit)
+        .mapToObj(accounts.names::path)
+        .toList();
   }
 
   public Stake resolve(Split split) {
-    List<Stake.Share> shares = new ArrayList<>(split.allocations().size());
-    for (Allocation allocation : split.allocations()) {
-      shares.add(new Stake.Share(get(allocation.account()), allocation.amount().units()));
+    List<Allocation> allocations = split.allocations();
+    Stake[] others = null;
+    if (allocations.size() > 1) {
+      others = new Stake[allocations.size() - 1];
+      Arrays.setAll(others, share -> resolve(split.asset(), allocations.get(share + 1), null));
     }
-    return new Stake(split.asset(), shares);
+    return resolve(split.asset(), allocations.getFirst(), others);
+  }
+
+  private Stake resolve(Asset asset, Allocation share, Stake @Nullable [] others) {
+    return new Stake(asset, get(share.account()), share.amount().units(), others);
   }
 
   public long total(Asset asset) {
     return totals.balance(asset);
   }
 
-  /** Gives how much of each asset is locked, in an order that differs between replicas. */
+  /** Gives how much is locked of each asset that the ledger holds, or currency that it did. */
   public void forEachLockedTotal(ObjLongConsumer<Asset> action) {
-    totals.forEachLocked(action);
+    spentCurrencies.stream()
+        .filter(spent -> total(spent) == 0)
+        .forEach(spent -> action.accept(spent, 0));
+    long[] whole = totals.sum(null);
+    for (long asset : Figures.assets(whole, Figure.HELD::matches)) {
+      action.accept(new Asset(asset), accounts.figures.second(whole, Figure.HELD.of(asset)));
+    }
   }
 
   /** Whether the total can grow by this leg. No account exceeds the total, so none overflows. */
@@ -170,57 +196,76 @@ public final class Book {
 
   private void post(Stake stake, int balanceSign, int lockedSign, Cause cause) {
     change(stake, balanceSign, lockedSign);
-    for (Stake.Share share : stake.shares()) {
-      recorder.post(share.account(), stake.asset(), balanceSign * share.units(), cause);
+    if (stake.asset().tree() == Tree.CASH && total(stake.asset()) == 0) {
+      spentCurrencies.add(stake.asset());
+    }
+    for (int share = 0; share < stake.shares(); share++) {
+      recorder.post(stake.account(share), stake.asset(), balanceSign * stake.units(share), cause);
     }
   }
 
   private void change(Stake stake, int balanceSign, int lockedSign) {
-
-    for (Stake.Share share : stake.shares()) {
-      long units = share.units();
-      share.account().positions().change(stake.asset(), balanceSign * units, lockedSign * units);
+    long key = Figure.HELD.of(stake.asset());
+    for (int share = 0; share < stake.shares(); share++) {
+      long units = stake.units(share);
+      change(stake.account(share).id(), key, balanceSign * units, lockedSign * units);
       if (balanceSign > lockedSign) {
-        onFreed.accept(share.account(), stake.asset());
+        onFreed.accept(stake.account(share), stake.asset());
       }
     }
   }
 
   /** Counts a leg that an open instruction is to receive or pay, or with -1 stops counting it. */
   public void countDue(Stake stake, Direction direction, int sign) {
-    for (Stake.Share share : stake.shares()) {
-      share.account().positions().changeDue(stake.asset(), direction, share.units(), sign);
+    long key = (direction == Direction.IN ? Figure.EXPECTED : Figure.PROMISED).of(stake.asset());
+    for (int share = 0; share < stake.shares(); share++) {
+      long high = stake.units(share) >>> Integer.SIZE;
+      long low = Integer.toUnsignedLong((int) stake.units(share));
+      change(stake.account(share).id(), key, sign * high, sign * low);
     }
   }
 
-  Groups groups() {
-    return groups;
-  }
-
-  NavigableMap<AccountPath, Account> accounts() {
-    return accounts;
-  }
-
-  Positions totals() {
-    return totals;
-  }
-
-  public void write(ByteWriter out) {
-    out.writeInt(accounts.size());
-    for (Account account : accounts.values()) {
-      account.path().write(out);
-      account.positions().write(out);
+  private void change(int account, long key, long firstBy, long secondBy) {
+    int growth = accounts.change(account, key, firstBy, secondBy);
+    totals.changed(account, key, firstBy, secondBy);
+    if (growth > 0) {
+      totals.grew(account, growth);
     }
+  }
+
+  /** For reading a page at once. */
+  public BalanceSheet sheet(BalanceQuery query) {
+    return new BalanceSheet(accounts, totals::sum, query);
+  }
+
+  /** For reading on any thread, later. */
+  public BalanceSheet frozenSheet(BalanceQuery query) {
+    Accounts frozen = frozenAccounts();
+    return new BalanceSheet(frozen, frozen::sum, query);
+  }
+
+  /** The accounts as they are now, for any thread to read. It costs a few bytes for every 64. */
+  public Accounts frozenAccounts() {
+    return accounts.freeze();
+  }
+
+  public Frozen freeze() {
+    Accounts frozen = frozenAccounts();
+    return out -> BookCodec.write(frozen, out);
   }
 
   public void restore(ByteReader in) {
-    for (int left = in.readCount(); left > 0; left--) {
-      Account account = findOrAdd(AccountPath.read(in));
-      for (int held = in.readCount(); held > 0; held--) {
-        Asset asset = Asset.read(in);
-        account.positions().change(asset, in.readLong(), in.readLong());
-        account.markPosted(asset, in.readLong());
-      }
+    if (in.isVersionOne()) {
+      BookCodec.readVersionOne(in, this);
+    } else {
+      BookCodec.read(in, this);
+    }
+  }
+
+  void restoreHolding(Account account, Asset asset, long balance, long locked, long since) {
+    change(account.id(), Figure.HELD.of(asset), balance, locked);
+    if (since != 0) {
+      account.markPosted(asset, since);
     }
   }
 }

@@ -1,30 +1,56 @@
 package org.tidewater.ledger.book;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Leg;
 
-/** A leg resolved to the accounts that pay or receive it. */
-public record Stake(Asset asset, List<Share> shares) {
-  /** One account's part. */
-  public record Share(Account account, long units) {}
+/** A leg resolved to the accounts that pay or receive it. Each has a share, counted from 0. */
+public final class Stake {
+  private final Asset asset;
+  private final Account account;
+  private final long units;
+
+  /** A block's shares after the first. */
+  private final Stake @Nullable [] others;
+
+  Stake(Asset asset, Account account, long units, Stake @Nullable [] others) {
+    this.asset = asset;
+    this.account = account;
+    this.units = units;
+    this.others = others;
+  }
 
   public static Stake of(Account account, Leg leg) {
-    return new Stake(leg.asset(), List.of(new Share(account, leg.amount().units())));
+    return new Stake(leg.asset(), account, leg.amount().units(), null);
   }
 
-  /** The first share that its account cannot pay now, or null if all can. */
-  public @Nullable Share shortfall() {
-    for (Share share : shares) {
-      if (share.account().available(asset) < share.units()) {
-        return share;
+  public Asset asset() {
+    return asset;
+  }
+
+  public int shares() {
+    return others == null ? 1 : 1 + others.length;
+  }
+
+  public Account account(int share) {
+    return share(share).account;
+  }
+
+  public long units(int share) {
+    return share(share).units;
+  }
+
+  private Stake share(int share) {
+    return others == null || share == 0 ? this : others[share - 1];
+  }
+
+  /** Whether every account can pay its share now. */
+  public boolean isFunded() {
+    for (int share = 0; share < shares(); share++) {
+      if (account(share).available(asset) < units(share)) {
+        return false;
       }
     }
-    return null;
-  }
-
-  public boolean isFunded() {
-    return shortfall() == null;
+    return true;
   }
 }

@@ -68,16 +68,16 @@ public final class WaitingRoom {
 
   private boolean joinIfBlocked(
       long number, int priority, Stake stake, BiPredicate<Line, Waiter> lets) {
-    Stake.Share share = obstacle(number, priority, stake, lets);
-    if (share == null) {
+    int share = obstacle(number, priority, stake, lets);
+    if (share == stake.shares()) {
       return false;
     }
     leave(number);
     Line line =
         lines.computeIfAbsent(
-            new Spot(share.account().path(), stake.asset()),
-            spot -> new Line(spot, share.account(), context, tempo, blur));
-    join(line, new Waiter(priority, share.units(), number));
+            new Spot(stake.account(share).path(), stake.asset()),
+            spot -> new Line(spot, stake.account(share), context, tempo, blur));
+    join(line, new Waiter(priority, stake.units(share), number));
     return true;
   }
 
@@ -98,25 +98,24 @@ public final class WaitingRoom {
     }
   }
 
-  private Stake.@Nullable Share obstacle(
-      long number, int priority, Stake stake, BiPredicate<Line, Waiter> lets) {
-    for (Stake.Share share : stake.shares()) {
-      Line line = find(share.account(), stake.asset());
+  private int obstacle(long number, int priority, Stake stake, BiPredicate<Line, Waiter> lets) {
+    for (int share = 0; share < stake.shares(); share++) {
+      Line line = find(stake.account(share), stake.asset());
       if (line == null
-          ? share.account().available(stake.asset()) < share.units()
-          : !lets.test(line, new Waiter(priority, share.units(), number))) {
+          ? stake.account(share).available(stake.asset()) < stake.units(share)
+          : !lets.test(line, new Waiter(priority, stake.units(share), number))) {
         return share;
       }
     }
-    return null;
+    return stake.shares();
   }
 
   /** An instruction has locked its stake, and so passed whoever waits on the same accounts. */
   public void locked(long number, int priority, Stake stake) {
-    for (Stake.Share share : stake.shares()) {
-      Line line = find(share.account(), stake.asset());
+    for (int share = 0; share < stake.shares(); share++) {
+      Line line = find(stake.account(share), stake.asset());
       if (line != null) {
-        line.passedBy(new Waiter(priority, share.units(), number));
+        line.passedBy(new Waiter(priority, stake.units(share), number));
         context.later(() -> {
           line.offerTurn();
           review(line);

@@ -185,8 +185,9 @@ public final class Blotter {
             ? entry.relay().stakeOfChild(lock)
             : owner.stake(Direction.OUT, parties.book());
     PartyRow shown = owner != null && query.viewer().covers(owner.order()) ? owner : null;
-    for (Stake.Share share : stake.shares()) {
-      AccountPath account = share.account().path();
+    for (int share = 0; share < stake.shares(); share++) {
+      AccountPath account = stake.account(share).path();
+      long units = stake.units(share);
       if (query.accounts().covers(account)
           && (query.asset() == null || query.asset().equals(stake.asset()))) {
         Locks.Place place = new Locks.Place(account, stake.asset(), lock.attempt());
@@ -195,12 +196,12 @@ public final class Blotter {
             () ->
                 new Locks.Row(
                     place,
-                    new Amount(share.units()),
+                    new Amount(units),
                     entry.relay().rungMillis(place.attempt().cutoff()),
                     shown == null ? null : shown.client(),
                     shown == null ? null : shown.reference()));
       }
     }
-    return stake.shares().size();
+    return stake.shares();
   }
 }

@@ -152,8 +152,8 @@ final class PartyRow extends Row {
     Stake stake = book.resolve(split);
     set(leg.asset(), split.asset().packed());
     set(leg.units(), split.leg().amount().units());
-    set(leg.account(), stake.shares().getFirst().account().id());
-    set(leg.block(), stake.shares().size() > 1);
+    set(leg.account(), stake.account(0).id());
+    set(leg.block(), stake.shares() > 1);
     return is(leg.block()) ? stake : null;
   }
 

@@ -1,0 +1,90 @@
+package org.tidewater.ledger.book;
+
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.table.Rows;
+import org.tidewater.ledger.table.Salt;
+import org.tidewater.protocol.value.Asset;
+
+/**
+ * Every account's name, place in order, and figures. A frozen copy shares the accounts' tables, and
+ * each is copied when it is next changed here.
+ */
+public final class Accounts {
+  final AccountNames names;
+  final PathOrder order;
+  final Figures figures;
+
+  /** By account. */
+  private final Rows<long[]> tables;
+
+  /** A table of an earlier generation may be in a frozen copy. */
+  private int generation = 1;
+
+  private Accounts(AccountNames names, PathOrder order, Figures figures, Rows<long[]> tables) {
+    this.names = names;
+    this.order = order;
+    this.figures = figures;
+    this.tables = tables;
+  }
+
+  static Accounts none(Salt salt) {
+    AccountNames names = new AccountNames(salt);
+    return new Accounts(names, new PathOrder(names), new Figures(salt), new Rows<>(0));
+  }
+
+  /** In order of path. */
+  public Stream<Account> all() {
+    return order.accountsWithin(null).mapToObj(account -> new Account(this, account));
+  }
+
+  int add(AccountPath path, int place) {
+    int account = names.add(path);
+    order.insert(place, account);
+    tables.attach(tables.add(), Figures.NONE);
+    return account;
+  }
+
+  long[] table(int account) {
+    return tables.attached(account);
+  }
+
+  /** Returns for how many more rows the account now has room. */
+  @SuppressWarnings("ReferenceEquality") // It asks whether the table has been replaced.
+  int change(int account, long key, long firstBy, long secondBy) {
+    long[] before = table(account);
+    long[] own =
+        Figures.generation(before) == generation ? before : Figures.copy(before, generation);
+    long[] after = figures.add(own, key, firstBy, secondBy);
+    if (after == before) {
+      return 0;
+    }
+    tables.attach(account, after);
+    return Figures.capacity(after) - Figures.capacity(before);
+  }
+
+  void forEachBalance(int account, ObjLongConsumer<Asset> action) {
+    long[] table = table(account);
+    for (long asset : Figures.assets(table, Figure.HELD::matches)) {
+      action.accept(new Asset(asset), figures.first(table, Figure.HELD.of(asset)));
+    }
+  }
+
+  /** A new table with the sum of all that is at or under a path, or with null of everything. */
+  long[] sum(@Nullable AccountPath path) {
+    long[] sum = Figures.NONE;
+    // The tables are gathered first, so that their cache misses overlap.
+    for (long[] part : order.accountsWithin(path).mapToObj(this::table).toList()) {
+      sum = figures.addAll(sum, part);
+    }
+    return sum;
+  }
+
+  Accounts freeze() {
+    generation++;
+    AccountNames frozenNames = names.freeze();
+    return new Accounts(frozenNames, order.freeze(frozenNames), figures, tables.freeze());
+  }
+}

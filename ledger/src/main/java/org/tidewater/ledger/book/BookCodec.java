@@ -1,0 +1,113 @@
+package org.tidewater.ledger.book;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.tape.Compact;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * The book in a snapshot: each account in order of path, with its holdings in order of asset. A
+ * name is written as it differs from the one before. An asset is spelt out once, and is then known
+ * by its turn. What is due is left out, since it follows from the open instructions.
+ */
+final class BookCodec {
+  // Flags below an asset's turn.
+  private static final int HAS_LOCKED = 1;
+  private static final int HAS_SINCE = 2;
+  private static final int FLAG_BITS = 2;
+
+  private final Figures figures;
+  private final ByteWriter out;
+  private byte[] lastName = {};
+
+  /** The turn of each asset so far, from 1, as if it were a balance. */
+  private long[] turns = Figures.NONE;
+
+  private BookCodec(Figures figures, ByteWriter out) {
+    this.figures = figures;
+    this.out = out;
+  }
+
+  static void write(Accounts accounts, ByteWriter out) {
+    BookCodec codec = new BookCodec(accounts.figures, out.writeInt(accounts.names.size()));
+    accounts
+        .order
+        .accountsWithin(null)
+        .forEach(account -> {
+          codec.writeName(accounts.names.bytes(account));
+          codec.writeHoldings(accounts.table(account));
+        });
+  }
+
+  private void writeName(byte[] name) {
+    int shared = Arrays.mismatch(lastName, name);
+    Compact.writeNumber(shared, out);
+    Compact.writeNumber(name.length - shared, out);
+    out.writeRaw(name, shared, name.length - shared);
+    lastName = name;
+  }
+
+  private void writeHoldings(long[] table) {
+    long[] assets =
+        Figures.assets(table, key -> Figure.HELD.matches(key) || Figure.SINCE.matches(key));
+    Compact.writeNumber(assets.length, out);
+    for (long asset : assets) {
+      long key = Figure.HELD.of(asset);
+      long locked = figures.second(table, key);
+      long since = figures.first(table, Figure.SINCE.of(asset));
+      long turn = figures.first(turns, key);
+      Compact.writeNumber(
+          turn << FLAG_BITS | (locked == 0 ? 0 : HAS_LOCKED) | (since == 0 ? 0 : HAS_SINCE), out);
+      if (turn == 0) {
+        turns = figures.add(turns, key, Figures.size(turns) + 1, 0);
+        out.writeLong(asset);
+      }
+      Compact.writeNumber(figures.first(table, key), out);
+      if (locked != 0) {
+        Compact.writeNumber(locked, out);
+      }
+      if (since != 0) {
+        Compact.writeNumber(since, out);
+      }
+    }
+  }
+
+  static void read(ByteReader in, Book book) {
+    List<Asset> assets = new ArrayList<>();
+    String name = "";
+    for (int left = in.readCount(); left > 0; left--) {
+      name =
+          name.substring(0, (int) Compact.readNumber(in))
+              + new String(in.readRaw((int) Compact.readNumber(in)), ISO_8859_1);
+      Account account = book.findOrAdd(new AccountPath(name));
+      for (long held = Compact.readNumber(in); held > 0; held--) {
+        long mark = Compact.readNumber(in);
+        int turn = (int) (mark >>> FLAG_BITS);
+        if (turn == 0) {
+          assets.add(Asset.read(in));
+        }
+        book.restoreHolding(
+            account,
+            turn == 0 ? assets.getLast() : assets.get(turn - 1),
+            Compact.readNumber(in),
+            (mark & HAS_LOCKED) == 0 ? 0 : Compact.readNumber(in),
+            (mark & HAS_SINCE) == 0 ? 0 : Compact.readNumber(in));
+      }
+    }
+  }
+
+  static void readVersionOne(ByteReader in, Book book) {
+    for (int left = in.readCount(); left > 0; left--) {
+      Account account = book.findOrAdd(AccountPath.read(in));
+      for (int held = in.readCount(); held > 0; held--) {
+        book.restoreHolding(account, Asset.read(in), in.readLong(), in.readLong(), in.readLong());
+      }
+    }
+  }
+}

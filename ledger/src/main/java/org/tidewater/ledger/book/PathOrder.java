@@ -1,0 +1,136 @@
+package org.tidewater.ledger.book;
+
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.AccountPath;
+
+/**
+ * The accounts in order of path, in runs that are replaced and never changed. A place is a run's
+ * number above an offset. Places rise with the order, and are good until an account is added.
+ */
+final class PathOrder {
+  private static final int OFFSET_BITS = 8;
+  private static final int LONGEST_RUN = 1 << OFFSET_BITS;
+
+  private final AccountNames names;
+  private int[][] runs = {};
+  private int runCount;
+
+  PathOrder(AccountNames names) {
+    this.names = names;
+  }
+
+  /** The place after the last. */
+  int end() {
+    return runCount << OFFSET_BITS;
+  }
+
+  int accountAt(int place) {
+    return runs[place >>> OFFSET_BITS][offset(place)];
+  }
+
+  int next(int place) {
+    return placeOf(place >>> OFFSET_BITS, offset(place) + 1);
+  }
+
+  /** The first place at, under or after a path. Null stands for the whole ledger. */
+  int startOf(@Nullable AccountPath path) {
+    return path == null ? 0 : first(account -> names.compare(account, path) >= 0);
+  }
+
+  /** The first place after all that is at or under a path. */
+  int endOf(@Nullable AccountPath path) {
+    return path == null ? end() : first(account -> names.compare(account, path) > 0);
+  }
+
+  /** The first place under or after a path, or with null the very first. */
+  int after(@Nullable AccountPath path) {
+    int place = startOf(path);
+    return path != null && place < end() && names.is(accountAt(place), path) ? next(place) : place;
+  }
+
+  boolean hasAnyWithin(AccountPath path) {
+    int place = startOf(path);
+    return place < end() && names.compare(accountAt(place), path) == 0;
+  }
+
+  IntStream accounts(int from, int to) {
+    return IntStream.iterate(from, place -> place < to, this::next).map(this::accountAt);
+  }
+
+  IntStream accountsWithin(@Nullable AccountPath path) {
+    return accounts(startOf(path), endOf(path));
+  }
+
+  /** How many accounts lie between two places. */
+  int count(int from, int to) {
+    int count = offset(to) - offset(from);
+    for (int run = from >>> OFFSET_BITS; run < to >>> OFFSET_BITS; run++) {
+      count += runs[run].length;
+    }
+    return count;
+  }
+
+  /** The first place whose account passes a test that all later ones pass too. */
+  private int first(IntPredicate test) {
+    int run = least(runCount, at -> test.test(runs[at][0])) - 1;
+    return run < 0 ? 0 : placeOf(run, least(runs[run].length, at -> test.test(runs[run][at])));
+  }
+
+  private static int least(int count, IntPredicate test) {
+    int low = 0;
+    for (int high = count; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (test.test(middle)) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  void insert(int place, int account) {
+    if (place == end() && (runCount == 0 || runs[runCount - 1].length == LONGEST_RUN)) {
+      insertRun(runCount, new int[] {account});
+      return;
+    }
+    int run = Math.min(place >>> OFFSET_BITS, runCount - 1);
+    int[] old = runs[run];
+    int offset = place == end() ? old.length : offset(place);
+    int[] longer = Arrays.copyOf(old, old.length + 1);
+    System.arraycopy(old, offset, longer, offset + 1, old.length - offset);
+    longer[offset] = account;
+    if (longer.length <= LONGEST_RUN) {
+      runs[run] = longer;
+    } else {
+      runs[run] = Arrays.copyOf(longer, LONGEST_RUN / 2);
+      insertRun(run + 1, Arrays.copyOfRange(longer, LONGEST_RUN / 2, longer.length));
+    }
+  }
+
+  private void insertRun(int at, int[] run) {
+    if (runCount == runs.length) {
+      runs = Arrays.copyOf(runs, 2 * runCount + 1);
+    }
+    System.arraycopy(runs, at, runs, at + 1, runCount++ - at);
+    runs[at] = run;
+  }
+
+  private int placeOf(int run, int offset) {
+    return offset < runs[run].length ? run << OFFSET_BITS | offset : (run + 1) << OFFSET_BITS;
+  }
+
+  private static int offset(int place) {
+    return place & (LONGEST_RUN - 1);
+  }
+
+  PathOrder freeze(AccountNames frozenNames) {
+    PathOrder frozen = new PathOrder(frozenNames);
+    frozen.runs = Arrays.copyOf(runs, runCount);
+    frozen.runCount = runCount;
+    return frozen;
+  }
+}

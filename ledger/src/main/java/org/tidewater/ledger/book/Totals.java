@@ -1,0 +1,186 @@
+package org.tidewater.ledger.book;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.table.Salt;
+import org.tidewater.protocol.value.Asset;
+
+/**
+ * Running sums for the whole ledger and for each large group, so that no roll-up reads many
+ * accounts. They follow from the accounts, and are not stored.
+ *
+ * <p>Only the whole ledger's balances are wanted by a trade. Other changes wait in a short list,
+ * and are rolled up together when it is full or somebody reads.
+ */
+final class Totals {
+  /** A group with fewer accounts and rows than this is summed when it is read. */
+  static final int LARGE = 2_048;
+
+  /**
+   * A group is weighed about once for this much growth. Counting exactly would take a record for
+   * every group, and a cache miss for every new holding. The salt picks when, so nobody can dodge.
+   */
+  private static final int GROWTH_PER_WEIGHING = 512;
+
+  private static final int MOST_WAITING = 64;
+
+  // The words of a change that waits.
+  private static final int ACCOUNT = 0;
+  private static final int KEY = 1;
+  private static final int FIRST_BY = 2;
+  private static final int SECOND_BY = 3;
+  private static final int WIDTH = 4;
+
+  private static final class Group {
+    final @Nullable Group above;
+    long[] sum;
+
+    Group(@Nullable Group above, long[] sum) {
+      this.above = above;
+      this.sum = sum;
+    }
+  }
+
+  private final Accounts accounts;
+  private final Figures figures;
+  private final Salt salt;
+  private final Map<AccountPath, Group> large = new LinkedHashMap<>();
+  private long[] whole = Figures.NONE;
+
+  /** Each account's nearest large group. Accounts past the end have none. */
+  private @Nullable Group[] nearest = {};
+
+  private long[] waiting = {};
+  private int waitingWords;
+  private long growths;
+
+  /** Kept only so that the loads that feed it are not optimised away. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
+
+  Totals(Accounts accounts, Salt salt) {
+    this.accounts = accounts;
+    this.figures = accounts.figures;
+    this.salt = salt;
+  }
+
+  long balance(Asset asset) {
+    return figures.first(whole, Figure.HELD.of(asset));
+  }
+
+  long touch(long key) {
+    return figures.touch(whole, key);
+  }
+
+  /** The sum of a group, or with null of the whole ledger. The caller must not keep it. */
+  long[] sum(@Nullable AccountPath path) {
+    rollUp();
+    Group group = large.get(path);
+    return path == null ? whole : group == null ? accounts.sum(path) : group.sum;
+  }
+
+  /** Follows a change that has just been made to an account. */
+  void changed(int account, long key, long firstBy, long secondBy) {
+    if (Figure.HELD.matches(key)) {
+      whole = figures.add(whole, key, firstBy, secondBy);
+      if (large.isEmpty()) {
+        return;
+      }
+    }
+    if (waitingWords == waiting.length) {
+      rollUp();
+      if (waiting.length < MOST_WAITING * WIDTH) {
+        waiting = new long[Math.max(WIDTH, 2 * waiting.length)];
+      }
+    }
+    waiting[waitingWords + ACCOUNT] = account;
+    waiting[waitingWords + KEY] = key;
+    waiting[waitingWords + FIRST_BY] = firstBy;
+    waiting[waitingWords + SECOND_BY] = secondBy;
+    waitingWords += WIDTH;
+  }
+
+  private void rollUp() {
+    // A first pass that waits for nothing lets the cache misses overlap.
+    for (int at = 0; at < waitingWords; at += WIDTH) {
+      touched += touch(waiting[at + KEY]);
+      for (Group group = nearestAt(at); group != null; group = group.above) {
+        touched += figures.touch(group.sum, waiting[at + KEY]);
+      }
+    }
+    for (int at = 0; at < waitingWords; at += WIDTH) {
+      if (!Figure.HELD.matches(waiting[at + KEY])) {
+        whole = add(whole, at);
+      }
+      for (Group group = nearestAt(at); group != null; group = group.above) {
+        group.sum = add(group.sum, at);
+      }
+    }
+    waitingWords = 0;
+  }
+
+  private long[] add(long[] sum, int at) {
+    return figures.add(sum, waiting[at + KEY], waiting[at + FIRST_BY], waiting[at + SECOND_BY]);
+  }
+
+  private @Nullable Group nearestAt(int at) {
+    int account = (int) waiting[at + ACCOUNT];
+    return account < nearest.length ? nearest[account] : null;
+  }
+
+  /** Ties a new and empty account to the sums above it. */
+  void opened(int account, AccountPath path) {
+    if (!large.isEmpty()) {
+      for (AccountPath above = path.parent(); above != null; above = above.parent()) {
+        Group group = large.get(above);
+        if (group != null) {
+          setNearest(account, group);
+          break;
+        }
+      }
+    }
+    grew(account, 1);
+  }
+
+  /** An account is new, or has room for this many more rows. */
+  void grew(int account, int rows) {
+    if ((salt.of(++growths, 0) & (GROWTH_PER_WEIGHING - 1)) < rows) {
+      keepIfLarge(accounts.names.path(account).parent());
+    }
+  }
+
+  /** Starts sums for this group and those above it, if they are large. Returns this one's. */
+  private @Nullable Group keepIfLarge(@Nullable AccountPath path) {
+    if (path == null || large.containsKey(path)) {
+      return large.get(path);
+    }
+    AccountPath parent = path.parent();
+    Group above = keepIfLarge(parent);
+    if ((parent != null && above == null) || weight(path) < LARGE) {
+      return null;
+    }
+    rollUp();
+    Group group = new Group(above, accounts.sum(path));
+    accounts.order.accountsWithin(path).forEach(account -> setNearest(account, group));
+    large.put(path, group);
+    return group;
+  }
+
+  private long weight(AccountPath path) {
+    return accounts
+        .order
+        .accountsWithin(path)
+        .mapToLong(account -> 1 + Figures.size(accounts.table(account)))
+        .sum();
+  }
+
+  private void setNearest(int account, Group group) {
+    if (account >= nearest.length) {
+      nearest = Arrays.copyOf(nearest, account + account / 2 + 1);
+    }
+    nearest[account] = group;
+  }
+}
