@@ -3,6 +3,7 @@ package org.tidewater.cli;
 import java.util.List;
 import org.tidewater.cli.audit.AuditCommand;
 import org.tidewater.cli.bench.BenchCommand;
+import org.tidewater.cli.bench.DriverCommand;
 import org.tidewater.cli.bench.WorkloadCommand;
 import org.tidewater.cli.chaos.ChaosCommand;
 import org.tidewater.cli.chaos.CheckCommand;
@@ -139,6 +140,7 @@ final class Commands {
               List.of(
                   WorkloadCommand.class,
                   BenchCommand.class,
+                  DriverCommand.class,
                   ScenarioCommand.class,
                   SimulateCommand.class,
                   ChaosCommand.class,

@@ -20,6 +20,7 @@ import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.Outcome;
+import org.tidewater.api.json.ProcessFigures;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.SupplyRequest;
 import tools.jackson.databind.ObjectReader;
@@ -39,6 +40,7 @@ public final class LedgerClient implements AutoCloseable {
 
   private static final ObjectReader BALANCES = Json.MAPPER.readerFor(BalancePage.class);
   private static final ObjectReader STATUS = Json.MAPPER.readerFor(LedgerStatus.class);
+  private static final ObjectReader PROCESS = Json.MAPPER.readerFor(ProcessFigures.class);
   private static final ObjectReader DONE = Json.MAPPER.readerFor(Done.class);
 
   private final Session session;
@@ -169,6 +171,11 @@ public final class LedgerClient implements AutoCloseable {
     return new Call<>(
             session, Session.Lane.LOOKUPS, "metrics", null, text -> new String(text, UTF_8))
         .start();
+  }
+
+  /** The few of {@link #metrics} that cost a busy replica almost nothing. */
+  public CompletableFuture<ProcessFigures> processFigures() {
+    return get(Session.Lane.LOOKUPS, "metrics/process", PROCESS);
   }
 
   /** Succeeds once a replica has a leader, over the connection that writes will then use. */

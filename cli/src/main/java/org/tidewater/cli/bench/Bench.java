@@ -152,7 +152,8 @@ public final class Bench {
       new Funding(workload.topology(), clients, out).fund(workload.holdings());
       setUp.add(done("Funded"));
       Replayed replayed;
-      try (Vitals vitals = probes.every() == null ? null : new Vitals(folder, clients, out)) {
+      try (Vitals vitals =
+          probes.every() == null ? null : new Vitals(folder, probes.every(), out)) {
         new WarmUp(opening, clients, trades -> sender.prepare(trades, clients)).run(warmUp, out);
         done("Warmed up");
         replayed = replay(clients, local, scenario, vitals);

@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.cli.command.FolderLock;
 import org.tidewater.cli.command.Subcommand;
@@ -13,9 +14,11 @@ import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.layout.Traffic;
 import org.tidewater.harness.audit.ResultFiles;
+import org.tidewater.harness.drivers.Drivers;
 import org.tidewater.harness.replay.WarmUp;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.harness.workload.WorkloadFiles;
+import org.tidewater.server.config.Address;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -94,6 +97,13 @@ public final class BenchCommand extends Subcommand {
       description = "Drives a running network, whose profiles are DIR/clients/LEDGER.json.")
   @Nullable Path running;
 
+  @Option(
+      names = "--drivers",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "With --running: sends the instructions from these, each a 'tidewater driver'.")
+  List<String> drivers = List.of();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkOptions();
@@ -115,13 +125,31 @@ public final class BenchCommand extends Subcommand {
     Bench bench = new Bench(workload, results, warmUp, probes, out::println);
     Summary summary =
         running != null
-            ? bench.runOn(new NetworkFolder(running))
+            ? runOn(new NetworkFolder(running), bench, workload)
             : bench.runLocally(packing(workload), Settings.DEFAULT, scenario(workload), keep);
     summary.lines().forEach(out::println);
     return summary.holds() ? 0 : 1;
   }
 
+  private Summary runOn(NetworkFolder network, Bench bench, Workload workload)
+      throws IOException, InterruptedException {
+    if (drivers.isEmpty()) {
+      return bench.runOn(network);
+    }
+    try (Drivers others = new Drivers(drivers, new DriverTls(network)::dial, workload)) {
+      bench.sendThrough((trades, clients) -> {
+        // Funding's streams would bring every outcome to this machine too.
+        clients.unfollow();
+        return others.prepare(trades);
+      });
+      return bench.runOn(network);
+    }
+  }
+
   private void checkOptions() {
+    require(drivers.isEmpty() || running != null, "--drivers needs --running");
+    require(Set.copyOf(drivers).size() == drivers.size(), "--drivers names one twice");
+    drivers.forEach(Address::parse);
     for (String option : LOCAL_OPTIONS) {
       require(running == null || !isGiven(option), option + " does not go with --running");
     }

@@ -9,56 +9,69 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.tidewater.api.client.ClientOptions;
-import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
 import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.ProcessFigures;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Plan;
 import org.tidewater.cli.layout.ProcessPlan;
-import org.tidewater.harness.drive.Clients;
 import org.tidewater.harness.drive.Parallel;
 import org.tidewater.protocol.value.LedgerName;
 
-/** Adds the nodes' own figures to each line of a replay's progress, without holding it up. */
+/**
+ * Adds the nodes' own figures to each line of a replay's progress. It holds up neither the replay
+ * nor the next line: a process that has not answered by then is left out.
+ */
 final class Vitals implements Consumer<String>, AutoCloseable {
   private static final ClientOptions ONE_TRY =
       ClientOptions.DEFAULT.withoutRetries().withTimeout(Duration.ofSeconds(5));
-  private static final Pattern FIGURE =
-      Pattern.compile("(?m)^tidewater_(process_\\w+)\\{.*} (.+)$");
-  private static final int CALLS_AT_ONCE = 16;
+  private static final Duration TIME_TO_CONNECT = Duration.ofMinutes(1);
+  private static final int CALLS_AT_ONCE = 32;
   private static final double MEGABYTE = 1e6;
+
+  /** One replica. Each process is measured through that of its first ledger. */
+  private record Source(ProcessPlan process, LedgerName ledger, LedgerClient client) {
+    boolean speaksForProcess() {
+      return ledger.equals(process.ledgers().getFirst());
+    }
+  }
+
+  private record Sample(Source source, ProcessFigures figures, long atNanos) {}
 
   private final Connector connector = new Connector(1);
   private final ExecutorService reporter = Executors.newSingleThreadExecutor();
-  private final Map<ProcessPlan, LedgerClient> processes = new HashMap<>();
+  private final List<Source> sources = new ArrayList<>();
   private final Map<LedgerName, Integer> terms = new HashMap<>();
-  private final Map<ProcessPlan, Double> cpuSeconds = new HashMap<>();
-  private final Clients clients;
+  private final Map<String, Sample> lastOfProcess = new HashMap<>();
   private final NetworkFolder folder;
   private final Plan plan;
+  private final Duration patience;
   private final Consumer<String> out;
-  private long askedNanos;
 
-  /** Asks once at the start, so that no node first does so under load. */
-  Vitals(NetworkFolder folder, Clients clients, Consumer<String> out) throws IOException {
+  /** Asks once at the start, so that no connection is first made under load. */
+  Vitals(NetworkFolder folder, Duration period, Consumer<String> out) throws IOException {
     this.folder = folder;
-    this.clients = clients;
     this.out = out;
+    patience = period.multipliedBy(3).dividedBy(4);
     plan = folder.readPlan();
+    var profiles = folder.readProfiles(plan.ledgers().toList());
     for (ProcessPlan process : plan.processes()) {
-      ClientProfile profile = folder.readProfile(process.ledgers().getFirst());
-      processes.put(process, connector.client(profile, ONE_TRY.pinnedTo(process.replica())));
+      // One replica of each ledger is enough to count its elections.
+      List<LedgerName> ledgers = process.ledgers();
+      for (LedgerName ledger : process.replica() == 0 ? ledgers : ledgers.subList(0, 1)) {
+        var profile = requireNonNull(profiles.get(ledger));
+        LedgerClient client = connector.client(profile, ONE_TRY.pinnedTo(process.replica()));
+        sources.add(new Source(process, ledger, client));
+      }
     }
-    plan.ledgers().forEach(ledger -> terms.put(ledger, 0));
-    var _ = countElections();
-    out.accept("  " + describeProcesses());
+    out.accept("  At the start: " + describe(System.nanoTime() + TIME_TO_CONNECT.toNanos()));
   }
 
   /** Returns once every line so far has been printed. */
@@ -68,8 +81,8 @@ final class Vitals implements Consumer<String>, AutoCloseable {
 
   @Override
   public void accept(String line) {
-    reporter.execute(
-        () -> out.accept(line + "; " + countElections() + " elections; " + describeProcesses()));
+    long endNanos = System.nanoTime() + patience.toNanos();
+    reporter.execute(() -> out.accept(line + "; " + describe(endNanos)));
   }
 
   @Override
@@ -78,89 +91,80 @@ final class Vitals implements Consumer<String>, AutoCloseable {
     connector.close();
   }
 
-  /** By how much the ledgers' terms have risen since they were last asked. */
-  private int countElections() {
-    List<LedgerName> ledgers = List.copyOf(terms.keySet());
-    List<Integer> now =
-        Parallel.map(
-            ledgers,
-            CALLS_AT_ONCE,
-            ledger ->
-                clients
-                    .of(ledger)
-                    .status(false)
-                    .handle((status, _) -> status == null ? 0 : status.term())
-                    .join());
-    int elections = 0;
-    for (int index = 0; index < ledgers.size(); index++) {
-      int before = requireNonNull(terms.get(ledgers.get(index)));
-      elections += Math.max(0, now.get(index) - before);
-      terms.put(ledgers.get(index), Math.max(before, now.get(index)));
-    }
-    return elections;
-  }
-
-  private String describeProcesses() {
-    double seconds = (System.nanoTime() - askedNanos) / 1e9;
-    boolean first = cpuSeconds.isEmpty();
-    askedNanos = System.nanoTime();
-    List<Figures> all = Parallel.map(processes.keySet(), CALLS_AT_ONCE, this::ask);
-    List<Figures> heard = all.stream().filter(figures -> !figures.values.isEmpty()).toList();
+  private String describe(long endNanos) {
+    List<Sample> heard =
+        Parallel.map(sources, CALLS_AT_ONCE, source -> ask(source, endNanos)).stream()
+            .flatMap(Optional::stream)
+            .toList();
+    List<Sample> processes = heard.stream().filter(s -> s.source.speaksForProcess()).toList();
     List<String> parts = new ArrayList<>();
-    parts.add(megabytes("heap after GC", sum(heard, "process_heap_after_gc_bytes")));
+    parts.add(countElections(heard) + " elections");
+    long heap = processes.stream().mapToLong(sample -> sample.figures.heapAfterGcBytes()).sum();
+    parts.add(megabytes("heap after GC", heap));
     long disk = folder.dataBytes(plan);
     if (disk > 0) {
-      parts.add(megabytes("disk", (double) disk));
+      parts.add(megabytes("disk", disk));
     }
-    String cores = describeCores(heard, seconds);
-    if (!first) {
-      parts.add(cores);
-    }
-    if (heard.size() < all.size()) {
-      parts.add(all.size() - heard.size() + " processes did not answer");
+    describeCores(processes).ifPresent(parts::add);
+    if (processes.size() < plan.processes().size()) {
+      parts.add(plan.processes().size() - processes.size() + " processes did not answer");
     }
     return String.join("; ", parts);
   }
 
-  private String describeCores(List<Figures> heard, double seconds) {
+  private static Optional<Sample> ask(Source source, long endNanos) {
+    long leftNanos = endNanos - System.nanoTime();
+    if (leftNanos <= 0) {
+      return Optional.empty();
+    }
+    return source
+        .client
+        .processFigures()
+        .thenApply(figures -> Optional.of(new Sample(source, figures, System.nanoTime())))
+        .exceptionally(_ -> Optional.empty())
+        .completeOnTimeout(Optional.empty(), leftNanos, TimeUnit.NANOSECONDS)
+        .join();
+  }
+
+  /** By how much the ledgers' terms have risen since they were last asked. */
+  private int countElections(List<Sample> heard) {
+    int elections = 0;
+    for (Sample sample : heard) {
+      int term = sample.figures.term();
+      int before = terms.getOrDefault(sample.source.ledger, term);
+      elections += Math.max(0, term - before);
+      terms.put(sample.source.ledger, Math.max(before, term));
+    }
+    return elections;
+  }
+
+  /** Each process's use is over the time between its own two answers. */
+  private Optional<String> describeCores(List<Sample> processes) {
     double total = 0;
-    double most = 0;
-    String busiest = "none";
-    for (Figures figures : heard) {
-      double now = figures.get("process_cpu_milliseconds_total") / 1_000;
-      double before = cpuSeconds.getOrDefault(figures.process, now);
-      cpuSeconds.put(figures.process, now);
+    double most = -1;
+    String busiest = "";
+    for (Sample sample : processes) {
+      String name = sample.source.process.name();
+      Sample last = lastOfProcess.put(name, sample);
+      if (last == null) {
+        continue;
+      }
+      long now = sample.figures.cpuMilliseconds();
+      long before = last.figures.cpuMilliseconds();
       // A process that has restarted counts from zero again.
-      double cores = (now < before ? now : now - before) / seconds;
+      double cores = (now < before ? now : now - before) * 1e6 / (sample.atNanos - last.atNanos);
       total += cores;
       if (cores > most) {
         most = cores;
-        busiest = figures.process.name();
+        busiest = name;
       }
     }
-    return String.format(Locale.ROOT, "%.1f cores, %.2f in %s", total, most, busiest);
+    return most < 0
+        ? Optional.empty()
+        : Optional.of(String.format(Locale.ROOT, "%.1f cores, %.2f in %s", total, most, busiest));
   }
 
-  private record Figures(ProcessPlan process, Map<String, Double> values) {
-    double get(String name) {
-      return values.getOrDefault(name, 0.0);
-    }
-  }
-
-  private Figures ask(ProcessPlan process) {
-    String page = requireNonNull(processes.get(process)).metrics().exceptionally(_ -> "").join();
-    Map<String, Double> values = new HashMap<>();
-    for (Matcher figure = FIGURE.matcher(page); figure.find(); ) {
-      values.put(figure.group(1), Double.valueOf(figure.group(2)));
-    }
-    return new Figures(process, values);
-  }
-
-  private static double sum(List<Figures> all, String name) {
-    return all.stream().mapToDouble(figures -> figures.get(name)).sum();
-  }
-
-  private static String megabytes(String what, double bytes) {
+  private static String megabytes(String what, long bytes) {
     return String.format(Locale.ROOT, "%s %,.0f MB", what, bytes / MEGABYTE);
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.cli.command.Subcommand;
+import org.tidewater.cli.layout.DriversKey;
 import org.tidewater.cli.layout.JvmOptions;
 import org.tidewater.cli.layout.LoopPlan;
 import org.tidewater.cli.layout.Machine;
@@ -158,6 +159,7 @@ public final class ProvisionCommand extends Subcommand {
     NetworkFolder folder = new NetworkFolder(directory);
     new Provisioner(folder, topology, plan, Settings.DEFAULT, listen)
         .write(process -> requireNonNull(options.get(process)));
+    new DriversKey(folder).draw();
     for (Machine machine : machines) {
       folder.writePlanOf(machine.name(), placed.getOrDefault(machine.name(), List.of()));
     }

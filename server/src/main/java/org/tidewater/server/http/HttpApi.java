@@ -40,6 +40,7 @@ import org.tidewater.server.http.route.Request;
 import org.tidewater.server.http.route.Router;
 import org.tidewater.server.http.upload.Upload;
 import org.tidewater.server.http.write.Writes;
+import org.tidewater.server.metrics.ProcessUse;
 import org.tidewater.server.translate.Documents;
 
 /** The API of one event loop's replicas. */
@@ -168,6 +169,7 @@ public final class HttpApi {
       case AUDIT -> HistoryEndpoints.auditExport(request, reply);
       case STATUS -> Reads.status(request, reply);
       case HEALTH -> Reads.health(request, reply);
+      case PROCESS -> reply.ok(ProcessUse.figures(caller.replica().status().term()));
       case METRICS -> sendMetrics(caller, reply);
       case RAISE_LIMIT -> ProcedureEndpoints.raiseLimit(caller, body, reply);
       case EXCUSE -> ProcedureEndpoints.excuse(caller, body, reply);

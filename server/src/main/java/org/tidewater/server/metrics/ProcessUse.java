@@ -11,9 +11,10 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.Set;
+import org.tidewater.api.json.ProcessFigures;
 
 /** What this process takes of its machine. */
-final class ProcessUse {
+public final class ProcessUse {
   private static final Set<String> HEAP_POOLS =
       ManagementFactory.getMemoryPoolMXBeans().stream()
           .filter(pool -> pool.getType() == MemoryType.HEAP)
@@ -21,6 +22,10 @@ final class ProcessUse {
           .collect(toUnmodifiableSet());
 
   private ProcessUse() {}
+
+  public static ProcessFigures figures(int term) {
+    return new ProcessFigures(term, cpuTime().toMillis(), heapAfterGcBytes());
+  }
 
   /** After the last collection of any kind, so it counts old garbage until that is collected. */
   static long heapAfterGcBytes() {

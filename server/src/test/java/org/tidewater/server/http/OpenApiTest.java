@@ -211,6 +211,7 @@ class OpenApiTest {
       call(endpoint, endpoint.path(), null);
     }
     call(Endpoint.INTRODUCTION, "introduction", null);
+    call(Endpoint.PROCESS, "metrics/process", null);
     call(Endpoint.PEERS, "peers", null);
     call(Endpoint.PUBLISH_CARD, "card", Card.blank("test"));
     call(Endpoint.ADMIT, "children", LoneOperator.requestOf("newcomer"));

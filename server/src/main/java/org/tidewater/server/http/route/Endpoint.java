@@ -45,6 +45,7 @@ public enum Endpoint {
   NEIGHBOURS("GET", "neighbours"),
   HEALTH("GET", "health"),
   METRICS("GET", "metrics"),
+  PROCESS("GET", "metrics/process"),
   CONDITION("GET", "condition"),
   BACKUP("GET", "backup"),
   HAND_OVER("POST", "hand-over"),
@@ -116,13 +117,13 @@ public enum Endpoint {
 
   /** Whether a monitor may call it too: it shows no account and changes nothing. */
   boolean isForMonitors() {
-    return this == METRICS || this == STATUS || this == HEALTH;
+    return this == METRICS || this == PROCESS || this == STATUS || this == HEALTH;
   }
 
   public boolean isForOperators() {
     return switch (this) {
       case INTRODUCTION, ADMIT, PUBLISH_CARD, PEERS -> true;
-      case AUDIT, RAISE_LIMIT -> true;
+      case PROCESS, AUDIT, RAISE_LIMIT -> true;
       case CREDENTIALS, ISSUE_CREDENTIAL, REVOKE_CREDENTIAL -> true;
       case CONDITION, BACKUP, HAND_OVER, SUSPEND, DRAIN, RESUME, EXCUSE -> true;
       case ISSUE, ISSUE_BATCH, REDEEM, REDEEM_BATCH, METRICS, CLEAR_ALARMS, VOUCH -> true;

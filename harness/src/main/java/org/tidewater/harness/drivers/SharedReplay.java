@@ -1,0 +1,192 @@
+package org.tidewater.harness.drivers;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.harness.drive.Parallel;
+import org.tidewater.harness.drivers.Drivers.Remote;
+import org.tidewater.harness.replay.Answer;
+import org.tidewater.harness.replay.Answers;
+import org.tidewater.harness.replay.Party;
+import org.tidewater.harness.replay.Playback;
+import org.tidewater.harness.replay.Replay;
+import org.tidewater.harness.replay.Report;
+import org.tidewater.harness.workload.Trade;
+import org.tidewater.protocol.value.LedgerName;
+
+/**
+ * The lead's side of one replay. A driver starts when it hears of time zero, and an answer is timed
+ * when it gets here. So no two clocks are compared, and a wait can only be overstated.
+ */
+final class SharedReplay implements Playback {
+  private static final long TICK_MILLIS = 10;
+
+  /** Longer than a driver waits for an answer after the last deadline. */
+  private static final long SILENCE_MILLIS = 60_000;
+
+  private static final Party[] PARTIES = Party.values();
+  private static final Answer[] ANSWERS = Answer.values();
+
+  private final List<Remote> remotes;
+  private final Map<LedgerName, Line> lineOfLedger;
+  private final List<Trade> trades;
+  private final Answers answers;
+  private final Report report;
+  private final long lastMillis;
+
+  /** How many instructions fall due before the end of each second. */
+  private final int[] dueBySecond;
+
+  private volatile long startNanos;
+  private volatile @Nullable IllegalStateException failure;
+
+  SharedReplay(List<Remote> remotes, Map<LedgerName, Line> lineOfLedger, List<Trade> trades) {
+    this.remotes = remotes;
+    this.lineOfLedger = lineOfLedger;
+    this.trades = trades;
+    answers = new Answers(trades.size());
+    report = new Report(trades, answers);
+    lastMillis = trades.stream().mapToLong(SharedReplay::lastMillis).max().orElse(0);
+    dueBySecond = countDue();
+    Parallel.forEach(remotes, remotes.size(), this::brief);
+  }
+
+  @Override
+  public Playback reportingEvery(Duration period) {
+    report.every(period);
+    return this;
+  }
+
+  @Override
+  public Answers run(Consumer<String> progress, Runnable atTimeZero) throws InterruptedException {
+    startNanos = System.nanoTime();
+    remotes.forEach(remote -> remote.line().send(Signal.GO));
+    atTimeZero.run();
+    CountDownLatch busy = new CountDownLatch(remotes.size());
+    for (Remote remote : remotes) {
+      Thread.ofPlatform().daemon().name("hear-driver").start(() -> listen(remote, busy));
+    }
+    while (!busy.await(TICK_MILLIS, TimeUnit.MILLISECONDS)) {
+      IllegalStateException failed = failure;
+      if (failed != null) {
+        throw failed;
+      }
+      if (now() > lastMillis + SILENCE_MILLIS) {
+        throw new IllegalStateException("a driver has fallen silent");
+      }
+      describe(progress);
+    }
+    return answers;
+  }
+
+  @Override
+  public long now() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
+  private void brief(Remote remote) {
+    remote.line().send(Signal.TRADES, Excerpt.of(trades, remote.assignment())::writeTo);
+    try {
+      Signal signal = remote.line().next();
+      if (signal != Signal.READY) {
+        throw unexpected(signal, remote.line());
+      }
+    } catch (IOException e) {
+      throw failureOf(remote, e);
+    }
+  }
+
+  private void listen(Remote remote, CountDownLatch busy) {
+    Line line = remote.line();
+    try {
+      for (Signal signal = line.next(); signal != Signal.DONE; signal = line.next()) {
+        switch (signal) {
+          case TICKET -> passTicket(line.in.readInt(), line.in.readUTF());
+          case TOLD -> tell(line.in.readInt(), line.read(PARTIES), line.read(ANSWERS));
+          case REFUSED -> refuse(line, line.in.readInt(), line.read(PARTIES), line.in.readUTF());
+          default -> throw unexpected(signal, line);
+        }
+      }
+      busy.countDown();
+    } catch (IOException | RuntimeException e) {
+      failure = failureOf(remote, e);
+    }
+  }
+
+  private void passTicket(int trade, String ticket) {
+    lineOfBuyer(trade)
+        .send(
+            Signal.TICKET,
+            to -> {
+              to.writeInt(trade);
+              to.writeUTF(ticket);
+            });
+  }
+
+  private synchronized void tell(int trade, Party party, Answer answer) {
+    report.tell(trade, party, answer, now());
+  }
+
+  private void refuse(Line from, int trade, Party party, String reason) {
+    long atMillis = reason.equals(Replay.NO_TICKET) ? trades.get(trade).buyerAtMillis() : now();
+    synchronized (this) {
+      answers.refuse(trade, party, reason, atMillis);
+    }
+    if (party == Party.SELLER && !lineOfBuyer(trade).equals(from)) {
+      lineOfBuyer(trade).send(Signal.NO_TICKET, to -> to.writeInt(trade));
+    }
+  }
+
+  private void describe(Consumer<String> progress) {
+    String line;
+    synchronized (this) {
+      long nowMillis = now();
+      if (!report.isDue(nowMillis)) {
+        return;
+      }
+      int second = Math.clamp(nowMillis / 1_000 - 1, 0, dueBySecond.length - 1);
+      line = report.describe(nowMillis, Math.max(dueBySecond[second], answers.count()));
+    }
+    progress.accept(line);
+  }
+
+  private Line lineOfBuyer(int trade) {
+    return requireNonNull(lineOfLedger.get(trades.get(trade).buyer().ledger()));
+  }
+
+  private int[] countDue() {
+    int[] due = new int[(int) (lastMillis / 1_000) + 1];
+    for (Trade trade : trades) {
+      for (Party party : PARTIES) {
+        if (party.instructs(trade)) {
+          due[(int) (party.atMillis(trade) / 1_000)]++;
+        }
+      }
+    }
+    for (int second = 1; second < due.length; second++) {
+      due[second] += due[second - 1];
+    }
+    return due;
+  }
+
+  private static long lastMillis(Trade trade) {
+    return Math.max(
+        trade.deadlineMillis(), Math.max(trade.sellerAtMillis(), trade.buyerAtMillis()));
+  }
+
+  private static IOException unexpected(Signal signal, Line line) throws IOException {
+    return new IOException(signal == Signal.FAILED ? line.in.readUTF() : "it sent " + signal);
+  }
+
+  private static IllegalStateException failureOf(Remote remote, Exception cause) {
+    return new IllegalStateException(
+        "the driver at " + remote.name() + " failed: " + cause.getMessage(), cause);
+  }
+}
