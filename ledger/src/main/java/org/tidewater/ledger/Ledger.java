@@ -1,7 +1,5 @@
 package org.tidewater.ledger;
 
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -384,21 +382,13 @@ public final class Ledger {
     return Stream.concat(archive.extents().stream(), Stream.of(journal.extent())).toList();
   }
 
-  /** The pages without which a {@link #snapshot} is not whole. */
-  public static List<Extent> extents(List<byte[]> snapshot) {
-    return SnapshotHeader.read(snapshot.getFirst()).extents();
-  }
-
-  /**
-   * All but the sealed pages of history, as a header and then chunks of at most 1 MiB. Nobody may
-   * change them, so any thread may read them.
-   */
+  /** Encodes the whole state before it returns, so it is not for a ledger that is serving. */
   public List<byte[]> snapshot() {
-    return freeze().get();
+    return freeze().chunks();
   }
 
-  /** A {@link #snapshot} of this moment. It returns at once, and one other thread does the work. */
-  public Supplier<List<byte[]>> freeze() {
+  /** This moment's state. It returns at once, and another thread does the work. */
+  public Snapshot freeze() {
     Parties.Snapshot open = parties.freeze();
     Frozen state =
         Frozen.inOrder(
@@ -412,25 +402,22 @@ public final class Ledger {
             trees.freeze(open.numbers()),
             Frozen.copyOf(archive::write),
             Frozen.copyOf(journal::write));
-    long sum = digest();
-    List<Extent> extents = extents();
-    return () -> {
-      List<byte[]> chunks = new ArrayList<>();
-      ByteWriter out = ByteWriter.inChunks(CHUNK_BYTES, chunks::add);
-      state.writeTo(out);
-      chunks.add(out.toArray());
-      int bytes = chunks.stream().map(chunk -> chunk.length).reduce(0, Math::addExact);
-      chunks.addFirst(new SnapshotHeader(bytes, extents, sum).toBytes());
-      return chunks;
-    };
+    SnapshotHeader header = new SnapshotHeader(extents(), digest());
+    return new Snapshot(
+        header.extents(),
+        chunks -> {
+          chunks.accept(header.toBytes());
+          ByteWriter out = ByteWriter.inChunks(CHUNK_BYTES, chunks);
+          state.writeTo(out);
+          chunks.accept(out.toArray());
+        });
   }
 
   /** Rebuilds a ledger from a {@link #snapshot}, and a shelf that holds the pages that it names. */
   public static Ledger restore(LedgerConfig config, List<byte[]> chunks, Shelf shelf, Salt salt) {
     SnapshotHeader header = SnapshotHeader.read(chunks.getFirst());
-    ByteBuffer live = ByteBuffer.allocate(header.liveBytes());
-    chunks.stream().skip(1).forEach(live::put);
-    ByteReader in = new ByteReader(live.array()).ofVersion(header.version());
+    ByteReader in =
+        ByteReader.ofChunks(chunks.subList(1, chunks.size())).ofVersion(header.version());
     Ledger ledger = new Ledger(config, shelf, salt);
     ledger.context.restore(in);
     ledger.recovery.restore(in);

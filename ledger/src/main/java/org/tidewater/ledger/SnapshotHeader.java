@@ -6,23 +6,22 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * A snapshot's first chunk: the size of the rest, and the pages of history that go with it.
+ * A snapshot's first chunk: the pages of history that go with it.
  *
  * @param version the layout of the rest, which each part learns from {@link
  *     ByteReader#isVersionOne}
  * @param digest the running digest, which even a refusal moves, and so is no part of the books
  */
-record SnapshotHeader(int version, int liveBytes, List<Extent> extents, long digest) {
+record SnapshotHeader(int version, List<Extent> extents, long digest) {
   private static final int VERSION = 2;
 
-  SnapshotHeader(int liveBytes, List<Extent> extents, long digest) {
-    this(VERSION, liveBytes, extents, digest);
+  SnapshotHeader(List<Extent> extents, long digest) {
+    this(VERSION, extents, digest);
   }
 
   byte[] toBytes() {
     return new ByteWriter()
         .writeByte(version)
-        .writeInt(liveBytes)
         .writeList(extents, Extent::write)
         .writeLong(digest)
         .toArray();
@@ -31,7 +30,9 @@ record SnapshotHeader(int version, int liveBytes, List<Extent> extents, long dig
   static SnapshotHeader read(byte[] chunk) {
     ByteReader in = new ByteReader(chunk);
     int version = in.readVersion(VERSION, "the ledger's snapshot");
-    return new SnapshotHeader(
-        version, in.readInt(), in.readList(Extent::read), version == 1 ? 0 : in.readLong());
+    if (version == 1) {
+      in.readInt(); // The size of the rest, which a writer that streams cannot know.
+    }
+    return new SnapshotHeader(version, in.readList(Extent::read), version == 1 ? 0 : in.readLong());
   }
 }

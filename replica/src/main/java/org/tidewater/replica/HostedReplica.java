@@ -1,8 +1,6 @@
 package org.tidewater.replica;
 
-import java.security.MessageDigest;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -16,7 +14,6 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
-import org.tidewater.protocol.wire.Sha256;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.ReplicaStatus;
@@ -356,13 +353,6 @@ final class HostedReplica implements Replica {
   @Override
   public Ledger inspect() {
     return member.ledger();
-  }
-
-  @Override
-  public String stateHash() {
-    MessageDigest digest = Sha256.newDigest();
-    member.ledger().snapshot().forEach(digest::update);
-    return HexFormat.of().formatHex(digest.digest());
   }
 
   @Override

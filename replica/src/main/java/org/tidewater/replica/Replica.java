@@ -56,9 +56,6 @@ public interface Replica {
   /** The committed books even while rejoining. For metrics and checks, never for a client. */
   Ledger inspect();
 
-  /** A digest of the whole state, equal on replicas at one applied index. Costs a snapshot. */
-  String stateHash();
-
   /**
    * An operator's word that this replica's disk is the one that it last wrote, so that it may vote
    * without hearing from a peer that is gone. If the disk is older, acknowledged writes may be
@@ -85,8 +82,6 @@ public interface Replica {
    */
   boolean handOver(int successor);
 
-  /**
-   * Freezes a copy that has all that this ledger acknowledged before the call. Costs a snapshot.
-   */
+  /** Freezes a copy that has all that this ledger acknowledged before the call. */
   void backUp(Consumer<Answer<Backup>> done);
 }

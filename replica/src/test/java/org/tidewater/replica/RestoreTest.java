@@ -169,8 +169,8 @@ class RestoreTest {
       assertThatThrownBy(() -> read(flipped).verify()).isInstanceOf(IOException.class);
       assertThatThrownBy(() -> read(shortened).verify()).hasMessageContaining("cut short");
     }
-    backup[Integer.BYTES] = 2;
-    assertThatThrownBy(() -> read(backup)).hasMessageContaining("version 2");
+    backup[Integer.BYTES] = 3;
+    assertThatThrownBy(() -> read(backup)).hasMessageContaining("version 3");
   }
 
   @Test

@@ -273,8 +273,11 @@ final class Rig {
 
   void assertAgreed(LedgerName ledger) {
     settled();
-    assertThat(group(ledger).stream().filter(Machine::isRunning).map(m -> m.replica().stateHash()))
-        .containsOnly(leader(ledger).replica().stateHash());
+    assertThat(
+            group(ledger).stream()
+                .filter(Machine::isRunning)
+                .map(m -> m.replica().inspect().freeze().hash()))
+        .containsOnly(leader(ledger).replica().inspect().freeze().hash());
   }
 
   List<Sent> sentSince(long millis) {

@@ -108,8 +108,8 @@ class StoreTest {
     Run uncommitted = entries();
     try (Store store = open(disk, Rig.CSD, Rig.SELLER)) {
       ReplicaStore idle = store.of(Rig.SELLER);
-      idle.open(() ->
-          new Image(new Ledger(Rig.ledger(Rig.SELLER)).snapshot(), Lineage.NONE, uncommitted));
+      idle.open(
+          () -> new Image(new Ledger(Rig.ledger(Rig.SELLER)).freeze(), Lineage.NONE, uncommitted));
       idle.save(new Vote(7, 2));
       idle.save(uncommitted, 0);
       for (int term = 0; term < 10_000; term++) {

@@ -68,7 +68,11 @@ class UpgradeTest {
     try (BusyNetwork network = new BusyNetwork(configFiles, STOPPED_MILLIS)) {
       assertThat(network.replicas("alder"))
           .allMatch(replica -> replica.inspect().accounts(last, null, 1).contains(last));
-      assertThat(network.replicas("alder").stream().map(Replica::stateHash).distinct()).hasSize(1);
+      assertThat(
+              network.replicas("alder").stream()
+                  .map(one -> one.inspect().freeze().hash())
+                  .distinct())
+          .hasSize(1);
     }
   }
 

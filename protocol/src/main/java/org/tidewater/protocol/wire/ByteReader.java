@@ -3,6 +3,8 @@ package org.tidewater.protocol.wire;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -10,10 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link ByteWriter} wrote. No length is believed beyond the bytes that remain. */
 public final class ByteReader {
-  private final byte[] bytes;
-  private final int end;
+  private byte[] bytes;
+  private int end;
   private int position;
   private boolean versionOne;
+  private Iterator<byte[]> laterChunks = Collections.emptyIterator();
+  private long laterBytes;
 
   public ByteReader(byte[] bytes) {
     this(bytes, 0, bytes.length);
@@ -23,6 +27,14 @@ public final class ByteReader {
     this.bytes = bytes;
     this.position = Objects.checkFromIndexSize(offset, length, bytes.length);
     this.end = offset + length;
+  }
+
+  /** Reads the chunks as if they were one array, without making that array. */
+  public static ByteReader ofChunks(List<byte[]> chunks) {
+    ByteReader reader = new ByteReader(new byte[0]);
+    reader.laterChunks = chunks.iterator();
+    reader.laterBytes = chunks.stream().mapToLong(chunk -> chunk.length).sum();
+    return reader;
   }
 
   /** Notes the version of the stored format that these bytes are in, for decoders to ask. */
@@ -47,14 +59,13 @@ public final class ByteReader {
 
   /** The next byte, from 0 to 255. */
   public int readByte() {
-    return Byte.toUnsignedInt(bytes[take(1)]);
+    int at = take(1);
+    return Byte.toUnsignedInt(bytes[at]);
   }
 
   /** The byte so far ahead, which stays unread. */
   public int peekByte(int ahead) {
-    if (ahead >= remaining()) {
-      throw new MalformedException("wanted " + (ahead + 1) + " bytes of " + remaining());
-    }
+    require(ahead + 1);
     return Byte.toUnsignedInt(bytes[position + ahead]);
   }
 
@@ -67,11 +78,13 @@ public final class ByteReader {
   }
 
   public int readInt() {
-    return (int) ByteWriter.INT.get(bytes, take(Integer.BYTES));
+    int at = take(Integer.BYTES);
+    return (int) ByteWriter.INT.get(bytes, at);
   }
 
   public long readLong() {
-    return (long) ByteWriter.LONG.get(bytes, take(Long.BYTES));
+    int at = take(Long.BYTES);
+    return (long) ByteWriter.LONG.get(bytes, at);
   }
 
   public <E extends Enum<E>> E readEnum(E[] constants) {
@@ -93,7 +106,8 @@ public final class ByteReader {
 
   public String readString() {
     int length = readInt();
-    return new String(bytes, take(length), length, StandardCharsets.UTF_8);
+    int at = take(length);
+    return new String(bytes, at, length, StandardCharsets.UTF_8);
   }
 
   /** The size of a collection whose items take at least a byte each. */
@@ -135,20 +149,40 @@ public final class ByteReader {
   }
 
   public void expectEnd() {
-    if (position != end) {
+    if (remaining() > 0) {
       throw new MalformedException(remaining() + " bytes left over");
     }
   }
 
   public int remaining() {
-    return end - position;
+    return (int) Math.min(end - position + laterBytes, Integer.MAX_VALUE);
   }
 
+  /** It may replace {@link #bytes}. */
   private int take(int length) {
+    require(length);
+    position += length;
+    return position - length;
+  }
+
+  private void require(int length) {
+    if (length < 0 || length > end - position) {
+      joinChunks(length);
+    }
+  }
+
+  private void joinChunks(int length) {
     if (length < 0 || length > remaining()) {
       throw new MalformedException("wanted " + length + " bytes of " + remaining());
     }
-    position += length;
-    return position - length;
+    ByteWriter joined = new ByteWriter().writeRaw(bytes, position, end - position);
+    while (joined.size() < length) {
+      byte[] chunk = laterChunks.next();
+      laterBytes -= chunk.length;
+      joined.writeRaw(chunk, 0, chunk.length);
+    }
+    bytes = joined.view().array();
+    position = 0;
+    end = joined.size();
   }
 }

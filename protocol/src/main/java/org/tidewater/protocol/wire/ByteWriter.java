@@ -22,6 +22,7 @@ public final class ByteWriter {
   private byte[] bytes;
   private int size;
   private @Nullable Consumer<byte[]> chunks;
+  private int mostBytes = Integer.MAX_VALUE - 8;
 
   public ByteWriter() {
     this(256);
@@ -33,7 +34,8 @@ public final class ByteWriter {
 
   /** One that hands over what it has whenever it is full. The caller takes the last part. */
   public static ByteWriter inChunks(int chunkBytes, Consumer<byte[]> chunks) {
-    ByteWriter writer = new ByteWriter(chunkBytes);
+    ByteWriter writer = new ByteWriter(Math.min(256, chunkBytes));
+    writer.mostBytes = chunkBytes;
     writer.chunks = chunks;
     return writer;
   }
@@ -69,7 +71,7 @@ public final class ByteWriter {
   /** Appends bytes with no length before them. */
   public ByteWriter writeRaw(byte[] source, int offset, int length) {
     for (int done = 0; done < length; ) {
-      int part = chunks == null ? length : Math.min(length - done, bytes.length);
+      int part = Math.min(length - done, mostBytes);
       int at = extend(part);
       System.arraycopy(source, offset + done, bytes, at, part);
       done += part;
@@ -142,12 +144,13 @@ public final class ByteWriter {
   }
 
   private void makeRoom(int length) {
-    if (chunks == null) {
-      int needed = Math.addExact(size, length);
-      bytes = Arrays.copyOf(bytes, Math.clamp(2L * bytes.length, needed, Integer.MAX_VALUE - 8));
-    } else {
+    if (chunks != null && length > mostBytes - size) {
       chunks.accept(toArray());
       size = 0;
+    }
+    int needed = Math.addExact(size, length);
+    if (needed > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.clamp(2L * bytes.length, needed, mostBytes));
     }
   }
 }

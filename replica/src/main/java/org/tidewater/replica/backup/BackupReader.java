@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.Snapshot;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
+import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.replica.log.Image;
 import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.Run;
@@ -26,9 +28,14 @@ public final class BackupReader {
   private final Blocks.Reader blocks;
   private final Backup.Heading heading;
 
+  /** Version 1 counted the state's chunks, and had no empty block after them. */
+  private int chunksLeft;
+
   public BackupReader(InputStream in) throws IOException {
     blocks = new Blocks.Reader(in);
-    heading = Backup.Heading.of(blocks.read());
+    ByteReader first = new ByteReader(blocks.read());
+    heading = Backup.Heading.read(first);
+    chunksLeft = blocks.isVersionOne() ? first.readInt() : Integer.MAX_VALUE;
   }
 
   public Backup.Heading heading() {
@@ -37,9 +44,9 @@ public final class BackupReader {
 
   /** Reads to the end, and throws unless all is there. */
   public void verify() throws IOException {
-    List<Extent> extents = Ledger.extents(List.of(blocks.read()));
-    for (int chunk = 1; chunk < heading.chunks(); chunk++) {
-      blocks.read();
+    List<Extent> extents = Snapshot.of(List.of(nextChunk())).extents();
+    while (nextChunk().length > 0) {
+      // Reading checks it.
     }
     readPages(extents, (_, _, _) -> {});
   }
@@ -67,26 +74,32 @@ public final class BackupReader {
           "this host already has data, which may be newer than the backup; move its data directory aside");
     }
     List<byte[]> state = new ArrayList<>();
-    while (state.size() < heading.chunks()) {
-      state.add(blocks.read());
+    for (byte[] chunk = nextChunk(); chunk.length > 0; chunk = nextChunk()) {
+      state.add(chunk);
     }
+    List<Extent> extents = Snapshot.of(state).extents();
     DiskShelf shelf = new DiskShelf(disk, config);
     readPages(
-        Ledger.extents(state),
+        extents,
         (series, page, bytes) -> {
           if (!shelf.isSound(page, bytes)) {
             throw new IOException("limits: the backup was made with another size of page");
           }
           shelf.write(series, page, bytes);
         });
-    shelf.takeUnsynced().sync(Ledger.extents(state));
+    shelf.takeUnsynced().sync(extents);
     Ledger ledger = Ledger.restore(config, state, shelf, Salt.NONE);
     mark.accept(ledger);
     Store.seed(
         disk,
         config.name(),
-        new Image(ledger.snapshot(), Lineage.NONE, Run.emptyAfter(heading.position())));
+        new Image(ledger.freeze(), Lineage.NONE, Run.emptyAfter(heading.position())));
     return ledger;
+  }
+
+  /** Empty once the state has ended. */
+  private byte[] nextChunk() throws IOException {
+    return chunksLeft-- > 0 ? blocks.read() : new byte[0];
   }
 
   private void readPages(List<Extent> extents, Pages pages) throws IOException {

@@ -14,7 +14,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 final class Blocks {
   private static final int MAGIC = 0x5457424b; // "TWBK"
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int MAX_BLOCK_BYTES = 16 << 20;
 
   private Blocks() {}
@@ -39,6 +39,7 @@ final class Blocks {
   /** Throws an {@link IOException} that says what is wrong with the stream. */
   static final class Reader {
     private final InputStream in;
+    private final int version;
     private final CRC32C crc = new CRC32C();
 
     Reader(InputStream in) throws IOException {
@@ -47,11 +48,15 @@ final class Blocks {
       if (start.readInt() != MAGIC) {
         throw new IOException("this is not a backup");
       }
-      int version = start.readByte();
-      if (version != VERSION) {
+      version = start.readByte();
+      if (version < 1 || version > VERSION) {
         throw new IOException(
-            "the backup has version " + version + ", and this release reads " + VERSION + " only");
+            "the backup has version " + version + ", and this release reads 1 to " + VERSION);
       }
+    }
+
+    boolean isVersionOne() {
+      return version == 1;
     }
 
     byte[] read() throws IOException {

@@ -31,6 +31,7 @@ public final class RaftGroup {
 
   private final Seat seat;
   private final RaftLog log;
+  private final CopyHolds copyHolds;
   private final Vigil vigil;
   private final Election election;
   private final LogClock logClock;
@@ -44,6 +45,7 @@ public final class RaftGroup {
   public RaftGroup(Seat seat, Run entries, long applied) {
     this.seat = seat;
     log = new RaftLog(entries);
+    copyHolds = new CopyHolds(log);
     vigil = new Vigil(seat);
     election = new Election(seat, log, vigil);
     logClock = new LogClock(seat.clock(), seat.size());
@@ -299,12 +301,21 @@ public final class RaftGroup {
       through = Math.min(through, leading.firstNeeded(nowMillis) - 1);
     }
     through = Math.max(through, polled - seat.retainedEntries());
+    long held = leading == null ? polled : copyHolds.droppable(leading, polled - seat.lagEntries());
+    through = Math.min(through, held);
     through = through - start >= stride ? through : start;
-    while (log.bytesBetween(through, polled) > RETAINED_BYTES) {
+    while (through < held && log.bytesBetween(through, polled) > RETAINED_BYTES) {
       through++;
     }
     if (through > start) {
       log.dropThrough(through);
+    }
+  }
+
+  /** Keeps what follows a copy for its taker, unless that grows larger than another copy. */
+  public void holdFor(int peer, long copiedIndex, long copyBytes) {
+    if (leading != null) {
+      copyHolds.add(peer, copiedIndex, RETAINED_BYTES + copyBytes);
     }
   }
 

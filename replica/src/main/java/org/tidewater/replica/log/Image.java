@@ -1,13 +1,13 @@
 package org.tidewater.replica.log;
 
-import java.util.List;
+import org.tidewater.ledger.Snapshot;
 
 /**
  * A ledger frozen at one position, and the log that follows it.
  *
  * @param state the ledger's snapshot at {@code tail.previous()}
  */
-public record Image(List<byte[]> state, Lineage lineage, Run tail) {
+public record Image(Snapshot state, Lineage lineage, Run tail) {
   public Position position() {
     return tail.previous();
   }

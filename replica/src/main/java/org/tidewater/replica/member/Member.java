@@ -1,10 +1,10 @@
 package org.tidewater.replica.member;
 
-import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.Snapshot;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.consensus.RaftGroup;
@@ -100,7 +100,7 @@ public final class Member {
             config.name(), self, size, retained, shared, clock, stalls, random, store, this::send);
     sessions = new Sessions(self, route, clock, random, new Greetings());
     rejoin = new Rejoin(size);
-    copySource = new CopySource(sessions, random, this::copyAfter);
+    copySource = new CopySource(sessions, random, store, this::copyAfter);
     pages = new PageExchange(sessions, seat, this::ledger, observer);
     crossCheck = new CrossCheck(seat, observer, this::diverge);
     adopt(store.open(this::freeze));
@@ -289,16 +289,17 @@ public final class Member {
   }
 
   private Image freeze() {
-    return new Image(ledger.snapshot(), lineage, Objects.requireNonNull(raft.after(applied)));
+    return new Image(ledger.freeze(), lineage, Objects.requireNonNull(raft.after(applied)));
   }
 
-  private Copy copyAfter(Position itsApplied) {
+  private Copy copyAfter(int peer, Position itsApplied) {
     applyCommitted();
+    raft.holdFor(peer, applied.index(), seat.store().snapshotBytes());
     Run rest = Fork.isShownBy(applied, lineage, itsApplied) ? null : raft.after(itsApplied);
     return new Copy(
         raft.term(),
         applied.index(),
-        rest == null ? freeze() : new Image(List.of(), Lineage.NONE, rest));
+        rest == null ? freeze() : new Image(Snapshot.NONE, Lineage.NONE, rest));
   }
 
   private void startFetch(int peer) {

@@ -2,6 +2,7 @@ package org.tidewater.replica.rejoin;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.tidewater.ledger.Snapshot;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.replica.log.Entry;
@@ -17,13 +18,14 @@ import org.tidewater.replica.log.Run;
 public record Copy(int term, long committed, Image image) {
   private static final int PART_BYTES = 1 << 20;
 
-  /** A heading, then each chunk of state, then the entries in runs. */
+  /** A heading, then each chunk of state, then the entries in runs. It is slow. */
   List<byte[]> toParts() {
+    List<byte[]> state = image.state().chunks();
     List<byte[]> parts = new ArrayList<>();
     ByteWriter heading = new ByteWriter().writeInt(term).writeLong(committed);
     image.lineage().write(heading);
-    parts.add(heading.writeInt(image.state().size()).toArray());
-    parts.addAll(image.state());
+    parts.add(heading.writeInt(state.size()).toArray());
+    parts.addAll(state);
     for (Run run : image.tail().split(PART_BYTES)) {
       ByteWriter out = new ByteWriter();
       run.write(out);
@@ -43,6 +45,8 @@ public record Copy(int term, long committed, Image image) {
     List<Entry> entries = runs.stream().flatMap(run -> run.entries().stream()).toList();
     Run tail = new Run(runs.getFirst().previous(), entries);
     return new Copy(
-        term, committed, new Image(List.copyOf(parts.subList(1, firstRun)), lineage, tail));
+        term,
+        committed,
+        new Image(Snapshot.of(List.copyOf(parts.subList(1, firstRun))), lineage, tail));
   }
 }

@@ -3,7 +3,6 @@ package org.tidewater.replica.rejoin;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.wire.PeerMessage;
@@ -39,6 +38,10 @@ public final class CopyFetch {
 
   /** Returns the copy if this completes it. */
   public @Nullable Copy receive(PeerMessage.CopyPart part, long nowMillis) {
+    if (part.id() == id && part.parts() == 0) {
+      giveUpMillis = nowMillis + GIVE_UP_MILLIS;
+      return null;
+    }
     if (part.id() != id
         || part.part() != parts.size()
         || (!parts.isEmpty() && part.edition() != edition)) {
@@ -60,9 +63,7 @@ public final class CopyFetch {
   }
 
   private @Nullable Extent missingPages() {
-    return copy == null || copy.image().state().isEmpty()
-        ? null
-        : pages.firstMissing(Ledger.extents(copy.image().state()));
+    return copy == null ? null : pages.firstMissing(copy.image().state().extents());
   }
 
   public boolean hasFailed(long nowMillis) {

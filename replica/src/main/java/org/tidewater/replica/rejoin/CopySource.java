@@ -3,52 +3,98 @@ package org.tidewater.replica.rejoin;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import org.tidewater.replica.log.Position;
+import org.tidewater.replica.store.ReplicaStore;
 import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.Peers;
 
-/** Serves copies. Each is frozen when its first part is asked for, and a peer has one at a time. */
+/**
+ * Serves copies. Each is frozen when its first part is asked for and encoded in the background, and
+ * a peer has one at a time.
+ */
 public final class CopySource {
   private static final int IDLE_MILLIS = 3_000;
+  private static final byte[] NOT_YET = {};
 
-  private record Offer(long id, long edition, List<byte[]> parts, long expiresMillis) {}
+  private static final class Offer {
+    final long id;
+    final long edition;
+
+    /** None until they are made. */
+    List<byte[]> parts = List.of();
+
+    long expiresMillis;
+
+    Offer(long id, long edition) {
+      this.id = id;
+      this.edition = edition;
+    }
+
+    boolean isMade() {
+      return !parts.isEmpty();
+    }
+  }
 
   private final Peers peers;
   private final RandomGenerator random;
-  private final Function<Position, Copy> freeze;
+  private final ReplicaStore store;
+  private final BiFunction<Integer, Position, Copy> freeze;
   private final Map<Integer, Offer> offers = new TreeMap<>();
 
-  public CopySource(Peers peers, RandomGenerator random, Function<Position, Copy> freeze) {
+  public CopySource(
+      Peers peers,
+      RandomGenerator random,
+      ReplicaStore store,
+      BiFunction<Integer, Position, Copy> freeze) {
     this.peers = peers;
     this.random = random;
+    this.store = store;
     this.freeze = freeze;
   }
 
   public void receive(int peer, PeerMessage.CopyRequest request, long nowMillis) {
     Offer offer = offers.get(peer);
-    if (offer == null || offer.id() != request.id()) {
+    if (offer == null || (offer.id != request.id() && offer.isMade())) {
       if (request.part() != 0) {
         return;
       }
-      offer =
-          new Offer(request.id(), random.nextLong(), freeze.apply(request.applied()).toParts(), 0);
+      offer = begin(peer, request);
     }
-    List<byte[]> parts = offer.parts();
-    offers.put(peer, new Offer(offer.id(), offer.edition(), parts, nowMillis + IDLE_MILLIS));
-    int part = request.part();
+    offer.expiresMillis = nowMillis + IDLE_MILLIS;
+    if (offer.isMade()) {
+      send(peer, offer, request.part());
+    } else {
+      // A peer that has begun again waits too, so that the copies being made cannot pile up.
+      peers.send(peer, new PeerMessage.CopyPart(request.id(), offer.edition, 0, 0, NOT_YET));
+    }
+  }
+
+  private Offer begin(int peer, PeerMessage.CopyRequest request) {
+    Offer offer = new Offer(request.id(), random.nextLong());
+    offers.put(peer, offer);
+    store.inBackground(
+        freeze.apply(peer, request.applied())::toParts,
+        parts -> {
+          offer.parts = parts;
+          send(peer, offer, 0);
+        });
+    return offer;
+  }
+
+  private void send(int peer, Offer offer, int part) {
+    List<byte[]> parts = offer.parts;
     if (part >= 0 && part < parts.size()) {
       peers.send(
           peer,
-          new PeerMessage.CopyPart(
-              offer.id(), offer.edition(), part, parts.size(), parts.get(part)));
+          new PeerMessage.CopyPart(offer.id, offer.edition, part, parts.size(), parts.get(part)));
     }
   }
 
   public void expire(long nowMillis) {
     if (!offers.isEmpty()) {
-      offers.values().removeIf(offer -> nowMillis >= offer.expiresMillis());
+      offers.values().removeIf(offer -> offer.isMade() && nowMillis >= offer.expiresMillis);
     }
   }
 }

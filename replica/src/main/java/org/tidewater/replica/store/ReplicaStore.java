@@ -28,6 +28,7 @@ public final class ReplicaStore {
   private final LedgerConfig config;
   private final WriteAheadLog wal;
   private final Snapshots snapshots;
+  private final Chores chores;
   private final DiskShelf shelf;
   private final Salt salt;
   private @Nullable Replay replay;
@@ -40,11 +41,18 @@ public final class ReplicaStore {
   /** What {@code oldestNeeded} becomes when the snapshot that is being written is durable. */
   private long oldestNeededNext = NO_SEGMENT;
 
-  ReplicaStore(LedgerConfig config, WriteAheadLog wal, Snapshots snapshots, Disk disk, Salt salt) {
+  ReplicaStore(
+      LedgerConfig config,
+      WriteAheadLog wal,
+      Snapshots snapshots,
+      Chores chores,
+      Disk disk,
+      Salt salt) {
     this.salt = salt;
     this.config = config;
     this.wal = wal;
     this.snapshots = snapshots;
+    this.chores = chores;
     this.shelf = new DiskShelf(disk, config);
     replay = new Replay(new Ledger(config, shelf, salt), Position.START, Lineage.NONE);
   }
@@ -56,11 +64,11 @@ public final class ReplicaStore {
    */
   void startFrom(Image saved) {
     replay = thaw(saved);
-    snapshotBytes = saved.state().stream().mapToLong(chunk -> chunk.length).sum();
+    snapshotBytes = saved.state().chunks().stream().mapToLong(chunk -> chunk.length).sum();
   }
 
   private Replay thaw(Image image) {
-    Ledger ledger = Ledger.restore(config, image.state(), shelf, salt);
+    Ledger ledger = Ledger.restore(config, image.state().chunks(), shelf, salt);
     return new Replay(ledger, image.position(), image.lineage());
   }
 
@@ -146,6 +154,11 @@ public final class ReplicaStore {
         });
   }
 
+  /** Does work that is too long for the loop. {@code done} runs as a later turn opens. */
+  public <T> void inBackground(Supplier<T> work, Consumer<T> done) {
+    chores.run(work::get, done);
+  }
+
   /** Frees every earlier segment of this replica's records, even of uncommitted entries. */
   void compact() {
     Image image = Objects.requireNonNull(source).get();
@@ -185,7 +198,7 @@ public final class ReplicaStore {
     return oldestNeeded;
   }
 
-  long snapshotBytes() {
+  public long snapshotBytes() {
     return snapshotBytes;
   }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.Snapshot;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -16,13 +17,26 @@ import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Run;
 import org.tidewater.replica.port.Disk;
 
-/** The format of a ledger's one snapshot file, which is replaced whole. */
+/**
+ * The format of a ledger's one snapshot file, which is replaced whole: a header, the snapshot's
+ * chunks, and an empty block. Version 1 had their number in the header, and no empty block.
+ */
 final class SnapshotFile {
   private static final int MAGIC = 0x5457534e; // "TWSN"
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final String SCRATCH = "unfinished-snapshot";
 
-  private SnapshotFile() {}
+  /** The log's syncs wait behind whatever the disk has been given, so it is given little. */
+  private static final int SYNC_BYTES = 4 << 20;
+
+  private final Disk.File file;
+  private final CRC32C crc = new CRC32C();
+  private long size;
+  private long synced;
+
+  private SnapshotFile(Disk.File file) {
+    this.file = file;
+  }
 
   static String name(LedgerName ledger) {
     return "snapshot-" + ledger;
@@ -34,29 +48,31 @@ final class SnapshotFile {
     ledger.write(header);
     image.position().write(header);
     image.lineage().write(header);
-    header.writeInt(image.state().size());
-    CRC32C crc = new CRC32C();
-    long size = 0;
+    long size;
     disk.delete(SCRATCH);
     try (Disk.File file = disk.open(SCRATCH)) {
-      size += writeBlock(file, size, header.toArray(), crc);
-      for (byte[] chunk : image.state()) {
-        size += writeBlock(file, size, chunk, crc);
-      }
+      SnapshotFile out = new SnapshotFile(file);
+      out.add(header.toArray());
+      image.state().writeTo(out::add);
+      out.add(new byte[0]);
       file.sync();
+      size = out.size;
     }
     disk.rename(SCRATCH, name(ledger));
     return size;
   }
 
   /** The checksum runs on from block to block, so blocks cannot change places unnoticed. */
-  private static int writeBlock(Disk.File file, long offset, byte[] block, CRC32C crc)
-      throws IOException {
+  private void add(byte[] block) throws IOException {
     crc.update(block);
     ByteWriter prefix = new ByteWriter(Long.BYTES);
-    file.write(offset, prefix.writeInt(block.length).writeInt((int) crc.getValue()).view());
-    file.write(offset + Long.BYTES, ByteBuffer.wrap(block));
-    return Long.BYTES + block.length;
+    file.write(size, prefix.writeInt(block.length).writeInt((int) crc.getValue()).view());
+    file.write(size + Long.BYTES, ByteBuffer.wrap(block));
+    size += Long.BYTES + block.length;
+    if (size - synced >= SYNC_BYTES) {
+      file.sync();
+      synced = size;
+    }
   }
 
   /** Returns null if the file is damaged, and throws if it is sound but not for this reader. */
@@ -72,13 +88,17 @@ final class SnapshotFile {
     if (header.readInt() != MAGIC) {
       throw new MalformedException(name(ledger) + " is not a snapshot");
     }
-    header.expectVersion(VERSION, name(ledger));
+    int version = header.readVersion(VERSION, name(ledger));
     if (!LedgerName.read(header).equals(ledger)) {
       throw new MalformedException(name(ledger) + " is another ledger's snapshot");
     }
     Position position = Position.read(header);
-    Image image = new Image(blocks, Lineage.read(header), Run.emptyAfter(position));
-    return header.readInt() == blocks.size() ? image : null;
+    Lineage lineage = Lineage.read(header);
+    boolean whole =
+        version == 1
+            ? header.readInt() == blocks.size()
+            : blocks.size() > 1 && blocks.removeLast().length == 0;
+    return whole ? new Image(Snapshot.of(blocks), lineage, Run.emptyAfter(position)) : null;
   }
 
   private static List<byte[]> readSoundBlocks(Disk.File file) throws IOException {

@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.log.Image;
@@ -42,7 +41,7 @@ final class Snapshots {
         chores.run(
             () -> {
               T prepared = prepare.get();
-              List<Extent> named = Ledger.extents(image.state());
+              List<Extent> named = image.state().extents();
               // At every moment, the snapshot that a restart would find has all its pages.
               pages.sync(named);
               long bytes = SnapshotFile.write(disk, ledger, image);

@@ -54,6 +54,7 @@ public final class Store implements Closeable {
                 replica.ledger(),
                 wal,
                 snapshots,
+                chores,
                 ports.disk(),
                 new Salt(ports.randomness().stream("salt/" + replica.name()).nextLong()));
         store.shelf().widenOldFiles();

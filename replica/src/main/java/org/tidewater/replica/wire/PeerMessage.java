@@ -132,7 +132,11 @@ public sealed interface PeerMessage {
   /** Asks for one part of a copy of all that follows {@code applied}. */
   record CopyRequest(long id, Position applied, int part) implements PeerMessage {}
 
-  /** Parts belong together only if they have the same {@code edition}. */
+  /**
+   * Parts belong together only if they have the same {@code edition}.
+   *
+   * @param parts 0 while the copy is still being made
+   */
   record CopyPart(long id, long edition, int part, int parts, byte[] bytes)
       implements PeerMessage {}
 

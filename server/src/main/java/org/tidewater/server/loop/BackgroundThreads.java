@@ -8,8 +8,8 @@ import org.tidewater.replica.port.Background;
 
 /** Runs one loop's slow work, such as writing snapshots. */
 public final class BackgroundThreads implements Background, AutoCloseable {
-  /** Two, so that a long snapshot does not hold up the log's next file. */
-  private static final int THREADS = 2;
+  /** Three, so that a long snapshot and a long copy do not hold up the log's next file. */
+  private static final int THREADS = 3;
 
   private final Executor loop;
   private final ExecutorService threads;

@@ -2,7 +2,6 @@ package org.tidewater.server.http;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Queue;
@@ -167,11 +166,6 @@ final class ScriptedReplica implements Replica {
   @Override
   public Ledger inspect() {
     return ledger;
-  }
-
-  @Override
-  public String stateHash() {
-    return locked(books -> HexFormat.of().formatHex(books.snapshot().get(1)));
   }
 
   @Override

@@ -68,7 +68,7 @@ final class Ending {
       ReplicaStatus status = replica.status();
       Map<Integer, String> hashes =
           hashesByIndex.computeIfAbsent(status.appliedIndex(), _ -> new TreeMap<>());
-      hashes.computeIfAbsent(status.replica(), _ -> replica.stateHash());
+      hashes.computeIfAbsent(status.replica(), _ -> replica.inspect().freeze().hash());
       if (Set.copyOf(hashes.values()).size() > 1) {
         throw Promise.SAVED_ON_A_MAJORITY.broken(
             ledger + "'s replicas differ at index " + status.appliedIndex() + ": " + hashes);

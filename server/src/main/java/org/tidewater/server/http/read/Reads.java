@@ -7,18 +7,24 @@ import java.util.function.Function;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.Snapshot;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Events;
+import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.caller.DownloadRoom;
 import org.tidewater.server.http.caller.Quota;
 import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.http.errand.Errand;
 import org.tidewater.server.http.route.HealthChecks;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.translate.Fields;
@@ -110,12 +116,23 @@ public final class Reads {
     }
     Replica replica = caller.replica();
     Ledger ledger = replica.inspect();
-    reply.ok(
-        LedgerViews.status(
-            replica.status(),
-            ledger.health(System.currentTimeMillis()),
-            ledger.events(caller.client(), 0, 1).last(),
-            withHash ? replica.stateHash() : null));
+    ReplicaStatus status = replica.status();
+    Health health = ledger.health(System.currentTimeMillis());
+    long lastEvent = ledger.events(caller.client(), 0, 1).last();
+    if (!withHash) {
+      reply.ok(LedgerViews.status(status, health, lastEvent, null));
+      return;
+    }
+    Snapshot state = ledger.freeze();
+    DownloadRoom room = caller.ledger().downloads();
+    room.enter(caller);
+    var _ =
+        new Errand(caller, reply)
+            .start(() -> {
+              LedgerStatus hashed = LedgerViews.status(status, health, lastEvent, state.hash());
+              return () -> reply.ok(hashed);
+            })
+            .thenRunAsync(() -> room.leave(caller), reply.loop());
   }
 
   public static void health(Request request, Reply reply) {

@@ -1,0 +1,61 @@
+package org.tidewater.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.tidewater.replica.wire.PeerMessage;
+
+/** Copies that take long, of a ledger that goes on working. */
+class CatchUpTest {
+  private final Rig rig = Rig.alone(3);
+  private final Machine leader = rig.leader(Rig.CSD);
+  private final Machine wiped = rig.followers(Rig.CSD).getFirst();
+
+  @Test
+  void aCopyIsMadeOffTheLoopAndWaitedFor() {
+    Orders.write(rig, leader, "before", 300);
+    leader.backgroundHeld = true;
+    wiped.restartWith(new MemoryDisk());
+    rig.runUntil(() -> copies() > 0);
+    Orders.write(rig, leader, "during", 5);
+    rig.run(10_000);
+    assertThat(rig.sent)
+        .noneMatch(f -> f.peerMessage() instanceof PeerMessage.CopyPart part && part.parts() > 0);
+
+    leader.backgroundHeld = false;
+    rig.assertAgreed(Rig.CSD);
+    assertThat(copies()).isEqualTo(1);
+  }
+
+  @Test
+  void oneCopyIsEnoughHoweverManyEntriesPassWhileItIsInstalled() {
+    Orders.write(rig, leader, "before", 300);
+    wiped.restartWith(new MemoryDisk());
+    wiped.backgroundHeld = true;
+    rig.runUntil(() -> copies() > 0);
+    rig.run(100);
+    Orders.write(rig, leader, "during", 10 * Rig.SMALL.retainedEntries());
+    rig.run(30_000);
+
+    wiped.backgroundHeld = false;
+    rig.assertAgreed(Rig.CSD);
+    assertThat(copies()).isEqualTo(1);
+  }
+
+  @Test
+  void theLeaderHoldsNothingBackOnceTheCopyHasCaughtUp() {
+    Orders.write(rig, leader, "before", 300);
+    wiped.restartWith(new MemoryDisk());
+    rig.assertAgreed(Rig.CSD);
+    wiped.paused = true;
+    Orders.write(rig, leader, "after", 300);
+
+    wiped.paused = false;
+    rig.assertAgreed(Rig.CSD);
+    assertThat(copies()).isEqualTo(2);
+  }
+
+  private long copies() {
+    return wiped.notices.stream().filter(text -> text.contains("copying")).count();
+  }
+}
