@@ -57,7 +57,9 @@ class ReleaseIT {
         assertThat(terminal.type(locale + " bin/tidewater instruct --check 売り-1 || true"))
             .contains("売り-1: no such file");
       }
-      assertThat(terminal.type("LC_ALL=C ./tidewater lookup 売り-1 || echo \"exit $?\""))
+      assertThat(
+              terminal.type(
+                  "LC_ALL=C \"$JAVA_HOME/bin/java\" -jar lib/tidewater.jar lookup 売り-1 || echo \"exit $?\""))
           .contains("cannot decode", "exit 2");
     }
   }
