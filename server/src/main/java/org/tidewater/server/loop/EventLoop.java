@@ -8,10 +8,12 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.EventExecutor;
@@ -20,6 +22,7 @@ import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import jdk.net.ExtendedSocketOptions;
 import org.tidewater.replica.port.Clock;
 import org.tidewater.server.config.Address;
 
@@ -30,7 +33,12 @@ import org.tidewater.server.config.Address;
 public final class EventLoop implements AutoCloseable {
   private static final boolean EPOLL = Epoll.isAvailable();
   private static final long DO_NOT_WAIT = -1;
-  private static final long LONGEST_WAIT_MILLIS = 1_000;
+  private static final long LONGEST_WAIT_MILLIS = 10_000;
+
+  /** The kernel keeps an idle connection open through firewalls, and finds out if it is dead. */
+  private static final int KEEP_ALIVE_SECONDS = 5;
+
+  private static final int KEEP_ALIVE_TRIES = 3;
 
   private final Clock clock;
   private final Thread thread;
@@ -53,6 +61,10 @@ public final class EventLoop implements AutoCloseable {
    */
   public void drive(LongSupplier turn) {
     netty.execute(() -> this.turn = turn);
+  }
+
+  public long nowMillis() {
+    return clock.monotonicMillis();
   }
 
   public EventExecutor executor() {
@@ -83,6 +95,22 @@ public final class EventLoop implements AutoCloseable {
         .group(netty)
         .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
         .option(ChannelOption.TCP_NODELAY, true)
+        .option(ChannelOption.SO_KEEPALIVE, true)
+        .option(
+            EPOLL
+                ? EpollChannelOption.TCP_KEEPIDLE
+                : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
+            KEEP_ALIVE_SECONDS)
+        .option(
+            EPOLL
+                ? EpollChannelOption.TCP_KEEPINTVL
+                : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
+            1)
+        .option(
+            EPOLL
+                ? EpollChannelOption.TCP_KEEPCNT
+                : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT),
+            KEEP_ALIVE_TRIES)
         .handler(initializer(onCreate));
   }
 

@@ -16,16 +16,27 @@ import org.tidewater.replica.port.Clock;
 public final class AlarmLog {
   private static final Logger LOG = LoggerFactory.getLogger(AlarmLog.class);
 
+  private static final int PERIOD_MILLIS = 1_000;
+
   private final List<Replica> replicas;
   private final Clock clock;
   private final Map<LedgerName, SortedSet<String>> logged = new HashMap<>();
+  private long nextCheckMillis;
 
   public AlarmLog(List<Replica> replicas, Clock clock) {
     this.replicas = replicas;
     this.clock = clock;
   }
 
-  public void check() {
+  /** Call it after each turn. Even a group at rest has some, so an idle host needs no timer. */
+  public void checkIfDue() {
+    if (clock.monotonicMillis() >= nextCheckMillis) {
+      nextCheckMillis = clock.monotonicMillis() + PERIOD_MILLIS;
+      check();
+    }
+  }
+
+  private void check() {
     for (Replica replica : replicas) {
       // While it catches up, its books are old and every lock in them would look overdue.
       if (replica.status().isCaughtUp()) {

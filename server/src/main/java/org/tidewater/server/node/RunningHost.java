@@ -6,7 +6,6 @@ import io.netty.util.concurrent.Future;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,9 +89,12 @@ final class RunningHost implements AutoCloseable {
     Consumer<Channel> serveClient =
         channel -> api.configure(channel.pipeline().addLast(tls.api().newHandler(channel.alloc())));
     open("apiListen", () -> loop.listen(config.apiListen(), serveClient));
-    loop.drive(host::turn);
     AlarmLog alarms = new AlarmLog(host.replicas(), clock);
-    var _ = loop.executor().scheduleWithFixedDelay(alarms::check, 1, 1, TimeUnit.SECONDS);
+    loop.drive(() -> {
+      long dueMillis = host.turn();
+      alarms.checkIfDue();
+      return dueMillis;
+    });
     LOG.info(
         "{} serves peers on {} and clients on {}",
         config.host(),

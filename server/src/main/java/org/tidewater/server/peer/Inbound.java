@@ -5,9 +5,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.timeout.IdleStateEvent;
-import io.netty.handler.timeout.IdleStateHandler;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.operator.Card;
@@ -18,13 +15,12 @@ import tools.jackson.core.JacksonException;
 
 /** The receiving end of one connection. It passes nothing on until it knows who is speaking. */
 final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
-  static final long HEARTBEAT_MILLIS = 1_000;
-
   private final PeerNetwork network;
 
   private final BiConsumer<HostId, byte[]> receiver;
   private @Nullable HostId from;
   private boolean refused;
+  private long nextReceiptMillis = Long.MIN_VALUE;
 
   Inbound(PeerNetwork network, BiConsumer<HostId, byte[]> receiver) {
     this.network = network;
@@ -49,6 +45,10 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
         refuse(context, "an unknown kind of frame; is it another release?");
       }
     }
+    if (!refused && network.nowMillis() >= nextReceiptMillis && context.channel().isWritable()) {
+      nextReceiptMillis = network.nowMillis() + Receipts.GAP_MILLIS;
+      var _ = context.writeAndFlush(context.alloc().buffer(1).writeByte(0));
+    }
   }
 
   private void takeCard(ChannelHandlerContext context, HostId sender, byte[] json) {
@@ -67,16 +67,6 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
     }
     network.admit(hello, context.channel());
     from = hello.from();
-    IdleStateHandler timer = new IdleStateHandler(0, HEARTBEAT_MILLIS, 0, TimeUnit.MILLISECONDS);
-    context.pipeline().addBefore(context.name(), null, timer);
-    heartbeat(context);
-  }
-
-  @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent && context.channel().isWritable()) {
-      heartbeat(context);
-    }
   }
 
   @Override
@@ -100,9 +90,5 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
       network.refused(context.channel(), reason);
     }
     var _ = context.close();
-  }
-
-  private static void heartbeat(ChannelHandlerContext context) {
-    var _ = context.writeAndFlush(context.alloc().buffer(1).writeByte(0));
   }
 }

@@ -8,7 +8,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -35,7 +34,7 @@ final class Outbound {
   private static final int MAX_UNSENT_BYTES = 16 << 20;
   private static final int MAX_WAITING_BYTES = 256 << 10;
   private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
-  private static final long SILENCE_MILLIS = 5 * Inbound.HEARTBEAT_MILLIS;
+  private static final long REDIAL_MILLIS = 1_000;
   private static final long FIRST_BACKOFF_MILLIS = 50;
   private static final long LONGEST_BACKOFF_MILLIS = 500;
 
@@ -52,7 +51,8 @@ final class Outbound {
   private @Nullable Channel up;
   private @Nullable Future<?> backoff;
   private boolean dialling;
-  private boolean accepted;
+  private boolean redialling;
+  private Receipts receipts = new Receipts();
   private long backoffMillis;
   private boolean reportedDown;
 
@@ -64,7 +64,11 @@ final class Outbound {
   }
 
   void send(byte[] packet) {
+    if (up != null && receipts.isOverdue(loop.nowMillis())) {
+      hangUp(up);
+    }
     if (up != null) {
+      receipts.sent(loop.nowMillis());
       if (up.isWritable()) {
         write(up, FrameKind.PACKET, packet);
       }
@@ -89,6 +93,7 @@ final class Outbound {
   void show(Set<Card> current) {
     for (Card card : current) {
       if (up != null && !cards.contains(card)) {
+        receipts.sent(loop.nowMillis());
         write(up, card);
       }
     }
@@ -100,14 +105,17 @@ final class Outbound {
   void review() {
     Channel channel = up;
     if (channel != null && !tls.speaksFor(channel, hello.to())) {
-      up = null;
-      var _ = channel.close();
+      hangUp(channel);
     }
   }
 
-  /** A handshake is not enough, since the peer judges this end's certificate only after it. */
+  private void hangUp(Channel channel) {
+    up = null;
+    var _ = channel.close();
+  }
+
   boolean isUp() {
-    return up != null && accepted;
+    return up != null && receipts.isAccepted() && !receipts.isOverdue(loop.nowMillis());
   }
 
   /** The peer has just dialled us, so there is no reason to wait before dialling it. */
@@ -156,7 +164,8 @@ final class Outbound {
   private void established(Channel channel) {
     NodeTls.closeAtExpiry(channel);
     up = channel;
-    accepted = false;
+    receipts = new Receipts();
+    receipts.sent(loop.nowMillis());
     byte[] greeting = hello.encode();
     var _ = channel.writeAndFlush(frame(channel, greeting.length).writeBytes(greeting));
     cards.forEach(card -> write(channel, card));
@@ -176,6 +185,16 @@ final class Outbound {
     waiting.clear();
     waitingBytes = 0;
     backoffMillis = Math.clamp(2 * backoffMillis, FIRST_BACKOFF_MILLIS, LONGEST_BACKOFF_MILLIS);
+    // A peer that is down may come back without its cards, and with no reason to dial us.
+    if (!cards.isEmpty() && !redialling && !loop.executor().isShuttingDown()) {
+      redialling = true;
+      var _ = loop.executor().schedule(this::redial, REDIAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void redial() {
+    redialling = false;
+    open();
   }
 
   private static void write(Channel channel, Card card) {
@@ -198,9 +217,6 @@ final class Outbound {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event instanceof SslHandshakeCompletionEvent handshake) {
         if (handshake.isSuccess() && tls.speaksFor(context.channel(), hello.to())) {
-          context
-              .pipeline()
-              .addFirst(new ReadTimeoutHandler(SILENCE_MILLIS, TimeUnit.MILLISECONDS));
           established(context.channel());
         } else {
           failure = "no TLS handshake with a current certificate of its operator";
@@ -209,10 +225,10 @@ final class Outbound {
       }
     }
 
-    /** A heartbeat, which shows that the peer has accepted us. */
+    /** A receipt, which shows that the peer has accepted us. */
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf heartbeat) {
-      accepted = true;
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf receipt) {
+      receipts.received(loop.nowMillis());
       backoffMillis = 0;
       if (reportedDown) {
         reportedDown = false;

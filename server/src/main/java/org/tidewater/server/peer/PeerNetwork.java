@@ -8,10 +8,8 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -36,7 +34,7 @@ import tools.jackson.core.JacksonException;
 
 /**
  * One host's connections. Each carries length-framed cards and packets one way, from the host that
- * dialled, and heartbeats the other way. Apart from {@link #listen}, it is used only on its loop.
+ * dialled, and receipts the other way. Apart from {@link #listen}, it is used only on its loop.
  *
  * <p>A host shows its cards before any packet that it sends after learning them. So whoever counts
  * its vote or its answer already shuts out all that it shuts out.
@@ -58,7 +56,6 @@ public final class PeerNetwork implements Network {
   private final SequencedSet<Channel> unidentified = new LinkedHashSet<>();
   private Consumer<HostId> lost = _ -> {};
   private final Map<String, Long> lastEditionNanos = new HashMap<>();
-  private Map<HostId, Set<Card>> audiences = Map.of();
   private long refusedConnections;
 
   /**
@@ -83,7 +80,6 @@ public final class PeerNetwork implements Network {
   public void listen(Address address, BiConsumer<HostId, byte[]> receiver) throws IOException {
     loop.executor().submit(this::spreadCards).syncUninterruptibly();
     loop.listen(address, channel -> accept(channel, receiver));
-    var _ = loop.executor().scheduleWithFixedDelay(this::dialAudiences, 1, 1, TimeUnit.SECONDS);
   }
 
   @Override
@@ -129,18 +125,14 @@ public final class PeerNetwork implements Network {
   }
 
   private void spreadCards() {
-    audiences = directory.audiences();
-    audiences.forEach((host, cards) -> {
-      Outbound connection = connectionTo(host);
-      if (connection != null) {
-        connection.show(cards);
-      }
-    });
-  }
-
-  /** A peer that is down may come back without its cards, and with no reason to dial us. */
-  private void dialAudiences() {
-    audiences.keySet().stream().map(outbound::get).filter(Objects::nonNull).forEach(Outbound::open);
+    directory
+        .audiences()
+        .forEach((host, cards) -> {
+          Outbound connection = connectionTo(host);
+          if (connection != null) {
+            connection.show(cards);
+          }
+        });
   }
 
   private @Nullable Outbound connectionTo(HostId host) {
@@ -257,6 +249,10 @@ public final class PeerNetwork implements Network {
       lastEditionNanos.put(neighbour.name(), now);
     }
     return tooSoon;
+  }
+
+  long nowMillis() {
+    return loop.nowMillis();
   }
 
   boolean isCurrent(HostId from, Channel channel) {

@@ -317,7 +317,7 @@ class PeerNetworkTest {
     assertThat(received).isEmpty();
   }
 
-  /** An accepted connection gets a heartbeat. */
+  /** An accepted connection gets a receipt. */
   private boolean isAccepted(Identity identity, String from, String to) throws Exception {
     try (Socket socket = connect(identity, from, to)) {
       return socket.getInputStream().read() >= 0;
