@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.text.Decimals;
@@ -114,8 +115,17 @@ final class Trading {
       Predicate<InstructionStatus> until) {
     List<InstructionStatus> statuses = new ArrayList<>();
     for (LedgerName party : List.of(ALDER, BIRCH)) {
+      // No fresh look-up can be had while a ledger above the party is paused.
       statuses.add(
-          Patience.KEEN.poll(() -> callers.at(party).lookUp(reference).join().status(), until));
+          Patience.KEEN.poll(
+              () ->
+                  callers
+                      .at(party)
+                      .desk()
+                      .lookUp(reference, Consistency.AS_IT_STANDS)
+                      .join()
+                      .status(),
+              until));
     }
     narrator.check(claim, statuses, List.of(expected, expected));
   }
