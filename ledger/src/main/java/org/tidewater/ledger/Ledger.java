@@ -54,6 +54,7 @@ import org.tidewater.ledger.view.Events;
 import org.tidewater.ledger.view.Exposure;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.ledger.view.Locks;
+import org.tidewater.ledger.view.Notices;
 import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.Scan;
 import org.tidewater.protocol.message.Message;
@@ -334,6 +335,11 @@ public final class Ledger {
   /** Up to {@code limit} of a client's outcomes that follow the event numbered {@code after}. */
   public Events events(ClientId client, long after, int limit) {
     return archive.events(client, after, limit);
+  }
+
+  /** The same, for an event stream. */
+  public Notices notices(ClientId client, long after, int limit) {
+    return archive.notices(client, after, limit);
   }
 
   /** The journal as it is now, for another thread to read. */

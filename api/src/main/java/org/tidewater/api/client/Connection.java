@@ -41,6 +41,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private final EventLoop loop;
   private final Deque<Exchange> waiting = new ArrayDeque<>();
+  private final Deque<Integer> waitingSizes = new ArrayDeque<>();
   private final List<FullHttpRequest> unsent = new ArrayList<>();
   private Supplier<Duration> patience;
   private @Nullable Channel channel;
@@ -51,6 +52,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean watching;
   private boolean inHeartbeat;
   private long heardNanos;
+  private long unansweredBytes;
 
   /** {@code patience} says how long the replica may stay silent while a request waits. */
   Connection(EventLoop loop, Supplier<Duration> patience) {
@@ -104,6 +106,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     requireNonNull(channel).config().setAutoRead(reading);
   }
 
+  /** Of the bodies of the requests that are waiting. */
+  long unansweredBytes() {
+    return unansweredBytes;
+  }
+
   boolean isClosed() {
     return closed;
   }
@@ -113,6 +120,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       heardNanos = System.nanoTime();
     }
     waiting.add(exchange);
+    waitingSizes.add(request.content().readableBytes());
+    unansweredBytes += waitingSizes.getLast();
     if (secured) {
       var _ = requireNonNull(channel).writeAndFlush(request);
     } else {
@@ -153,6 +162,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (part instanceof HttpContent content && !inHeartbeat && !closed) {
       exchange.onContent(content.content());
       if (part instanceof LastHttpContent && !closed) {
+        unansweredBytes -= waitingSizes.remove();
         waiting.remove().onEnd();
       }
     }

@@ -34,7 +34,15 @@ final class Session {
     LOOKOUT
   }
 
-  private record Route(int replica, Lane lane) {}
+  private record Route(int replica, Lane lane, int strand) {}
+
+  /**
+   * A replica reads only so much of a connection in a turn, and a lost packet holds up all of it.
+   */
+  private static final int MOST_STRANDS = 4;
+
+  /** With this much unanswered on each, the next write gets another connection. */
+  private static final int FULL_STRAND_BYTES = 128 << 10;
 
   private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -133,20 +141,31 @@ final class Session {
     return request;
   }
 
-  /** The shared connection to the current replica. */
+  /** A shared connection to the current replica. */
   Connection connection(Lane lane) {
     return connection(current, lane);
   }
 
   Connection connection(int replica, Lane lane) {
-    Route route = new Route(replica, lane);
+    Connection best = connection(new Route(replica, lane, 0));
+    for (int strand = 1;
+        lane == Lane.WRITES && strand < MOST_STRANDS && best.unansweredBytes() >= FULL_STRAND_BYTES;
+        strand++) {
+      Connection other = connection(new Route(replica, lane, strand));
+      best = other.unansweredBytes() < best.unansweredBytes() ? other : best;
+    }
+    return best;
+  }
+
+  private Connection connection(Route route) {
+    int replica = route.replica();
     Connection connection = connections.get(route);
     if (connection == null || connection.isClosed()) {
       connection = connect(replica);
       connections.put(route, connection);
-      if (isWatched(lane)) {
+      if (isWatched(route.lane())) {
         connection.onQuiet(QUIET, () -> lookOut(replica));
-      } else if (lane == Lane.FILES && mayRoam() && failuresInARow >= replicas) {
+      } else if (route.lane() == Lane.FILES && mayRoam() && failuresInARow >= replicas) {
         // Every replica has seemed silent, as behind a proxy, which gets no heartbeats.
         connection.allowSilence(LONGEST_FILE);
       }

@@ -17,6 +17,7 @@ import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Wire;
+import tools.jackson.databind.MappingIterator;
 import tools.jackson.databind.ObjectReader;
 
 /** A client's outcomes, in order, with no gap or repeat whichever replicas fail. */
@@ -107,6 +108,9 @@ public final class Subscription implements AutoCloseable {
     private final Connection connection;
     private final ByteBuf line = Unpooled.wrappedBuffer(new byte[MAX_LINE_BYTES]).clear();
 
+    /** The events of one piece, which share a parser. */
+    private final ByteBuf documents = Unpooled.buffer();
+
     Stream(int replica, Connection connection) {
       this.replica = replica;
       this.connection = connection;
@@ -127,14 +131,20 @@ public final class Subscription implements AutoCloseable {
         if (length >= 0) {
           if (line.readableBytes() > DATA.readableBytes()
               && ByteBufUtil.equals(line, 0, DATA, 0, DATA.readableBytes())) {
-            deliver(
-                OUTCOME.readValue(
-                    line.array(),
-                    DATA.readableBytes(),
-                    line.readableBytes() - DATA.readableBytes()));
+            documents.writeBytes(line.skipBytes(DATA.readableBytes()));
           }
           line.clear();
         }
+      }
+      if (documents.isReadable()) {
+        try (MappingIterator<Outcome> outcomes =
+            OUTCOME.readValues(
+                documents.array(), documents.arrayOffset(), documents.readableBytes())) {
+          while (!ended.isDone() && outcomes.hasNextValue()) {
+            deliver(outcomes.nextValue());
+          }
+        }
+        documents.clear();
       }
     }
 

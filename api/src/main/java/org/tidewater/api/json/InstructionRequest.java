@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.text.Decimals;
+import org.tidewater.api.text.Times;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Tree;
 
@@ -87,6 +88,12 @@ public record InstructionRequest(
       return set(asset, new Part(asset.code(), Decimals.format(asset, units), account, null));
     }
 
+    /** Sets a trade's cash leg, which is booked to its securities account. */
+    public Builder against(Asset currency, long units) {
+      cash = new Part(currency.code(), Decimals.format(currency, units), null, null);
+      return this;
+    }
+
     /** Sets a leg that is shared among up to 1,000 accounts, in the map's order. */
     public Builder block(Asset asset, Map<String, Long> unitsByAccount) {
       List<Share> shares = new ArrayList<>();
@@ -129,7 +136,7 @@ public record InstructionRequest(
           securities.total,
           cash.total,
           cash.asset,
-          deadline.toString(),
+          Times.format(deadline),
           securities.account,
           cash.account,
           securities.shares,

@@ -24,6 +24,7 @@ public final class Json {
   /** Writes everything, and reads replies, skipping fields that a later server may add. */
   public static final JsonMapper MAPPER =
       dialect(new JsonFactory())
+          .addModule(Moments.module())
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .enable(EnumFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
           .build();
@@ -62,6 +63,7 @@ public final class Json {
 
   private static JsonMapper.Builder dialect(JsonFactory factory) {
     return JsonMapper.builder(factory)
+        .addModule(DirectRecords.module())
         .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
         .enumNamingStrategy((_, _, name) -> name.toLowerCase(Locale.ROOT))
         .disable(MapperFeature.SORT_PROPERTIES_ALPHABETICALLY)

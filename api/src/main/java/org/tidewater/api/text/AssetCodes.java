@@ -4,6 +4,7 @@ import java.util.Map;
 import org.apache.commons.validator.routines.checkdigit.ISINCheckDigit;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.CurrencyScales;
+import org.tidewater.protocol.value.Tree;
 
 /** The checks on an asset's code that go beyond its shape. */
 public final class AssetCodes {
@@ -48,7 +49,7 @@ public final class AssetCodes {
 
   /** How many decimals the asset's amounts have: ISO 4217's for a currency, and none otherwise. */
   public static int scale(Asset asset) {
-    return CURRENCY_SCALES.getOrDefault(asset, 0);
+    return asset.tree() == Tree.CASH ? CURRENCY_SCALES.getOrDefault(asset, 0) : 0;
   }
 
   private static Asset shaped(String code, int length, String rule) {

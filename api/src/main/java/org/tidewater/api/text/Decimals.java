@@ -12,7 +12,8 @@ public final class Decimals {
   private Decimals() {}
 
   public static String format(Asset asset, long units) {
-    return BigDecimal.valueOf(units, AssetCodes.scale(asset)).toPlainString();
+    int scale = AssetCodes.scale(asset);
+    return scale == 0 ? Long.toString(units) : BigDecimal.valueOf(units, scale).toPlainString();
   }
 
   /** For a sum that can pass 63 bits. */

@@ -1,16 +1,42 @@
 package org.tidewater.api.text;
 
+import static java.time.ZoneOffset.UTC;
+
 import com.ethlo.time.ITU;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
 import org.tidewater.protocol.value.Deadline;
 
 /** Deadlines as RFC 3339 text. */
 public final class Times {
+  private static final long YEAR_10000_SECONDS = 253_402_300_800L;
+
   private Times() {}
 
   public static String format(Deadline deadline) {
-    return Instant.ofEpochMilli(deadline.epochMillis()).toString();
+    return format(Instant.ofEpochMilli(deadline.epochMillis()));
+  }
+
+  /** As {@link Instant#toString}, and several times as fast for whole milliseconds of our era. */
+  public static String format(Instant moment) {
+    if (moment.getNano() % 1_000_000 != 0
+        || moment.getEpochSecond() < 0
+        || moment.getEpochSecond() >= YEAR_10000_SECONDS) {
+      return moment.toString();
+    }
+    return ITU.formatUtc(
+        OffsetDateTime.of(
+            LocalDateTime.ofEpochSecond(moment.getEpochSecond(), moment.getNano(), UTC), UTC),
+        moment.getNano() == 0 ? 0 : 3);
+  }
+
+  /** Reads {@link #format}. A year that has a sign is beyond RFC 3339. */
+  public static Instant instant(String text) {
+    return text.startsWith("+") || text.startsWith("-")
+        ? Instant.parse(text)
+        : ITU.parseDateTime(text).toInstant();
   }
 
   /**

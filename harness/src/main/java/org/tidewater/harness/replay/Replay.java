@@ -1,18 +1,15 @@
 package org.tidewater.harness.replay;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -32,10 +29,10 @@ import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.harness.drive.Clients;
 import org.tidewater.harness.topology.Topology;
+import org.tidewater.harness.workload.Catalogue;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Trades;
 import org.tidewater.protocol.ladder.Ladder;
-import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Scope;
 
 /**
@@ -67,13 +64,13 @@ public final class Replay implements Playback {
 
   private record Resend(int instruction, long atMillis) {}
 
-  private final Topology topology;
+  private final Desks desks;
   private final Trades trades;
   private final Clients clients;
   private final Schedule schedule;
   private final Answers answers;
   private final Clients.Job job;
-  private final Map<LedgerName, Tray> trays = new HashMap<>();
+
   private final Set<Tray> stirred = new LinkedHashSet<>();
   private final Queue<Resend> resends = new ArrayDeque<>();
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
@@ -97,12 +94,13 @@ public final class Replay implements Playback {
   /** The same, for only some of the parties. */
   public Replay(Topology topology, List<Trade> trades, Clients clients, Share share) {
     this.share = share;
-    this.topology = topology;
+
     this.trades = Trades.of(trades);
     this.clients = clients;
-    schedule = new Schedule(this.trades, number -> share.drives(ledgerOf(number)));
+    desks = new Desks(topology, this.trades, share);
+    schedule = new Schedule(this.trades, number -> desks.of(number).driven());
     answers = new Answers(trades.size());
-    report = new Report(trades, answers);
+    report = new Report(this.trades, answers);
     tickets = new String[trades.size()];
     lastDeadlineMillis =
         trades.parallelStream()
@@ -110,16 +108,11 @@ public final class Replay implements Playback {
                 t -> Math.max(t.deadlineMillis(), Math.max(t.sellerAtMillis(), t.buyerAtMillis())))
             .max()
             .orElse(0);
-    IntStream.range(0, 2 * trades.size())
-        .parallel()
-        .mapToObj(this::ledgerOf)
-        .filter(share::drives)
-        .collect(toSet())
-        .forEach(ledger -> trays.put(ledger, new Tray(ledger)));
     spacingMillis =
         Math.min(
-            1_000L * trays.size() / REQUESTS_A_SECOND, schedule.meanRate() / RATE_A_MILLISECOND);
-    clients.follow(trays.keySet());
+            1_000L * desks.driven().size() / REQUESTS_A_SECOND,
+            schedule.meanRate() / RATE_A_MILLISECOND);
+    clients.follow(desks.driven());
     job = clients.startJob(this::onOutcome);
   }
 
@@ -244,18 +237,9 @@ public final class Replay implements Playback {
   }
 
   private void enqueue(int instruction) {
-    Tray tray = requireNonNull(trays.get(ledgerOf(instruction)));
+    Tray tray = desks.of(instruction).tray();
     tray.add(instruction);
     stirred.add(tray);
-  }
-
-  private LedgerName ledgerOf(int instruction) {
-    int trade = Party.tradeOf(instruction);
-    long position =
-        Party.of(instruction) == Party.SELLER
-            ? trades.sellerShares(trade)
-            : trades.buyerCash(trade);
-    return trades.catalogue().account(position).ledger();
   }
 
   /** The requests are made on the client's thread, so that this one only keeps the time. */
@@ -279,20 +263,21 @@ public final class Replay implements Playback {
   }
 
   private InstructionRequest request(int instruction, @Nullable String ticket) {
-    Trade trade = trades.get(Party.tradeOf(instruction));
-    Party party = Party.of(instruction);
+    int trade = Party.tradeOf(instruction);
     String reference = job.reference(instruction);
-    Instant deadline = Instant.ofEpochMilli(startEpochMillis + trade.deadlineMillis());
-    String account = party.account(trade).path();
-    Scope scope =
-        topology.scope(party.account(trade).ledger(), party.other().account(trade).ledger());
+    Instant deadline = Instant.ofEpochMilli(startEpochMillis + trades.deadlineMillis(trade));
+    Scope scope = desks.scope(instruction);
     InstructionRequest.Builder builder =
-        party == Party.SELLER
+        Party.of(instruction) == Party.SELLER
             ? InstructionRequest.deliver(reference, deadline)
             : InstructionRequest.receive(reference, deadline).ticket(ticket);
+    Catalogue catalogue = trades.catalogue();
     return builder
-        .leg(trade.isin(), trade.quantity(), account)
-        .leg(trade.currency(), trade.amount(), account)
+        .leg(
+            catalogue.asset(trades.sellerShares(trade)),
+            trades.quantity(trade),
+            desks.account(instruction).path())
+        .against(catalogue.asset(trades.buyerCash(trade)), trades.amount(trade))
         .internal(scope.isInternal() ? scope.stepsUp() : null)
         .build();
   }
@@ -324,7 +309,7 @@ public final class Replay implements Playback {
     int trade = Party.tradeOf(instruction);
     Party party = Party.of(instruction);
     ApiError error = result.error();
-    if (error == null && !share.drives(ledgerOf(Party.BUYER.instruction(trade)))) {
+    if (error == null && !desks.of(Party.BUYER.instruction(trade)).driven()) {
       share.passTicket(trade, requireNonNull(result.orThrow().ticket()));
     } else if (error == null) {
       // Once the buyer is accepted, the ticket need not be kept.

@@ -5,17 +5,18 @@ import java.util.List;
 import java.util.Locale;
 import org.HdrHistogram.Histogram;
 import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Trades;
 
 /** Records a replay's outcomes, and describes its progress at fixed times. Not thread-safe. */
 public final class Report {
-  private final List<Trade> trades;
+  private final Trades trades;
   private final Answers answers;
   private final Histogram recentWaits = new Histogram(3);
   private long periodMillis = 5_000;
   private long lastMillis;
 
   public Report(List<Trade> trades, Answers answers) {
-    this.trades = trades;
+    this.trades = Trades.of(trades);
     this.answers = answers;
   }
 
@@ -27,7 +28,7 @@ public final class Report {
     int settledBefore = answers.settledTrades();
     answers.tell(trade, party, answer, atMillis);
     if (answers.settledTrades() > settledBefore) {
-      recentWaits.recordValue(answers.finalMillis(trade) - trades.get(trade).buyerAtMillis());
+      recentWaits.recordValue(answers.finalMillis(trade) - trades.buyerAtMillis(trade));
     }
   }
 

@@ -19,8 +19,10 @@ final class Tray {
   /** What falls due behind these joins the next batch, so batches grow as a ledger slows. */
   private static final int BATCHES_IN_FLIGHT = 2;
 
-  /** A full batch gains nothing by waiting, and holding it back would lighten the offered load. */
-  private static final int FULL_BATCHES_IN_FLIGHT = 16;
+  /** A long batch gains nothing by waiting, and holding it back would lighten the offered load. */
+  private static final int LONG_BATCHES_IN_FLIGHT = 32;
+
+  private static final int LONG_BATCH = 250;
 
   /** A batch of this many shares its request's cost well enough not to wait for more. */
   private static final int WORTH_SENDING = 64;
@@ -82,7 +84,7 @@ final class Tray {
   boolean canSend(long nowMillis) {
     int waiting = buyers.size() + sellers.size();
     return waiting >= (nowMillis < gatherUntilMillis ? WORTH_SENDING : 1)
-        && inFlight < (waiting < Wire.MAX_BATCH_ITEMS ? BATCHES_IN_FLIGHT : FULL_BATCHES_IN_FLIGHT);
+        && inFlight < (waiting < LONG_BATCH ? BATCHES_IN_FLIGHT : LONG_BATCHES_IN_FLIGHT);
   }
 
   int[] takeBatch() {

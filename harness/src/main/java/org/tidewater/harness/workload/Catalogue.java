@@ -22,6 +22,10 @@ public final class Catalogue {
     return accounts.numbers.getOrDefault(account, -1);
   }
 
+  public int accountCount() {
+    return accounts.numbers.size();
+  }
+
   public Account account(long key) {
     return accounts.values[accountNumber(key)];
   }

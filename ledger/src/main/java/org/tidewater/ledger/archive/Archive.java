@@ -18,6 +18,8 @@ import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.view.Events;
+import org.tidewater.ledger.view.Notices;
+import org.tidewater.ledger.view.Notices.Notice;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -29,6 +31,7 @@ public final class Archive {
 
   private static final class Client {
     final int number;
+    final Newest newest = new Newest();
     long lastEvent;
 
     /** The page of its last event, and its first event there. Followers mostly ask for these. */
@@ -82,6 +85,7 @@ public final class Archive {
       client.lastPage = page;
       client.firstOnLastPage = event;
     }
+    client.newest.add(event, ending, nowMillis);
     added++;
   }
 
@@ -161,6 +165,18 @@ public final class Archive {
       blockWeight += itsWeight > 1 ? itsWeight : 0;
     }
     return new Events(outcomes, false, client.lastEvent);
+  }
+
+  /** The same events in brief, and cheaply for a caller that keeps up. */
+  public Notices notices(ClientId id, long after, int limit) {
+    Client client = clients.get(id);
+    List<Notice> newest = client == null ? List.of() : client.newest.after(after, limit);
+    if (client != null && !newest.isEmpty()) {
+      return new Notices(newest, false, client.lastEvent);
+    }
+    Events events = events(id, after, limit);
+    return new Notices(
+        events.outcomes().stream().map(Notice::of).toList(), events.expired(), events.last());
   }
 
   private List<Outcome> eventsFrom(Client client, long first) {

@@ -1,7 +1,5 @@
 package org.tidewater.protocol.value;
 
-import java.util.Locale;
-import java.util.regex.Pattern;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -12,7 +10,9 @@ public record Asset(long packed) implements Comparable<Asset> {
   private static final long LAST_CURRENCY = Long.parseLong("ZZZ", RADIX);
   private static final long FIRST_ISIN = Long.parseLong("AA0000000000", RADIX);
   private static final long LAST_ISIN = Long.parseLong("ZZZZZZZZZZZ9", RADIX);
-  private static final Pattern CODE = Pattern.compile("[A-Z]{3}|[A-Z]{2}[A-Z0-9]{9}[0-9]");
+  private static final int CURRENCY_LENGTH = 3;
+  private static final int ISIN_LENGTH = 12;
+  private static final String DIGITS = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ";
   private static final String RULE = "an asset is a 12-character ISIN or a 3-letter currency code";
 
   public Asset {
@@ -24,10 +24,19 @@ public record Asset(long packed) implements Comparable<Asset> {
 
   /** Checks the shape only. Check digits and the list of currencies are the API's business. */
   public static Asset of(String code) {
-    if (!CODE.matcher(code).matches()) {
+    boolean isin = code.length() == ISIN_LENGTH;
+    boolean valid = isin || code.length() == CURRENCY_LENGTH;
+    long packed = 0;
+    for (int i = 0; valid && i < code.length(); i++) {
+      char c = code.charAt(i);
+      boolean letter = c >= 'A' && c <= 'Z';
+      valid = letter ? i < ISIN_LENGTH - 1 : isin && i >= 2 && c >= '0' && c <= '9';
+      packed = packed * RADIX + (letter ? c - 'A' + 10 : c - '0');
+    }
+    if (!valid) {
       throw new IllegalArgumentException(RULE);
     }
-    return new Asset(Long.parseLong(code, RADIX));
+    return new Asset(packed);
   }
 
   public Tree tree() {
@@ -35,7 +44,12 @@ public record Asset(long packed) implements Comparable<Asset> {
   }
 
   public String code() {
-    return Long.toString(packed, RADIX).toUpperCase(Locale.ROOT);
+    char[] code = new char[tree() == Tree.CASH ? CURRENCY_LENGTH : ISIN_LENGTH];
+    long rest = packed;
+    for (int i = code.length - 1; i >= 0; i--, rest /= RADIX) {
+      code[i] = DIGITS.charAt((int) (rest % RADIX));
+    }
+    return new String(code);
   }
 
   public void write(ByteWriter out) {

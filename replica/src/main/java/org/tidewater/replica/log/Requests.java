@@ -1,6 +1,8 @@
 package org.tidewater.replica.log;
 
+import java.util.AbstractList;
 import java.util.List;
+import java.util.RandomAccess;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommandCodec;
 import org.tidewater.protocol.wire.ByteReader;
@@ -25,7 +27,15 @@ public final class Requests {
     in.expectEnd();
   }
 
+  /** The same requests, encoded now and on any thread, so that {@link #of} has nothing to do. */
+  public static List<Command.Request> encodeAhead(List<? extends Command.Request> requests) {
+    return new Encoded(List.copyOf(requests));
+  }
+
   public static Requests of(List<? extends Command.Request> requests) {
+    if (requests instanceof Encoded ahead) {
+      return ahead.encoded;
+    }
     ByteWriter out = new ByteWriter();
     requests.forEach(request -> CommandCodec.write(request, out));
     return new Requests(requests.size(), out.toArray());
@@ -45,5 +55,25 @@ public final class Requests {
 
   public static Requests read(ByteReader in) {
     return new Requests(in.readCount(), in.readBytes());
+  }
+
+  private static final class Encoded extends AbstractList<Command.Request> implements RandomAccess {
+    final Requests encoded;
+    private final List<Command.Request> requests;
+
+    Encoded(List<Command.Request> requests) {
+      this.requests = requests;
+      encoded = Requests.of(requests);
+    }
+
+    @Override
+    public Command.Request get(int index) {
+      return requests.get(index);
+    }
+
+    @Override
+    public int size() {
+      return requests.size();
+    }
   }
 }

@@ -23,6 +23,8 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.view.Notices.Notice;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Ticket;
 
@@ -41,10 +43,14 @@ public final class InstructionViews {
   }
 
   public static Outcome outcome(Instruction finished) {
+    return outcome(Notice.of(finished));
+  }
+
+  public static Outcome outcome(Notice finished) {
     return new Outcome(
         finished.event(),
         finished.reference().value(),
-        status(finished, finished.finishedMillis()),
+        status(finished.status()),
         Instant.ofEpochMilli(finished.finishedMillis()));
   }
 
@@ -125,13 +131,18 @@ public final class InstructionViews {
   }
 
   private static InstructionStatus status(Instruction instruction, long nowMillis) {
-    return switch (instruction.status()) {
+    return instruction.status() == Status.LOCKED && instruction.isOverdue(nowMillis)
+        ? InstructionStatus.OVERDUE
+        : status(instruction.status());
+  }
+
+  private static InstructionStatus status(Status status) {
+    return switch (status) {
       case HELD -> InstructionStatus.HELD;
       case SCHEDULED -> InstructionStatus.SCHEDULED;
       case SHORT -> InstructionStatus.SHORT;
       case PENDING -> InstructionStatus.PENDING;
-      case LOCKED ->
-          instruction.isOverdue(nowMillis) ? InstructionStatus.OVERDUE : InstructionStatus.LOCKED;
+      case LOCKED -> InstructionStatus.LOCKED;
       case SETTLED -> InstructionStatus.SETTLED;
       case EXPIRED -> InstructionStatus.EXPIRED;
       case CANCELLED -> InstructionStatus.CANCELLED;

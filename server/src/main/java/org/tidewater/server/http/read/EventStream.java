@@ -5,18 +5,20 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.command.ClientId;
-import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.tape.PageLostException;
-import org.tidewater.ledger.view.Events;
+import org.tidewater.ledger.view.Notices;
+import org.tidewater.ledger.view.Notices.Notice;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.http.caller.Caller;
@@ -24,13 +26,26 @@ import org.tidewater.server.http.connection.Flow;
 import org.tidewater.server.http.connection.HttpConnection;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.translate.InstructionViews;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.SequenceWriter;
+import tools.jackson.databind.SerializationFeature;
 
 /**
  * One client's outcomes as server-sent events. It reads the ledger only as fast as the socket
  * drains.
  */
 public final class EventStream implements Flow {
-  private static final int EVENTS_PER_WRITE = 500;
+  /** A write has this many of a backlog, beside as many as have happened since the last. */
+  private static final int BACKLOG_PER_WRITE = 500;
+
+  private static final int MOST_PER_WRITE = 10_000;
+  private static final ObjectWriter OUTCOME =
+      Json.MAPPER
+          .writerFor(Outcome.class)
+          .withRootValueSeparator("")
+          .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
+
   private static final int MAX_MISSED_HEARTBEATS = 12;
   private static final byte[] HEARTBEAT = ":\n\n".getBytes(UTF_8);
 
@@ -40,6 +55,7 @@ public final class EventStream implements Flow {
   private @Nullable HttpConnection connection;
   private boolean confirmed;
   private long last;
+  private long newestSeen = Long.MAX_VALUE;
   private boolean scheduled;
   private int missedHeartbeats;
 
@@ -81,7 +97,7 @@ public final class EventStream implements Flow {
 
   private boolean looksAcceptable() {
     return caller.mayFollow(client, caller.replica().inspect())
-        && readOn(1) instanceof Answer.Ok<Events>(Events events)
+        && readOn(1) instanceof Answer.Ok<Notices>(Notices events)
         && last <= events.last()
         && !events.expired();
   }
@@ -109,22 +125,30 @@ public final class EventStream implements Flow {
     if (!confirmed || !open.channel().isWritable()) {
       return;
     }
-    Answer<Events> answer = readOn(EVENTS_PER_WRITE);
-    if (!(answer instanceof Answer.Ok<Events>(Events events)) || events.expired()) {
+    Answer<Notices> answer = readOn(allowance());
+    if (!(answer instanceof Answer.Ok<Notices>(Notices events)) || events.expired()) {
       open.close(); // The client is told why when it resumes.
-    } else if (!events.outcomes().isEmpty()) {
-      var _ = open.send(new DefaultHttpContent(encode(events.outcomes(), open.channel().alloc())));
-      last = events.outcomes().getLast().event();
+    } else if (!events.notices().isEmpty()) {
+      var _ = open.send(new DefaultHttpContent(encode(events.notices(), open.channel().alloc())));
+      last = events.notices().getLast().event();
       if (last < events.last()) {
         pumpLater();
       }
     }
   }
 
+  /** With a fixed number, a stream would fall behind a ledger whose turns each end more. */
+  private int allowance() {
+    long newest = caller.replica().inspect().events(client, 0, 0).last();
+    long since = Math.clamp(newest - newestSeen, 0, MOST_PER_WRITE - BACKLOG_PER_WRITE);
+    newestSeen = newest;
+    return BACKLOG_PER_WRITE + (int) since;
+  }
+
   /** A damaged page ends this stream alone, and its client resumes at another replica. */
-  private Answer<Events> readOn(int limit) {
+  private Answer<Notices> readOn(int limit) {
     try {
-      return caller.replica().readAsItStands(ledger -> ledger.events(client, last, limit));
+      return caller.replica().readAsItStands(ledger -> ledger.notices(client, last, limit));
     } catch (PageLostException e) {
       return new Answer.Failed<>(Failure.UNAVAILABLE);
     }
@@ -163,13 +187,17 @@ public final class EventStream implements Flow {
     }
   }
 
-  private static ByteBuf encode(List<Instruction> outcomes, ByteBufAllocator allocator) {
-    ByteBuf out = allocator.buffer(128 * outcomes.size());
-    for (Instruction finished : outcomes) {
-      ByteBufUtil.writeAscii(out, "id: " + finished.event() + "\ndata: ");
-      out.writeBytes(Json.MAPPER.writeValueAsBytes(InstructionViews.outcome(finished)));
-      ByteBufUtil.writeAscii(out, "\n\n");
+  private static ByteBuf encode(List<Notice> outcomes, ByteBufAllocator allocator) {
+    ByteBuf bytes = allocator.buffer(128 * outcomes.size());
+    try (JsonGenerator out =
+            OUTCOME.createGenerator((OutputStream) new ByteBufOutputStream(bytes));
+        SequenceWriter values = OUTCOME.writeValues(out)) {
+      for (Notice finished : outcomes) {
+        out.writeRaw("id: " + finished.event() + "\ndata: ");
+        values.write(InstructionViews.outcome(finished));
+        out.writeRaw("\n\n");
+      }
     }
-    return out;
+    return bytes;
   }
 }

@@ -25,6 +25,7 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.replica.log.Requests;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.caller.Quota;
 import org.tidewater.server.http.connection.Reply;
@@ -47,8 +48,8 @@ public final class Write<T> {
           null,
           "this credential has too much in progress here to be sent the answer; send it again");
 
-  /** About 70 instructions. Fewer are read sooner than they could be handed over. */
-  private static final int LONG_BATCH_BYTES = 16 << 10;
+  /** About 30 instructions. Fewer are read sooner than they could be handed over. */
+  private static final int LONG_BATCH_BYTES = 8 << 10;
 
   private final Class<T> type;
   private final BiFunction<ClientId, T, Command.Request> toCommand;
@@ -101,8 +102,8 @@ public final class Write<T> {
   }
 
   /**
-   * A long batch is read beside the loop. Under overload most of what arrives is refused, and
-   * reading it would take the time of the busiest loop, on which every trade waits.
+   * A long batch is read and encoded beside the loop. Under overload most of what arrives is
+   * refused, and reading it would take the time of the busiest loop, on which every trade waits.
    */
   public CompletableFuture<Runnable> batch(Caller caller, ByteBuf body, Reply reply) {
     return CompletableFuture.supplyAsync(
@@ -132,9 +133,11 @@ public final class Write<T> {
       }
     }
     Consumer<List<Result>> answer = results -> reply.ok(merge(caller, commands, results, invalid));
-    return commands.isEmpty()
-        ? () -> answer.accept(List.of())
-        : () -> caller.submit(commands, reply.onAnswer(answer));
+    if (commands.isEmpty()) {
+      return () -> answer.accept(List.of());
+    }
+    List<Command.Request> encoded = Requests.encodeAhead(caller.signed(commands));
+    return () -> caller.replica().submit(encoded, reply.onAnswer(answer));
   }
 
   private static Batch.Reply<Object> merge(

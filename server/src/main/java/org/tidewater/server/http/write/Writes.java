@@ -1,7 +1,5 @@
 package org.tidewater.server.http.write;
 
-import java.security.NoSuchAlgorithmException;
-import java.security.SecureRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -13,13 +11,11 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.server.translate.Orders;
 
 /** The writes that may come in a batch, and the secrets that they need. */
 public final class Writes {
-  private final SecureRandom random = newGenerator();
+  private final Entropy entropy = new Entropy();
 
   /** One at a time, which bounds what they take of the heap. */
   private final Executor longBatches =
@@ -53,21 +49,6 @@ public final class Writes {
   Command.Instruct instruct(ClientId client, Reference reference, Order order) {
     boolean needsSecret = order instanceof Order.Settle settle && settle.holdsSecret();
     return new Command.Instruct(
-        client, reference, order, needsSecret ? drawSecret() : null, random.nextLong());
-  }
-
-  private Secret drawSecret() {
-    byte[] bytes = new byte[4 * Long.BYTES];
-    random.nextBytes(bytes);
-    return Secret.read(new ByteReader(bytes));
-  }
-
-  /** The default generator has one lock for the whole process, which every loop would wait on. */
-  private static SecureRandom newGenerator() {
-    try {
-      return SecureRandom.getInstance("DRBG");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has DRBG", e);
-    }
+        client, reference, order, needsSecret ? entropy.nextSecret() : null, entropy.nextLong());
   }
 }

@@ -1,0 +1,44 @@
+package org.tidewater.server.http.write;
+
+import java.nio.ByteBuffer;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.wire.ByteReader;
+
+/**
+ * Random bytes for instructions, each given out once. They are drawn a page at a time, since a call
+ * to the generator costs far more than its first bytes. Any thread may ask.
+ */
+final class Entropy {
+  private static final int PAGE_BYTES = 4 << 10;
+
+  private final SecureRandom random = newGenerator();
+  private final ByteBuffer page = ByteBuffer.allocate(PAGE_BYTES).position(PAGE_BYTES);
+
+  synchronized long nextLong() {
+    return withRoomFor(Long.BYTES).getLong();
+  }
+
+  synchronized Secret nextSecret() {
+    byte[] bytes = new byte[4 * Long.BYTES];
+    withRoomFor(bytes.length).get(bytes);
+    return Secret.read(new ByteReader(bytes));
+  }
+
+  private ByteBuffer withRoomFor(int bytes) {
+    if (page.remaining() < bytes) {
+      random.nextBytes(page.clear().array());
+    }
+    return page;
+  }
+
+  /** The default generator has one lock for the whole process, which every loop would wait on. */
+  private static SecureRandom newGenerator() {
+    try {
+      return SecureRandom.getInstance("DRBG");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has DRBG", e);
+    }
+  }
+}
