@@ -31,6 +31,7 @@ import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
+import org.tidewater.ledger.view.Notices.Notice;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Leg;
 
@@ -63,6 +64,29 @@ class HistoryTest {
   }
 
   private record Change(long timeMillis, AccountPath account, long amount) {}
+
+  @Test
+  void streamsAtAnyPaceAreToldTheSameAndOneThatKeepsUpReadsNoPage() {
+    ledger.apply(nowMillis, new Command.Open(MAIN));
+    ClientId client = new ClientId("desk");
+    List<Notice> told = new ArrayList<>(List.of(Notice.of(instruct(client, issue(MAIN, 1)))));
+    List<Notice> prompt = new ArrayList<>(ledger.notices(client, 0, 1).notices());
+    List<Notice> slow = new ArrayList<>();
+    // The longest is more than is kept for a stream that has stopped asking.
+    for (int burst : List.of(1, 700, 3, 20_000, 2_000, 5)) {
+      for (int i = 0; i < burst; i++) {
+        told.add(Notice.of(instruct(client, issue(MAIN, 1))));
+      }
+      long readsBefore = shelf.reads;
+      while (prompt.size() < told.size()) {
+        prompt.addAll(ledger.notices(client, prompt.size(), 500).notices());
+      }
+      assertThat(shelf.reads > readsBefore).isEqualTo(burst == 20_000);
+      slow.addAll(ledger.notices(client, slow.size(), 300).notices());
+    }
+    assertThat(prompt).isEqualTo(told);
+    assertThat(slow).hasSizeGreaterThan(1_000).isEqualTo(told.subList(0, slow.size()));
+  }
 
   @Test
   void everyReferenceAndEventIsFoundAndNewOnesHardlyReadTheDisk() {

@@ -19,6 +19,22 @@ class TimesTest {
 
   @ParameterizedTest
   @ValueSource(
+      strings = {
+        "1970-01-01T00:00:00Z",
+        "2030-01-31T17:00:00.001Z",
+        "2028-02-29T23:59:59.500Z",
+        "2030-01-31T17:00:00.000001Z",
+        "1969-12-31T23:59:59.999Z",
+        "9999-12-31T23:59:59.999Z",
+        "+10000-01-01T00:00:00Z"
+      })
+  void spellsAMomentAsTheJdkDoes(String text) {
+    assertThat(Times.instant(text)).isEqualTo(Instant.parse(text));
+    assertThat(Times.format(Instant.parse(text))).isEqualTo(text);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
       strings = {"2030-01-31T17:00Z", "2030-01-31t18:00:00.0009+01:00", "2030-01-31 17:00:00z"})
   void readsOtherSpellingsOfOneInstant(String text) {
     assertThat(Times.format(Times.parse(text))).isEqualTo("2030-01-31T17:00:00Z");

@@ -6,12 +6,23 @@ import static org.tidewater.harness.replay.Party.SELLER;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tidewater.protocol.value.LedgerName;
 
 class TrayTest {
   private final Tray tray = new Tray(new LedgerName("alder"));
   private final List<Integer> givenUp = new ArrayList<>();
+
+  @Test
+  void aFewWaitForCompanyButManyGoAtOnce() {
+    tray.gatherUntil(50);
+    tray.add(SELLER.instruction(0));
+    assertThat(List.of(tray.canSend(49), tray.canSend(50))).containsExactly(false, true);
+
+    IntStream.range(1, 64).forEach(trade -> tray.add(SELLER.instruction(trade)));
+    assertThat(tray.canSend(0)).isTrue();
+  }
 
   @Test
   void buyersGoFirstAndNewSellersDoNotWaitForThosePutOff() {

@@ -1,17 +1,44 @@
 package org.tidewater.harness.workload;
 
 import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tidewater.files.FileException;
+import org.tidewater.files.Problem;
 
 class WorkloadFilesTest {
+  @Test
+  void aLongFileKeepsItsOrderAndItsProblemsTheirRows(@TempDir Path folder) throws IOException {
+    Trade[] trades =
+        IntStream.rangeClosed(1, 30_000)
+            .mapToObj(n -> Workloads.sale("a" + n % 97, "b", n, 0))
+            .toArray(Trade[]::new);
+    WorkloadFiles.write(Workloads.of(List.of(), trades), folder);
+    assertThat(WorkloadFiles.read(folder).trades()).containsExactly(trades);
+
+    // "Aa" and "BB" have one hash.
+    String terms = ",0,0,alder,a,birch,b,XS0000000017,1,USD,1,9\n";
+    String rows = "Aa" + terms + "BB" + terms + "BB" + terms + "x,soon\n" + "y,\"";
+    Files.writeString(folder.resolve("trades.csv"), rows, APPEND);
+    assertThatThrownBy(() -> WorkloadFiles.read(folder))
+        .isInstanceOfSatisfying(
+            FileException.class,
+            e ->
+                assertThat(e.problems())
+                    .extracting(Problem::row)
+                    .containsExactly(30_004L, 30_005L, 30_006L));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

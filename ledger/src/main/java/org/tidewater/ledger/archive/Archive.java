@@ -31,7 +31,7 @@ public final class Archive {
 
   private static final class Client {
     final int number;
-    final Newest newest = new Newest();
+
     long lastEvent;
 
     /** The page of its last event, and its first event there. Followers mostly ask for these. */
@@ -47,6 +47,7 @@ public final class Archive {
   private final Context context;
   private final Keys keys;
   private final Map<ClientId, Client> clients = new LinkedHashMap<>();
+  private final Newest newest = new Newest();
   private final Outcomes recent;
 
   /** Second copies, so that one far deadline does not keep all the outcomes after it. */
@@ -85,7 +86,7 @@ public final class Archive {
       client.lastPage = page;
       client.firstOnLastPage = event;
     }
-    client.newest.add(event, ending, nowMillis);
+    newest.add(id, event, ending, nowMillis);
     added++;
   }
 
@@ -170,9 +171,9 @@ public final class Archive {
   /** The same events in brief, and cheaply for a caller that keeps up. */
   public Notices notices(ClientId id, long after, int limit) {
     Client client = clients.get(id);
-    List<Notice> newest = client == null ? List.of() : client.newest.after(after, limit);
-    if (client != null && !newest.isEmpty()) {
-      return new Notices(newest, false, client.lastEvent);
+    List<Notice> kept = client == null ? List.of() : newest.after(id, after, limit);
+    if (client != null && !kept.isEmpty()) {
+      return new Notices(kept, false, client.lastEvent);
     }
     Events events = events(id, after, limit);
     return new Notices(

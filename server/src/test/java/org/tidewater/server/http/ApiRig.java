@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
@@ -72,6 +73,10 @@ final class ApiRig implements AutoCloseable {
   final List<ScriptedReplica> reserveReplicas = new ArrayList<>();
   final List<EventLoop> loops = new ArrayList<>();
   final Connector connector = new Connector(1);
+
+  /** How many the first port has accepted. */
+  final AtomicInteger connections = new AtomicInteger();
+
   final Ledger csd;
   final Ledger reserve;
 
@@ -188,9 +193,13 @@ final class ApiRig implements AutoCloseable {
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       addresses.add(Address.loopback(free.getLocalPort()));
     }
+    AtomicInteger accepted = loops.isEmpty() ? connections : new AtomicInteger();
     loop.listen(
         addresses.getLast(),
-        channel -> api.configure(channel.pipeline().addLast(tls.newHandler(channel.alloc()))));
+        channel -> {
+          accepted.incrementAndGet();
+          api.configure(channel.pipeline().addLast(tls.newHandler(channel.alloc())));
+        });
     loops.add(loop);
   }
 

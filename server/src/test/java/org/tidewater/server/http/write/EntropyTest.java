@@ -1,0 +1,27 @@
+package org.tidewater.server.http.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+class EntropyTest {
+  private final Entropy entropy = new Entropy();
+
+  @Test
+  void noBytesAreGivenOutTwiceAcrossPagesAndThreads() {
+    long[] words =
+        IntStream.range(0, 10_000).parallel().boxed().flatMapToLong(_ -> draw()).toArray();
+
+    assertThat(LongStream.of(words).distinct().count()).isEqualTo(50_000);
+  }
+
+  private LongStream draw() {
+    ByteWriter out = new ByteWriter().writeLong(entropy.nextLong());
+    entropy.nextSecret().write(out);
+    return LongStream.generate(new ByteReader(out.toArray())::readLong).limit(5);
+  }
+}
