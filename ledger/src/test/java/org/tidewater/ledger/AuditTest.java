@@ -133,12 +133,12 @@ class AuditTest {
 
   @Test
   void aMoveThatCreditsMoreThanItDebitsFails() {
-    ByteWriter credit = new ByteWriter();
-    SHARE.write(credit);
-    byte[] asset = credit.toArray();
-    replace(
-        credit.writeByte(100).writeByte(100).toArray(),
-        new ByteWriter().writeRaw(asset, 0, asset.length).writeByte(101).writeByte(101).toArray());
+    // The credit's account is spelt out, and then come its asset's slot, its amount and balance.
+    byte[] account = SPARE.value().getBytes(StandardCharsets.ISO_8859_1);
+    byte[] page = replace(account, account);
+    int amountAt =
+        new String(page, StandardCharsets.ISO_8859_1).indexOf(SPARE.value()) + account.length + 1;
+    assertThat(List.of(page[amountAt]++, page[amountAt + 1]++)).containsOnly((byte) 100);
     export.get(1)[export.get(1).length - 1]++;
     rechain();
     assertThat(failed()).containsExactly(Check.CONSERVATION);

@@ -24,7 +24,7 @@ public record Heading(
     Checkpoint start,
     ChainHead head) {
   private static final int MAGIC = 0x54574158; // "TWAX"
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final Tree[] TREES = Tree.values();
 
   /** The parent in one tree, and how many of its messages had been applied. */
@@ -53,7 +53,7 @@ public record Heading(
     if (in.readInt() != MAGIC) {
       throw new MalformedException("it is not an audit export");
     }
-    in.expectVersion(VERSION, "the audit export");
+    in.readVersion(VERSION, "the audit export");
     Heading heading =
         new Heading(
             LedgerName.read(in),

@@ -3,6 +3,7 @@ package org.tidewater.ledger.book;
 import java.util.function.ObjLongConsumer;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /** A handle on a leaf account, or a child's omnibus. Groups are only prefixes of paths. */
 public final class Account {
@@ -24,6 +25,11 @@ public final class Account {
     return accounts.names.path(id);
   }
 
+  /** Writes its path as {@link org.tidewater.ledger.tape.Compact} text. */
+  public void writePath(ByteWriter out) {
+    accounts.names.write(id, out);
+  }
+
   /** The hash code of its path's text, which is the same on every replica. */
   public int pathHash() {
     return accounts.names.hash(id);
@@ -41,6 +47,11 @@ public final class Account {
   /** Gives each settled balance but those of zero, in order of asset. */
   public void forEachBalance(ObjLongConsumer<Asset> action) {
     accounts.forEachBalance(id, action);
+  }
+
+  /** How many balances are not zero. */
+  public int balanceCount() {
+    return Figures.assets(accounts.table(id), Figure.HELD::matches).length;
   }
 
   /** Notes the link position of the SETTLED that has just changed this omnibus. */

@@ -9,6 +9,8 @@ import java.util.Arrays;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Salt;
+import org.tidewater.ledger.tape.Compact;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * The accounts' names, end to end in pages. Accounts are numbered as this replica learns of them,
@@ -103,6 +105,12 @@ final class AccountNames {
     int address = (int) entries[account];
     int from = start(address) + NAME_AT;
     return Arrays.copyOfRange(page(address), from, from + length(address));
+  }
+
+  void write(int account, ByteWriter out) {
+    int address = (int) entries[account];
+    Compact.writeNumber(length(address), out);
+    out.writeRaw(page(address), start(address) + NAME_AT, length(address));
   }
 
   int hash(int account) {

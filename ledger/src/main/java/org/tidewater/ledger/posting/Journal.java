@@ -3,7 +3,6 @@ package org.tidewater.ledger.posting;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +41,7 @@ public final class Journal {
   private final Context context;
   private final Book book;
   private final Tape tape;
-  private final LineCodec codec = new LineCodec();
-  private final ByteWriter scratch = new ByteWriter();
+  private final LineWriter lines;
   private final Deque<Checkpoint> checkpoints = new ArrayDeque<>(List.of(Checkpoint.BEGINNING));
 
   /** The address of the checkpoint that is being written, and the last account that it has. */
@@ -61,25 +59,17 @@ public final class Journal {
     this.context = context;
     this.book = book;
     this.tape = new Tape(Series.POSTINGS, shelf, context.limits().pageBytes());
+    this.lines = new LineWriter(book, tape);
     this.worthwhileAt = spacing(0);
   }
 
   /** Records a change that the book has just made. */
   public void post(Account account, Asset asset, long amount, Cause cause) {
     long nowMillis = context.nowMillis();
-    long balance = account.balance(asset);
-    append(
-        new Line.Posting(
-            codec.sequence() + 1, nowMillis, account.path(), asset, amount, balance, cause));
+    lines.post(nowMillis, account, asset, amount, account.balance(asset), cause);
     if (changedMillis == NONE) {
       changedMillis = nowMillis;
     }
-  }
-
-  private void append(Line line) {
-    scratch.clear();
-    codec.encode(line, scratch);
-    tape.append(scratch);
   }
 
   /** Takes one small step of carrying forward or forgetting. It follows every command. */
@@ -89,7 +79,7 @@ public final class Journal {
     } else if (isCheckpointDue()) {
       begunAt = tape.end();
       changedMillis = NONE;
-      append(new Line.CheckpointBegun());
+      lines.beginCheckpoint();
     }
   }
 
@@ -105,23 +95,15 @@ public final class Journal {
         endCheckpoint();
         return;
       }
-      List<Line.Carried> balances = balancesOf(account);
-      balances.forEach(this::append);
+      account.forEachBalance((asset, balance) -> lines.carry(account, asset, balance));
       carriedThrough = account.path();
-      work += 1 + balances.size();
+      work += 1 + account.balanceCount();
     }
-    append(new Line.CarriedThrough(requireNonNull(carriedThrough)));
-  }
-
-  private static List<Line.Carried> balancesOf(Account account) {
-    List<Line.Carried> balances = new ArrayList<>();
-    account.forEachBalance(
-        (asset, balance) -> balances.add(new Line.Carried(account.path(), asset, balance)));
-    return balances;
+    lines.carriedThrough(requireNonNull(carriedThrough));
   }
 
   private void endCheckpoint() {
-    append(new Line.CheckpointEnded());
+    lines.endCheckpoint();
     // Postings of this same millisecond may lie before its end.
     checkpoints.add(new Checkpoint(begunAt, context.nowMillis() + 1));
     worthwhileAt = tape.end() + spacing(tape.end() - begunAt);
@@ -159,7 +141,7 @@ public final class Journal {
 
   public void write(ByteWriter out) {
     tape.write(out);
-    codec.write(out);
+    lines.write(out);
     out.writeList(checkpoints, Checkpoint::write).writeLong(begunAt);
     out.writeNullable(carriedThrough, AccountPath::write);
     out.writeLong(changedMillis).writeLong(worthwhileAt);
@@ -167,7 +149,7 @@ public final class Journal {
 
   public void restore(ByteReader in) {
     tape.restore(in);
-    codec.restore(in);
+    lines.restore(in);
     checkpoints.clear();
     checkpoints.addAll(in.readList(Checkpoint::read));
     begunAt = in.readLong();

@@ -8,7 +8,7 @@ import org.tidewater.ledger.tape.TapeReader;
 /** A journal's lines in order, from a checkpoint to its end. */
 public final class Lines implements Iterator<Line> {
   private final TapeReader records;
-  private final LineCodec codec = new LineCodec();
+  private final LineReader reader = new LineReader();
 
   public Lines(FrozenTape tape, Checkpoint from) {
     records = tape.readFrom(from.address());
@@ -24,7 +24,7 @@ public final class Lines implements Iterator<Line> {
     if (!hasNext()) {
       throw new NoSuchElementException();
     }
-    return records.next().read(codec::decode);
+    return records.next().read(reader::read);
   }
 
   /** Straight after {@link #next}, where that line ends on the tape. */

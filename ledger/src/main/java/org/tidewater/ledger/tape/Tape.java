@@ -33,6 +33,16 @@ public final class Tape {
 
   /** Returns the page on which the record starts. */
   public long append(ByteWriter record) {
+    int size = record.size();
+    int at = Page.HEADER_BYTES + used;
+    // Most records have a length of one byte, and leave room on the page as it is.
+    if (size <= Byte.MAX_VALUE && at + 1 + size + Integer.BYTES < tail.length) {
+      Page.noteRecord(tail, used);
+      tail[at] = (byte) size;
+      record.view().get(tail, at + 1, size);
+      used += 1 + size;
+      return tailPage;
+    }
     length.clear();
     Compact.writeNumber(record.size(), length);
     if (used > 0 && length.size() + record.size() > payloadBytes - used) {

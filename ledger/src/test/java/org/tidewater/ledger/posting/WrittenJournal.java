@@ -1,22 +1,42 @@
 package org.tidewater.ledger.posting;
 
+import org.tidewater.ledger.book.Account;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.FrozenTape;
 import org.tidewater.ledger.tape.HeapShelf;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Tape;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /** A journal with a sound chain and whatever lines a test gives it. */
 public final class WrittenJournal {
   private final Tape tape = new Tape(Series.POSTINGS, new HeapShelf(), 512);
-  private final LineCodec codec = new LineCodec();
+  private final Book book = new Book(Salt.NONE, (_, _) -> {}, (_, _, _, _) -> {});
+  private final LineWriter writer = new LineWriter(book, tape);
 
   public void add(Line... lines) {
     for (Line line : lines) {
-      ByteWriter record = new ByteWriter();
-      codec.encode(line, record);
-      tape.append(record);
+      switch (line) {
+        case Line.Posting p ->
+            writer.post(
+                p.timeMillis(),
+                account(p.account()),
+                p.asset(),
+                p.amount(),
+                p.balance(),
+                p.cause());
+        case Line.CheckpointBegun _ -> writer.beginCheckpoint();
+        case Line.Carried c -> writer.carry(account(c.account()), c.asset(), c.balance());
+        case Line.CarriedThrough through -> writer.carriedThrough(through.account());
+        case Line.CheckpointEnded _ -> writer.endCheckpoint();
+      }
     }
+  }
+
+  private Account account(AccountPath path) {
+    book.open(path, Integer.MAX_VALUE);
+    return book.get(path);
   }
 
   public FrozenTape freeze() {

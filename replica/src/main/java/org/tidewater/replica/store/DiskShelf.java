@@ -85,6 +85,18 @@ public final class DiskShelf implements Shelf {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    noteUnsynced(series, page);
+  }
+
+  /** Pages are mostly written in order, so each tape's make one run. */
+  private void noteUnsynced(Series series, long page) {
+    for (int i = unsynced.size() - 1; i >= 0; i--) {
+      Extent run = unsynced.get(i);
+      if (run.series() == series && run.end() == page) {
+        unsynced.set(i, new Extent(series, run.first(), page + 1));
+        return;
+      }
+    }
     unsynced.add(new Extent(series, page, page + 1));
   }
 
@@ -101,14 +113,18 @@ public final class DiskShelf implements Shelf {
   /** A page, or null if the disk does not hold it whole. */
   public byte @Nullable [] find(Series series, long page) {
     try (Disk.File file = disk.open(fileName(series, page))) {
-      if (file.size() < offset(page) + pageBytes) {
-        return null;
-      }
-      byte[] bytes = file.read(offset(page), pageBytes);
-      return isSound(page, bytes) ? bytes : null;
+      return find(file, file.size(), page);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private byte @Nullable [] find(Disk.File file, long fileBytes, long page) throws IOException {
+    if (fileBytes < offset(page) + pageBytes) {
+      return null;
+    }
+    byte[] bytes = file.read(offset(page), pageBytes);
+    return isSound(page, bytes) ? bytes : null;
   }
 
   /** Makes these pages durable, whoever wrote them. */
@@ -123,9 +139,7 @@ public final class DiskShelf implements Shelf {
   private void syncFiles(List<Extent> pages) throws IOException {
     Set<String> names = new LinkedHashSet<>();
     for (Extent extent : pages) {
-      for (long page = extent.first();
-          page < extent.end();
-          page += pagesPerFile - page % pagesPerFile) {
+      for (long page = extent.first(); page < extent.end(); page = endOfFile(page)) {
         names.add(fileName(extent.series(), page));
       }
     }
@@ -168,12 +182,25 @@ public final class DiskShelf implements Shelf {
       syncFiles(pages);
       // A write-back that failed while its file was closed may be forgotten along with the cached
       // file. The sync then reports nothing, but a read comes from the disk.
-      for (Extent page : pages) {
-        if (named.stream()
-                .anyMatch(all -> all.series() == page.series() && all.contains(page.first()))
-            && find(page.series(), page.first()) == null) {
-          throw new IOException(
-              "the disk lost a write to " + fileName(page.series(), page.first()));
+      for (Extent run : pages) {
+        for (Extent all : named) {
+          if (all.series() == run.series()) {
+            readBack(
+                run.series(), Math.max(run.first(), all.first()), Math.min(run.end(), all.end()));
+          }
+        }
+      }
+    }
+
+    private void readBack(Series series, long first, long end) throws IOException {
+      for (long from = first; from < end; from = endOfFile(from)) {
+        try (Disk.File file = disk.open(fileName(series, from))) {
+          long fileBytes = file.size();
+          for (long page = from; page < Math.min(end, endOfFile(from)); page++) {
+            if (find(file, fileBytes, page) == null) {
+              throw new IOException("the disk lost a write to " + fileName(series, page));
+            }
+          }
         }
       }
     }
@@ -193,6 +220,10 @@ public final class DiskShelf implements Shelf {
         firstFiles.put(extent.series(), first);
       }
     }
+  }
+
+  private long endOfFile(long page) {
+    return page + pagesPerFile - page % pagesPerFile;
   }
 
   private long offset(long page) {

@@ -1,0 +1,206 @@
+package org.tidewater.ledger.posting;
+
+import static org.tidewater.ledger.posting.LineFormat.SLOTS;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Account;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.tape.Compact;
+import org.tidewater.ledger.tape.Tape;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/** Appends lines to a tape, in the {@link LineFormat}. */
+final class LineWriter {
+  private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+
+  private final Book book;
+  private final Tape tape;
+  private final ByteWriter line = new ByteWriter();
+  private final long[] parentPositions = new long[2];
+
+  /** For each slot, its account's id plus one and its last child position. Empty until wanted. */
+  private long[] accounts = {};
+
+  private long[] assets = {};
+  private long sequence;
+  private long timeMillis;
+  private @Nullable ClientId client;
+
+  /** A ledger books only a secret that opens its hash, so equal hashes have equal secrets. */
+  private @Nullable HashLock proven;
+
+  LineWriter(Book book, Tape tape) {
+    this.book = book;
+    this.tape = tape;
+  }
+
+  void post(long nowMillis, Account account, Asset asset, long amount, long balance, Cause cause) {
+    makeSlots();
+    int accountSlot = slotOf(account.pathHash());
+    int assetSlot = slotOf(asset.packed());
+    int flags = flags(nowMillis, amount, cause);
+    int news =
+        news(cause)
+            | (accounts[2 * accountSlot] == account.id() + 1L ? 0 : LineFormat.NEW_ACCOUNT)
+            | (assets[assetSlot] == asset.packed() ? 0 : LineFormat.NEW_ASSET);
+    line.writeByte(flags).writeByte(news);
+    if ((flags & LineFormat.LATER) != 0) {
+      Compact.writeNumber(nowMillis - timeMillis, line);
+    }
+    line.writeByte(accountSlot);
+    if ((news & LineFormat.NEW_ACCOUNT) != 0) {
+      accounts[2 * accountSlot] = account.id() + 1L;
+      accounts[2 * accountSlot + 1] = 0;
+      account.writePath(line);
+    }
+    line.writeByte(assetSlot);
+    if ((news & LineFormat.NEW_ASSET) != 0) {
+      assets[assetSlot] = asset.packed();
+      asset.write(line);
+    }
+    Compact.writeNumber(Math.abs(amount), line);
+    Compact.writeNumber(balance, line);
+    writePosition(cause.parentPosition(), parentPositions, LineFormat.treeOf(asset));
+    writePosition(cause.childPosition(), accounts, 2 * accountSlot + 1);
+    writeOrigin(cause.origin(), news);
+    writeProof(cause.proof(), flags);
+    sequence++;
+    timeMillis = nowMillis;
+    append();
+  }
+
+  private int flags(long nowMillis, long amount, Cause cause) {
+    Cause.Proof proof = cause.proof();
+    return LineFormat.POSTING
+        | (nowMillis == timeMillis ? 0 : LineFormat.LATER)
+        | (amount < 0 ? LineFormat.DEBIT : 0)
+        | (cause.origin() == null ? 0 : LineFormat.HAS_ORIGIN)
+        | (proof == null
+            ? 0
+            : proof.hash().equals(proven) ? LineFormat.SAME_PROOF : LineFormat.NEW_PROOF);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Kinds are only ever appended.
+  private int news(Cause cause) {
+    Cause.Origin origin = cause.origin();
+    return cause.kind().ordinal()
+        | (origin == null || origin.client().equals(client) ? 0 : LineFormat.NEW_CLIENT)
+        | (cause.parentPosition() == 0 ? 0 : LineFormat.HAS_PARENT)
+        | (cause.childPosition() == 0 ? 0 : LineFormat.HAS_CHILD);
+  }
+
+  private void writePosition(long position, long[] lasts, int at) {
+    if (position != 0) {
+      Compact.writeNear(position, lasts[at], line);
+      lasts[at] = position;
+    }
+  }
+
+  private void writeOrigin(Cause.@Nullable Origin origin, int news) {
+    if (origin != null) {
+      if ((news & LineFormat.NEW_CLIENT) != 0) {
+        client = origin.client();
+        Compact.writeText(client.value(), line);
+      }
+      Compact.writeText(origin.reference().value(), line);
+      line.writeByte(origin.sharedDepth());
+    }
+  }
+
+  private void writeProof(Cause.@Nullable Proof proof, int flags) {
+    if (proof != null && (flags & LineFormat.NEW_PROOF) != 0) {
+      proven = proof.hash();
+      int check = LineFormat.checkOf(proven);
+      proof.secret().write(line.writeByte(check >>> Byte.SIZE).writeByte(check));
+    }
+  }
+
+  /** Not salted, since every replica must write the same. A collision costs only a few bytes. */
+  private static int slotOf(long key) {
+    return (int) ((key * GOLDEN_RATIO) >>> (Long.SIZE - Byte.SIZE));
+  }
+
+  private void makeSlots() {
+    if (assets.length == 0) {
+      accounts = new long[2 * SLOTS];
+      assets = new long[SLOTS];
+    }
+  }
+
+  void beginCheckpoint() {
+    Arrays.fill(parentPositions, 0);
+    Arrays.fill(accounts, 0);
+    Arrays.fill(assets, 0);
+    client = null;
+    proven = null;
+    line.writeByte(LineFormat.BEGUN).writeLong(sequence).writeLong(timeMillis);
+    append();
+  }
+
+  void carry(Account account, Asset asset, long balance) {
+    account.writePath(line.writeByte(LineFormat.CARRIED));
+    asset.write(line);
+    Compact.writeNumber(balance, line);
+    append();
+  }
+
+  void carriedThrough(AccountPath account) {
+    Compact.writeText(account.value(), line.writeByte(LineFormat.THROUGH));
+    append();
+  }
+
+  void endCheckpoint() {
+    line.writeByte(LineFormat.ENDED);
+    append();
+  }
+
+  private void append() {
+    tape.append(line);
+    line.clear();
+  }
+
+  void write(ByteWriter out) {
+    out.writeLong(sequence).writeLong(timeMillis).writeNullable(proven, HashLock::write);
+    out.writeNullable(client, ClientId::write);
+    out.writeLong(parentPositions[0]).writeLong(parentPositions[1]);
+    out.writeList(
+        IntStream.range(0, assets.length).filter(slot -> accounts[2 * slot] != 0).boxed().toList(),
+        (slot, to) -> {
+          book.account((int) accounts[2 * slot] - 1).path().write(to);
+          to.writeLong(accounts[2 * slot + 1]);
+        });
+    out.writeList(
+        Arrays.stream(assets).filter(packed -> packed != 0).mapToObj(Asset::new).toList(),
+        Asset::write);
+  }
+
+  void restore(ByteReader in) {
+    sequence = in.readLong();
+    timeMillis = in.readLong();
+    proven = in.readNullable(HashLock::read);
+    if (in.isVersionOne()) {
+      if (proven != null) {
+        var _ = Secret.read(in);
+      }
+      return;
+    }
+    client = in.readNullable(ClientId::read);
+    Arrays.setAll(parentPositions, _ -> in.readLong());
+    for (int left = in.readCount(); left > 0; left--) {
+      makeSlots();
+      Account account = book.get(AccountPath.read(in));
+      accounts[2 * slotOf(account.pathHash())] = account.id() + 1L;
+      accounts[2 * slotOf(account.pathHash()) + 1] = in.readLong();
+    }
+    in.readList(Asset::read).forEach(asset -> assets[slotOf(asset.packed())] = asset.packed());
+  }
+}
