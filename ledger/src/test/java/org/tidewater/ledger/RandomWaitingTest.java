@@ -52,7 +52,14 @@ class RandomWaitingTest {
 
   private static List<Sale> trade(TestNetwork net, Random random) {
     List<Sale> sales = new ArrayList<>();
+    List<Runnable> checks = new ArrayList<>();
     for (int step = 0; step < 1_500; step++) {
+      if (step % 200 == 0) {
+        // A snapshot is written later, and must not show what has happened to the lines since.
+        Snapshot frozen = net.ledgers.get("alpha").freeze();
+        String then = net.ledgers.get("alpha").freeze().hash();
+        checks.add(() -> assertThat(frozen.hash()).isEqualTo(then));
+      }
       int dice = random.nextInt(100);
       if (dice < 25) {
         Sale sale = offer(net, random);
@@ -73,6 +80,7 @@ class RandomWaitingTest {
         net.pass(random.nextInt(60));
       }
     }
+    checks.forEach(Runnable::run);
     return sales;
   }
 

@@ -28,7 +28,7 @@ public final class Context {
   private final Hasher hasher = new Hasher();
   private final Salt salt;
   private final Closures closures = new Closures();
-  private final Inflow inflow = new Inflow();
+  private final Inflow inflow;
   private Revision alarmRevision = Revision.FIRST;
   private long nowMillis;
   private long messagePosition;
@@ -38,6 +38,7 @@ public final class Context {
 
   public Context(LedgerConfig config, Salt salt) {
     this.salt = salt;
+    this.inflow = new Inflow(salt);
     this.config = config;
     this.limits = new LoggedLimits(config.limits());
   }

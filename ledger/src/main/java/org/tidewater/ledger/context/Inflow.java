@@ -1,8 +1,8 @@
 package org.tidewater.ledger.context;
 
 import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import org.tidewater.ledger.table.Index;
+import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.wire.ByteReader;
@@ -27,33 +27,52 @@ public final class Inflow {
 
   private static final long UNKNOWN = Long.MAX_VALUE;
 
-  // An asset's row is the ledger's total before its latest credit, then for each class the time of
-  // the latest credit and the gap.
-  private static final int TOTAL_BEFORE = 0;
-  private static final int LATEST = 1;
-  private static final int GAP = 2;
+  // An asset's row is the asset, how many words follow, the ledger's total before its
+  // latest credit, then for each class the time of the latest credit and the gap.
+  private static final int ASSET = 0;
+  private static final int LENGTH = 1;
+  private static final int TOTAL_BEFORE = 2;
+  private static final int LATEST = 3;
+  private static final int GAP = 4;
   private static final int CLASS_WIDTH = 2;
 
-  private final Map<Asset, long[]> rows = new LinkedHashMap<>();
+  /** In place of the asset, in a row that it has outgrown. */
+  private static final long MOVED = 0;
+
+  private static final int NONE = -1;
+
+  private final Salt salt;
+
+  /** Leads to where each asset's row starts. */
+  private final Index index = new Index();
+
+  /** The rows end to end, in an order that follows from the log alone. */
+  private long[] words = {};
+
+  private int usedWords;
+  private int assets;
+
+  public Inflow(Salt salt) {
+    this.salt = salt;
+  }
 
   /** A credit from the parent, or any at a root, to an instruction here or to a child. */
   public void credited(Leg leg, boolean own, long totalBefore, long nowMillis) {
-    long[] known = rows.get(leg.asset());
-    if (known == null && !own) {
+    int known = find(leg.asset());
+    if (known == NONE && !own) {
       return;
     }
     int last = offsetOf(leg.amount().units());
-    int knownLength = known == null ? 0 : known.length;
-    long[] row = known;
-    if (row == null || row.length <= last + GAP) {
-      row = Arrays.copyOf(row == null ? new long[0] : row, last + GAP + 1);
-      rows.put(leg.asset(), row);
-    }
-    row[TOTAL_BEFORE] = totalBefore;
-    for (int at = 0; at <= last; at += CLASS_WIDTH) {
-      row[at + GAP] =
-          at + GAP < knownLength ? smooth(row[at + GAP], nowMillis - row[at + LATEST]) : UNKNOWN;
-      row[at + LATEST] = nowMillis;
+    int knownWidth = known == NONE ? 0 : widthOf(known);
+    int row = last + GAP < knownWidth ? known : append(leg.asset(), last + GAP + 1, known);
+    words[row + TOTAL_BEFORE] = totalBefore;
+    for (int offset = 0; offset <= last; offset += CLASS_WIDTH) {
+      int at = row + offset;
+      words[at + GAP] =
+          offset + GAP < knownWidth
+              ? smooth(words[at + GAP], nowMillis - words[at + LATEST])
+              : UNKNOWN;
+      words[at + LATEST] = nowMillis;
     }
   }
 
@@ -66,7 +85,9 @@ public final class Inflow {
 
   /** A refund or an internal credit, which somebody saw but which left the total as it was. */
   public void returned(Asset asset) {
-    rows.computeIfAbsent(asset, _ -> new long[1])[TOTAL_BEFORE] = UNKNOWN;
+    int known = find(asset);
+    int row = known != NONE ? known : append(asset, TOTAL_BEFORE + 1, NONE);
+    words[row + TOTAL_BEFORE] = UNKNOWN;
   }
 
   /**
@@ -74,38 +95,81 @@ public final class Inflow {
    * credit to point to, or if the whole ledger was short until the latest.
    */
   public boolean couldPointToACredit(Leg leg) {
-    long[] row = rows.get(leg.asset());
-    return row != null && row[TOTAL_BEFORE] >= leg.amount().units();
+    int row = find(leg.asset());
+    return row != NONE && words[row + TOTAL_BEFORE] >= leg.amount().units();
   }
 
   /** The recent gap between credits that are not tiny beside this leg, or the largest long. */
   public long gapMillis(Leg leg, long nowMillis) {
-    long[] row = rows.get(leg.asset());
+    int row = find(leg.asset());
     int at = offsetOf(leg.amount().units() / COVER_PARTS);
-    return row == null || row.length <= at + GAP
+    return row == NONE || widthOf(row) <= at + GAP
         ? UNKNOWN
-        : Math.max(row[at + GAP], nowMillis - row[at + LATEST]);
+        : Math.max(words[row + at + GAP], nowMillis - words[row + at + LATEST]);
   }
 
   private static int offsetOf(long units) {
     return (Long.SIZE - 1 - Long.numberOfLeadingZeros(units | 1)) / BITS_PER_CLASS * CLASS_WIDTH;
   }
 
+  private int find(Asset asset) {
+    long digest = salt.of(asset.packed(), 0);
+    for (int at = index.first(digest); at != Index.END; at = index.next(digest, at)) {
+      if (words[index.slot(at) + ASSET] == asset.packed()) {
+        return index.slot(at);
+      }
+    }
+    return NONE;
+  }
+
+  /** Only starts the loads for a credit, so that the cache misses of a batch overlap. */
+  public long touch(Asset asset) {
+    return find(asset);
+  }
+
+  private int widthOf(int row) {
+    return TOTAL_BEFORE + (int) words[row + LENGTH];
+  }
+
+  /** Gives an asset a row at the end, with all that its old one said if it had one. */
+  private int append(Asset asset, int width, int old) {
+    int row = usedWords;
+    usedWords += width;
+    if (usedWords > words.length) {
+      words = Arrays.copyOf(words, usedWords + usedWords / 2);
+    }
+    long digest = salt.of(asset.packed(), 0);
+    if (old == NONE) {
+      assets++;
+    } else {
+      System.arraycopy(words, old, words, row, widthOf(old));
+      words[old + ASSET] = MOVED;
+      index.remove(digest, old);
+    }
+    words[row + ASSET] = asset.packed();
+    words[row + LENGTH] = (long) width - TOTAL_BEFORE;
+    index.add(digest, row);
+    return row;
+  }
+
   void write(ByteWriter out) {
-    out.writeInt(rows.size());
-    rows.forEach((asset, row) -> {
-      asset.write(out);
-      out.writeByte(row.length);
-      Arrays.stream(row).forEach(out::writeLong);
-    });
+    out.writeInt(assets);
+    for (int row = 0; row < usedWords; row += widthOf(row)) {
+      if (words[row + ASSET] != MOVED) {
+        out.writeLong(words[row + ASSET]).writeByte((int) words[row + LENGTH]);
+        for (int at = TOTAL_BEFORE; at < widthOf(row); at++) {
+          out.writeLong(words[row + at]);
+        }
+      }
+    }
   }
 
   void restore(ByteReader in) {
     for (int left = in.readCount(); left > 0; left--) {
-      Asset asset = Asset.read(in);
-      long[] row = new long[in.readByte()];
-      Arrays.setAll(row, _ -> in.readLong());
-      rows.put(asset, row);
+      int row = append(Asset.read(in), TOTAL_BEFORE + in.readByte(), NONE);
+      for (int at = TOTAL_BEFORE; at < widthOf(row); at++) {
+        words[row + at] = in.readLong();
+      }
     }
   }
 }

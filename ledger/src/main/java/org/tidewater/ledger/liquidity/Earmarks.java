@@ -4,7 +4,6 @@ import static org.tidewater.ledger.liquidity.Seniority.plus;
 
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.tidewater.ledger.context.Agenda;
@@ -23,18 +22,35 @@ final class Earmarks {
   /** An earmark that is used takes back one part in this many of that slack. */
   private static final int NARROWING = 16;
 
-  private final SequencedMap<Waiter, Long> lapseMillis = new LinkedHashMap<>();
+  record Earmark(long line, int slot, long serial, Waiter waiter, long lapseMillis)
+      implements Register.Fact {
+    void write(ByteWriter out) {
+      waiter.write(out);
+      out.writeLong(lapseMillis);
+    }
+  }
+
+  private final SequencedMap<Waiter, Earmark> oldestFirst = new LinkedHashMap<>();
+  private final Register register;
+  private final long line;
   private long total;
 
   /** How far the total may exceed the balance. */
   private long slack;
+
+  Earmarks(Register register, long line) {
+    this.register = register;
+    this.line = line;
+  }
 
   boolean fits(long need, long balance) {
     return need <= plus(slack, 1, balance) - total;
   }
 
   void add(Waiter waiter, long untilMillis) {
-    lapseMillis.put(waiter, untilMillis);
+    oldestFirst.put(
+        waiter,
+        register.add(slot -> new Earmark(line, slot, register.nextSerial(), waiter, untilMillis)));
     total += waiter.need();
   }
 
@@ -48,9 +64,12 @@ final class Earmarks {
   }
 
   boolean remove(Waiter waiter) {
-    boolean present = lapseMillis.remove(waiter) != null;
-    total -= present ? waiter.need() : 0;
-    return present;
+    Earmark earmark = oldestFirst.remove(waiter);
+    if (earmark != null) {
+      total -= waiter.need();
+      register.remove(earmark);
+    }
+    return earmark != null;
   }
 
   /** A woken waiter has found its counterparty. */
@@ -66,16 +85,16 @@ final class Earmarks {
   /** Those whose time is up, oldest first. The caller removes them. */
   List<Waiter> lapse(long nowMillis) {
     List<Waiter> lapsed =
-        lapseMillis.entrySet().stream()
-            .takeWhile(entry -> entry.getValue() <= nowMillis)
-            .map(Map.Entry::getKey)
+        oldestFirst.values().stream()
+            .takeWhile(earmark -> earmark.lapseMillis() <= nowMillis)
+            .map(Earmark::waiter)
             .toList();
     lapsed.forEach(waiter -> slack = plus(slack, WIDENING - 1, waiter.need()));
     return lapsed;
   }
 
   long nextLapseMillis() {
-    return lapseMillis.isEmpty() ? Agenda.NEVER : lapseMillis.firstEntry().getValue();
+    return oldestFirst.isEmpty() ? Agenda.NEVER : oldestFirst.firstEntry().getValue().lapseMillis();
   }
 
   long total() {
@@ -83,15 +102,11 @@ final class Earmarks {
   }
 
   Set<Waiter> waiters() {
-    return lapseMillis.keySet();
+    return oldestFirst.keySet();
   }
 
-  void write(ByteWriter out) {
-    out.writeLong(slack).writeInt(lapseMillis.size());
-    lapseMillis.forEach((waiter, millis) -> {
-      waiter.write(out);
-      out.writeLong(millis);
-    });
+  long slack() {
+    return slack;
   }
 
   void restore(ByteReader in) {

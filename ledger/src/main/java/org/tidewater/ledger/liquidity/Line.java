@@ -7,42 +7,51 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
-import org.tidewater.ledger.book.Book;
-import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * The instructions that wait on one spot. Each is asleep, earmarked, or has the {@link Turn}. The
  * only way from asleep to an attempt is through a pause, which keeps its earmark or its turn.
  */
-final class Line {
+final class Line implements Comparable<Line> {
   /** How many of those next in line are looked at for a deadline that a pause would cost them. */
   private static final int RIVALS = 64;
 
-  final Spot spot;
-  final Agenda.Timer<Spot> timer;
+  /** What a snapshot says of the line as a whole. */
+  record Head(
+      long line, int slot, Spot spot, @Nullable Turn turn, long slack, long flow, long nextTurnFlow)
+      implements Register.Fact {}
 
-  private final Account account;
+  final Spot spot;
+  final Account account;
+  final Agenda.Timer<Line> timer = new Agenda.Timer<>(this);
+
   private final Context context;
   private final Tempo tempo;
   private final Blur blur;
-  private final Pauses pauses = new Pauses();
+  private final Register register;
+  private final long serial;
   private final NavigableSet<Waiter> asleep = new TreeSet<>();
-  private final Earmarks earmarks = new Earmarks();
-  private final Seniority seniority = new Seniority();
+  private final Pauses pauses;
+  private final Earmarks earmarks;
+  private final Seniority seniority;
   private @Nullable Turn turn;
+  private @Nullable Head head;
 
-  Line(Spot spot, Account account, Context context, Tempo tempo, Blur blur) {
-    this.blur = blur;
-    this.spot = spot;
-    this.timer = new Agenda.Timer<>(spot);
+  Line(Account account, Asset asset, Context context, Tempo tempo, Blur blur, Register register) {
+    this.spot = new Spot(account.path(), asset);
     this.account = account;
     this.context = context;
     this.tempo = tempo;
+    this.blur = blur;
+    this.register = register;
+    this.serial = register.nextSerial();
+    this.pauses = new Pauses(register, serial);
+    this.earmarks = new Earmarks(register, serial);
+    this.seniority = new Seniority(register, serial);
   }
 
   void join(Waiter waiter) {
@@ -218,31 +227,45 @@ final class Line {
             pauses.waiters().stream(),
             earmarks.waiters().stream(),
             Stream.ofNullable(turn).map(Turn::waiter))
-        .flatMap(part -> part);
+        .flatMap(part -> part)
+        .distinct();
   }
 
-  void write(ByteWriter out) {
-    spot.account().write(out);
-    spot.asset().write(out);
-    out.writeList(asleep, Waiter::write).writeNullable(turn, Turn::write);
-    earmarks.write(out);
-    seniority.write(out);
-    pauses.write(out);
-  }
-
-  static Line read(ByteReader in, Book book, Context context, Tempo tempo, Blur blur) {
-    Spot spot = new Spot(AccountPath.read(in), Asset.read(in));
-    Line line = new Line(spot, book.get(spot.account()), context, tempo, blur);
-    line.asleep.addAll(in.readList(Waiter::read));
-    line.turn = in.readNullable(Turn::read);
-    line.earmarks.restore(in);
-    line.seniority.restore(in);
-    if (!in.isVersionOne()) {
-      line.pauses.restore(in);
-      line.pauses.waiters().stream()
-          .filter(waiter -> !line.hasTurn(waiter))
-          .forEach(line.earmarks::reserve);
+  /** Brings the register's head of this line up to date. An empty line has none. */
+  void record() {
+    if (head != null) {
+      register.remove(head);
     }
-    return line;
+    head =
+        isEmpty()
+            ? null
+            : register.add(slot ->
+                new Head(
+                    serial,
+                    slot,
+                    spot,
+                    turn,
+                    earmarks.slack(),
+                    seniority.flow(),
+                    seniority.nextTurnFlow()));
+  }
+
+  /** Reads what the {@link Register} wrote after the line's spot. */
+  void restore(ByteReader in) {
+    asleep.addAll(in.readList(Waiter::read));
+    turn = in.readNullable(Turn::read);
+    earmarks.restore(in);
+    seniority.restore(in);
+    if (!in.isVersionOne()) {
+      pauses.restore(in);
+      pauses.waiters().stream().filter(waiter -> !hasTurn(waiter)).forEach(earmarks::reserve);
+    }
+    record();
+  }
+
+  /** Timers that are due together fire in this order. */
+  @Override
+  public int compareTo(Line other) {
+    return spot.compareTo(other.spot);
   }
 }

@@ -2,6 +2,7 @@ package org.tidewater.ledger.liquidity;
 
 import static java.util.Comparator.comparingLong;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,22 +16,39 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /** The waiters of one line that are funded, and sit out the pause that {@link Blur} drew. */
 final class Pauses {
-  private record Pause(Waiter waiter, long endMillis) {}
+  record Pause(long line, int slot, Waiter waiter, long endMillis) implements Register.Fact {
+    void write(ByteWriter out) {
+      waiter.write(out.writeLong(endMillis));
+    }
+  }
+
+  static final Comparator<Pause> BY_END =
+      comparingLong(Pause::endMillis).thenComparing(Pause::waiter);
 
   private final Map<Waiter, Pause> byWaiter = new LinkedHashMap<>();
-  private final NavigableSet<Pause> byEnd =
-      new TreeSet<>(comparingLong(Pause::endMillis).thenComparing(Pause::waiter));
+  private final NavigableSet<Pause> byEnd = new TreeSet<>(BY_END);
+  private final Register register;
+  private final long line;
+
+  Pauses(Register register, long line) {
+    this.register = register;
+    this.line = line;
+  }
 
   void add(Waiter waiter, long endMillis) {
     remove(waiter);
-    Pause pause = new Pause(waiter, endMillis);
+    Pause pause = register.add(slot -> new Pause(line, slot, waiter, endMillis));
     byWaiter.put(waiter, pause);
     byEnd.add(pause);
   }
 
   boolean remove(Waiter waiter) {
     Pause pause = byWaiter.remove(waiter);
-    return pause != null && byEnd.remove(pause);
+    if (pause != null) {
+      byEnd.remove(pause);
+      register.remove(pause);
+    }
+    return pause != null;
   }
 
   /** Gives a new end to each that would last past the limit. */
@@ -54,10 +72,6 @@ final class Pauses {
 
   Set<Waiter> waiters() {
     return byWaiter.keySet();
-  }
-
-  void write(ByteWriter out) {
-    out.writeList(byEnd, (pause, to) -> pause.waiter().write(to.writeLong(pause.endMillis())));
   }
 
   void restore(ByteReader in) {

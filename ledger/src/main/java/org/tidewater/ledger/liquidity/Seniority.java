@@ -3,6 +3,7 @@ package org.tidewater.ledger.liquidity;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -27,39 +28,49 @@ final class Seniority {
   /** A large trade may cost many small ones, so turns divert one part of the flow in this many. */
   private static final int FLOW_PER_TURN = 50;
 
-  private record Standing(Waiter waiter, long sinceMillis, long sinceFlow, long dueFlow) {
+  record Standing(
+      long line, int slot, Waiter waiter, long sinceMillis, long sinceFlow, long dueFlow)
+      implements Register.Fact {
     void write(ByteWriter out) {
       waiter.write(out);
       out.writeLong(sinceMillis).writeLong(sinceFlow).writeLong(dueFlow);
     }
-
-    static Standing read(ByteReader in) {
-      return new Standing(Waiter.read(in), in.readLong(), in.readLong(), in.readLong());
-    }
   }
 
+  static final Comparator<Standing> BY_DUE =
+      comparingLong(Standing::dueFlow).thenComparingLong(one -> one.waiter().number());
+
   private final Map<Long, Standing> byNumber = new LinkedHashMap<>();
-  private final NavigableSet<Standing> byDue =
-      new TreeSet<>(
-          comparingLong(Standing::dueFlow).thenComparingLong(one -> one.waiter().number()));
+  private final NavigableSet<Standing> byDue = new TreeSet<>(BY_DUE);
+  private final Register register;
+  private final long line;
   private long flow;
   private long nextTurnFlow;
+
+  Seniority(Register register, long line) {
+    this.register = register;
+    this.line = line;
+  }
 
   void add(Waiter waiter, long nowMillis) {
     put(waiter, nowMillis, flow);
   }
 
   private void put(Waiter waiter, long sinceMillis, long sinceFlow) {
-    put(new Standing(waiter, sinceMillis, sinceFlow, plus(flow, PATIENCE, waiter.need())));
+    put(waiter, sinceMillis, sinceFlow, plus(flow, PATIENCE, waiter.need()));
   }
 
-  private void put(Standing standing) {
+  private void put(Waiter waiter, long sinceMillis, long sinceFlow, long dueFlow) {
+    Standing standing =
+        register.add(slot -> new Standing(line, slot, waiter, sinceMillis, sinceFlow, dueFlow));
     byNumber.put(standing.waiter().number(), standing);
     byDue.add(standing);
   }
 
   void remove(Waiter waiter) {
-    byDue.remove(requireNonNull(byNumber.remove(waiter.number())));
+    Standing standing = requireNonNull(byNumber.remove(waiter.number()));
+    byDue.remove(standing);
+    register.remove(standing);
   }
 
   void passedBy(long units) {
@@ -101,13 +112,19 @@ final class Seniority {
     return units > (Long.MAX_VALUE - base) / times ? Long.MAX_VALUE : base + times * units;
   }
 
-  void write(ByteWriter out) {
-    out.writeLong(flow).writeLong(nextTurnFlow).writeList(byDue, Standing::write);
+  long flow() {
+    return flow;
+  }
+
+  long nextTurnFlow() {
+    return nextTurnFlow;
   }
 
   void restore(ByteReader in) {
     flow = in.readLong();
     nextTurnFlow = in.readLong();
-    in.readList(Standing::read).forEach(this::put);
+    for (int left = in.readCount(); left > 0; left--) {
+      put(Waiter.read(in), in.readLong(), in.readLong(), in.readLong());
+    }
   }
 }

@@ -1,10 +1,6 @@
 package org.tidewater.ledger.liquidity;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
@@ -12,12 +8,13 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Stake;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Every line of short instructions, which it knows by their numbers. An account with no line costs
@@ -30,15 +27,23 @@ public final class WaitingRoom {
   private final Tempo tempo;
   private final Blur blur;
   private final LongConsumer onWoken;
-  private final Map<Spot, Line> lines = new LinkedHashMap<>();
-  private final Map<Long, Place> places = new LinkedHashMap<>();
-  private final Agenda<Spot> timers = new Agenda<>();
+  private final Register register = new Register();
+
+  /** By account and asset. */
+  private final Keyed<Line> lines;
+
+  /** By the instruction's number. */
+  private final Keyed<Place> places;
+
+  private final Agenda<Line> timers = new Agenda<>();
 
   public WaitingRoom(Context context, LongFunction<Order.Settle> orders, LongConsumer onWoken) {
     this.blur = new Blur(context, orders);
     this.context = context;
     this.tempo = new Tempo(context);
     this.onWoken = onWoken;
+    this.lines = new Keyed<>(context.salt());
+    this.places = new Keyed<>(context.salt());
   }
 
   /** Takes random bits that no outsider will ever see, from which pauses are drawn. */
@@ -56,7 +61,7 @@ public final class WaitingRoom {
 
   /** Puts an instruction in line for the first share that it must wait for, if there is one. */
   public boolean waitIfShort(long number, int priority, Stake stake) {
-    if (!places.containsKey(number)) {
+    if (placeOf(number) == null) {
       return joinIfBlocked(number, priority, stake, Line::letsStart);
     }
     // A funded block ignores earmarks on its other accounts, or blocks could chase each other
@@ -73,17 +78,17 @@ public final class WaitingRoom {
       return false;
     }
     leave(number);
-    Line line =
-        lines.computeIfAbsent(
-            new Spot(stake.account(share).path(), stake.asset()),
-            spot -> new Line(spot, stake.account(share), context, tempo, blur));
-    join(line, new Waiter(priority, stake.units(share), number));
+    Line line = find(stake.account(share), stake.asset());
+    join(
+        line != null ? line : open(stake.account(share), stake.asset()),
+        new Waiter(priority, stake.units(share), number));
     return true;
   }
 
   private void join(Line line, Waiter waiter) {
     line.join(waiter);
-    places.put(waiter.number(), new Place(line, waiter));
+    places.add(waiter.number(), 0, new Place(line, waiter));
+    line.record();
     if (line.hasPauses()) {
       reviewLater(line);
     }
@@ -91,7 +96,7 @@ public final class WaitingRoom {
 
   /** One that still waits takes its new place in the same line, and so still owes a pause. */
   public void prioritise(long number, int priority) {
-    Place place = isWaiting(number) ? places.get(number) : null;
+    Place place = isWaiting(number) ? placeOf(number) : null;
     leave(number);
     if (place != null) {
       join(place.line(), new Waiter(priority, place.waiter().need(), number));
@@ -132,7 +137,7 @@ public final class WaitingRoom {
 
   /** Gives up an instruction's place, earmark or turn, if it has one. */
   public void leave(long number) {
-    Place place = places.remove(number);
+    Place place = places.remove(number, 0);
     if (place != null) {
       place.line().leave(place.waiter());
       reviewLater(place.line());
@@ -146,12 +151,12 @@ public final class WaitingRoom {
 
   /** Whether it is funded, and waits only so that nobody can tell by which credit. */
   public boolean isPaused(long number) {
-    Place place = places.get(number);
+    Place place = placeOf(number);
     return place != null && place.line().isPaused(place.waiter());
   }
 
   private boolean isWaiting(long number) {
-    Place place = places.get(number);
+    Place place = placeOf(number);
     return place != null && !place.line().isWoken(place.waiter());
   }
 
@@ -164,7 +169,17 @@ public final class WaitingRoom {
   }
 
   private @Nullable Line find(Account account, Asset asset) {
-    return lines.isEmpty() ? null : lines.get(new Spot(account.path(), asset));
+    return lines.get(account.id(), asset.packed());
+  }
+
+  private Line open(Account account, Asset asset) {
+    Line line = new Line(account, asset, context, tempo, blur, register);
+    lines.add(account.id(), asset.packed(), line);
+    return line;
+  }
+
+  private @Nullable Place placeOf(long number) {
+    return places.get(number, 0);
   }
 
   private void reviewLater(Line line) {
@@ -176,8 +191,9 @@ public final class WaitingRoom {
     tell(line.fund());
     tell(line.endPauses());
     timers.set(line.timer, line.nextTimerMillis());
-    if (line.isEmpty()) {
-      lines.remove(line.spot, line);
+    line.record();
+    if (line.isEmpty() && line.equals(find(line.account, line.spot.asset()))) {
+      lines.remove(line.account.id(), line.spot.asset().packed());
     }
   }
 
@@ -190,10 +206,9 @@ public final class WaitingRoom {
   public void runTimers() {
     timers.fire(
         context.nowMillis(),
-        spot -> {
-          Line line = requireNonNull(lines.get(spot));
+        line -> {
           for (Waiter lapsed : line.runTimers()) {
-            places.remove(lapsed.number());
+            places.remove(lapsed.number(), 0);
             line.leave(lapsed);
           }
           review(line);
@@ -204,18 +219,19 @@ public final class WaitingRoom {
     return timers.nextMillis();
   }
 
-  public void write(ByteWriter out) {
-    tempo.write(out);
-    out.writeList(lines.values(), Line::write);
-    blur.write(out);
+  /** Every change to a line ends in a review, so between commands the register is up to date. */
+  public Frozen freeze() {
+    return Frozen.inOrder(
+        Frozen.copyOf(tempo::write), register.freeze(), Frozen.copyOf(blur::write));
   }
 
   public void restore(ByteReader in, Book book) {
     tempo.restore(in);
-    for (Line line : in.readList(from -> Line.read(from, book, context, tempo, blur))) {
-      lines.put(line.spot, line);
+    for (int left = in.readCount(); left > 0; left--) {
+      Line line = open(book.get(AccountPath.read(in)), Asset.read(in));
+      line.restore(in);
       timers.set(line.timer, line.nextTimerMillis());
-      line.members().forEach(waiter -> places.put(waiter.number(), new Place(line, waiter)));
+      line.members().forEach(waiter -> places.add(waiter.number(), 0, new Place(line, waiter)));
     }
     if (!in.isVersionOne()) {
       blur.restore(in);

@@ -310,7 +310,7 @@ public final class Parties {
                 PartyCodec.write(new PartyRow(rows, slot), ladder, out);
               }
             },
-            Frozen.copyOf(room::write),
+            room.freeze(),
             Frozen.copyOf(stranded::write),
             Frozen.copyOf(pacer::write),
             Frozen.copyOf(turnstile::write),

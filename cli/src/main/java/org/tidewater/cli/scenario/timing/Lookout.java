@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Inflow;
 import org.tidewater.ledger.liquidity.Blur;
+import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Direction;
@@ -108,7 +109,7 @@ final class Lookout implements BareNetwork.Tap {
   private Sighting sighting(Payment payment) {
     Ladder ladder = Ladder.DEFAULT;
     long lastMillis = ladder.expiryMillis(payment.terms().deadline()) - ladder.allowanceMillis();
-    Inflow inflow = new Inflow();
+    Inflow inflow = new Inflow(Salt.NONE);
     List<Sighting.Lag> lags = new ArrayList<>();
     List<HashLock> hashes = new ArrayList<>();
     for (Credit credit : credits) {
