@@ -25,6 +25,7 @@ public final class Machines {
     int nextPort;
     int processes;
     double work;
+    boolean reserved;
 
     Filling(Machine machine, int firstPort) {
       this.machine = machine;
@@ -32,7 +33,7 @@ public final class Machines {
     }
 
     boolean hasRoom() {
-      return processes < JvmOptions.mostProcesses(machine);
+      return !reserved && processes < JvmOptions.mostProcesses(machine);
     }
   }
 
@@ -86,7 +87,7 @@ public final class Machines {
       }
       String site =
           open.stream().min(comparingDouble(s -> workByCore.getOrDefault(s, 0.0))).orElseThrow();
-      int cores = requireNonNull(sites.get(site)).stream().mapToInt(f -> f.machine.cores()).sum();
+      int cores = cores(requireNonNull(sites.get(site)));
       workByCore.merge(site, traffic.cost(List.of(ledger)) / cores, Double::sum);
       siteOfOperator.put(ledger.value(), site);
     }
@@ -106,11 +107,33 @@ public final class Machines {
         own.add(choose(operator, own));
       }
       chosen.put(operator.name(), own);
+      if (operator.loops().stream().flatMap(List::stream).anyMatch(traffic::isRoot)) {
+        reserve(own, (operators.size() - chosen.size()) * packing.replicas());
+      }
     }
     return packing.plan((operator, replica) -> {
       Filling filling = requireNonNull(chosen.get(operator.name())).get(replica);
       return Address.parse(filling.machine.name() + ":" + filling.nextPort++);
     });
+  }
+
+  /**
+   * Every trade waits for a root several times, so its replicas share their machines with nothing,
+   * as long as that leaves the others half of the cores and room to spare.
+   */
+  private void reserve(List<Filling> own, int unplaced) {
+    List<Filling> rest =
+        fillings.stream().filter(each -> each.hasRoom() && !own.contains(each)).toList();
+    int room = rest.stream().mapToInt(each -> JvmOptions.mostProcesses(each.machine)).sum();
+    boolean everySiteHasEnough =
+        own.stream().allMatch(each -> inSameSite(each, rest) >= packing.replicas());
+    if (2 * cores(rest) >= cores(fillings) && 3 * room >= 4 * unplaced && everySiteHasEnough) {
+      own.forEach(each -> each.reserved = true);
+    }
+  }
+
+  private static int cores(List<Filling> some) {
+    return some.stream().mapToInt(each -> each.machine.cores()).sum();
   }
 
   private Filling choose(Packing.Operator operator, List<Filling> own) {

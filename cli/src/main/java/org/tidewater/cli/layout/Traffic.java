@@ -46,6 +46,10 @@ public final class Traffic {
     return work.getOrDefault(ledger, 1L);
   }
 
+  boolean isRoot(LedgerName ledger) {
+    return topology.member(ledger).kind().isRoot();
+  }
+
   /** Less than in proportion to its work, because a busy ledger fits more into each commit. */
   double weightOnALoop(LedgerName ledger) {
     return Math.pow((double) at(ledger), WEIGHT_EXPONENT);
