@@ -19,6 +19,8 @@ public final class JvmOptions {
           "-XX:+ExitOnOutOfMemoryError",
           // Writing these counters to a mapped file can block a collection behind the log's syncs.
           "-XX:+PerfDisableSharedMem",
+          // Otherwise loading classes sets off full collections.
+          "-XX:MetaspaceSize=96m",
           // Hands back what the compilers borrowed.
           "-XX:TrimNativeHeapInterval=30000",
           "-Dio.netty.leakDetection.level=disabled");

@@ -130,7 +130,7 @@ class SeparateMachinesTest {
                 "--running=" + net,
                 "--out=" + work,
                 "--drivers=" + String.join(",", addresses),
-                "--warm-up=0",
+                "--warm-up=1",
                 "--reads=10",
                 "--every=1"))
         .isZero();

@@ -21,8 +21,8 @@ import org.tidewater.harness.topology.Topology;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.protocol.value.LedgerName;
 
-/** The ledgers whose parties one driver speaks for. */
-record Assignment(Topology topology, Set<LedgerName> ledgers) {
+/** The ledgers whose parties one driver speaks for, and how many drivers there are. */
+record Assignment(Topology topology, Set<LedgerName> ledgers, int drivers) {
   /** A busy ledger fits more instructions into each request, so each costs its driver less. */
   private static final double WORK_EXPONENT = 0.8;
 
@@ -38,7 +38,7 @@ record Assignment(Topology topology, Set<LedgerName> ledgers) {
     busiestFirst.sort(comparingDouble(name -> -requireNonNull(counts.get(name))[0]));
     List<Assignment> all =
         IntStream.range(0, drivers)
-            .mapToObj(_ -> new Assignment(topology, new HashSet<>()))
+            .mapToObj(_ -> new Assignment(topology, new HashSet<>(), drivers))
             .toList();
     double[] work = new double[drivers];
     for (LedgerName ledger : busiestFirst) {
@@ -63,6 +63,7 @@ record Assignment(Topology topology, Set<LedgerName> ledgers) {
       out.writeUTF(Objects.toString(member.cashParent(), ""));
       out.writeBoolean(ledgers.contains(member.name()));
     }
+    out.writeInt(drivers);
   }
 
   static Assignment read(DataInputStream in) throws IOException {
@@ -75,7 +76,7 @@ record Assignment(Topology topology, Set<LedgerName> ledgers) {
         own.add(name);
       }
     }
-    return new Assignment(new Topology(members), own);
+    return new Assignment(new Topology(members), own, in.readInt());
   }
 
   private static @Nullable LedgerName parent(DataInputStream in) throws IOException {

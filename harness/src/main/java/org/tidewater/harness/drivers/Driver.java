@@ -70,6 +70,7 @@ public final class Driver implements AutoCloseable {
     private final Excerpt excerpt;
     private final Replay replay;
     private @Nullable Thread thread;
+    private long startEpochMillis;
 
     Part(Assignment assignment, Excerpt excerpt) {
       this.assignment = assignment;
@@ -79,7 +80,10 @@ public final class Driver implements AutoCloseable {
 
     void take(Signal signal) throws IOException {
       switch (signal) {
-        case GO -> thread = Thread.ofPlatform().daemon().name("replay").start(this::run);
+        case GO -> {
+          startEpochMillis = line.in.readLong();
+          thread = Thread.ofPlatform().daemon().name("replay").start(this::run);
+        }
         case TICKET -> replay.hearTicket(excerpt.index(line.in.readInt()), line.in.readUTF());
         case NO_TICKET -> replay.hearRefusal(excerpt.index(line.in.readInt()));
         default -> throw new IOException("the lead sent " + signal);
@@ -94,7 +98,7 @@ public final class Driver implements AutoCloseable {
 
     private void run() {
       try {
-        var _ = replay.run(out);
+        var _ = replay.run(_ -> {});
         line.send(Signal.DONE);
       } catch (InterruptedException | RuntimeException e) {
         fail(e);
@@ -104,6 +108,16 @@ public final class Driver implements AutoCloseable {
     @Override
     public boolean drives(LedgerName ledger) {
       return assignment.ledgers().contains(ledger);
+    }
+
+    @Override
+    public int drivers() {
+      return assignment.drivers();
+    }
+
+    @Override
+    public long startEpochMillis() {
+      return startEpochMillis;
     }
 
     @Override

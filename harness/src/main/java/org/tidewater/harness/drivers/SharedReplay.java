@@ -67,7 +67,8 @@ final class SharedReplay implements Playback {
   @Override
   public Answers run(Consumer<String> progress, Runnable atTimeZero) throws InterruptedException {
     startNanos = System.nanoTime();
-    remotes.forEach(remote -> remote.line().send(Signal.GO));
+    long epochMillis = System.currentTimeMillis();
+    remotes.forEach(remote -> remote.line().send(Signal.GO, to -> to.writeLong(epochMillis)));
     atTimeZero.run();
     CountDownLatch busy = new CountDownLatch(remotes.size());
     for (Remote remote : remotes) {

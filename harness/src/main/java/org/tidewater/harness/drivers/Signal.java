@@ -8,7 +8,7 @@ enum Signal {
   TRADES,
   /** From a driver: it has connected to its ledgers, and can start at once. */
   READY,
-  /** To a driver: time zero has come. */
+  /** To a driver: time zero has come, and the time of day from which deadlines count. */
   GO,
   /** Either way: a trade's number and its seller's ticket. */
   TICKET,

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toCollection;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -142,6 +143,7 @@ public final class Funding {
     }
 
     void transfer(boolean fromRoots) {
+      clients.follow(Arrays.stream(Tree.values()).map(topology::root).toList());
       clients.follow(parcels.stream().map(Parcel::ledger).toList());
       long count = parcels.stream().mapToLong(parcel -> parcel.blocks().size()).sum();
       Progress progress = new Progress(out, "transfers settled", count);

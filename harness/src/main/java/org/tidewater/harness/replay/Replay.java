@@ -110,8 +110,8 @@ public final class Replay implements Playback {
             .orElse(0);
     spacingMillis =
         Math.min(
-            1_000L * desks.driven().size() / REQUESTS_A_SECOND,
-            schedule.meanRate() / RATE_A_MILLISECOND);
+            1_000L * share.drivers() * desks.driven().size() / REQUESTS_A_SECOND,
+            share.drivers() * schedule.meanRate() / RATE_A_MILLISECOND);
     clients.follow(desks.driven());
     job = clients.startJob(this::onOutcome);
   }
@@ -145,7 +145,7 @@ public final class Replay implements Playback {
   @Override
   public Answers run(Consumer<String> progress, Runnable atTimeZero) throws InterruptedException {
     startNanos = System.nanoTime();
-    startEpochMillis = System.currentTimeMillis();
+    startEpochMillis = share.startEpochMillis();
     atTimeZero.run();
     try (job) {
       while (answers.count() < schedule.size() && now() < lastDeadlineMillis + GRACE_MILLIS) {

@@ -29,6 +29,16 @@ public interface Share {
 
   boolean drives(LedgerName ledger);
 
+  /** How many share the replay. Together they make as many requests as one alone would. */
+  default int drivers() {
+    return 1;
+  }
+
+  /** Asked at time zero. Both parties to a trade must name the very same deadline. */
+  default long startEpochMillis() {
+    return System.currentTimeMillis();
+  }
+
   /** For a buyer whom another driver speaks for. */
   void passTicket(int trade, String ticket);
 
