@@ -28,7 +28,7 @@ public class LargeBook {
     int holdings = Integer.parseInt(args[1]);
     int shorts = Integer.parseInt(args[2]);
     LedgerConfig config = new LedgerConfig(new LedgerName("csd"), Role.DEPOSITORY,
-        new Branch(null, 0, List.of()), null, new LedgerName("cb"), Ladder.DEFAULT, Limits.DEFAULT);
+        new Branch(null, 1, List.of()), null, new LedgerName("cb"), Ladder.DEFAULT, Limits.DEFAULT);
     Shelf forgetful = new Shelf() {
       public void write(Series series, long page, byte[] bytes) {}
 
