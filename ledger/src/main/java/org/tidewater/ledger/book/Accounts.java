@@ -1,5 +1,6 @@
 package org.tidewater.ledger.book;
 
+import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ import org.tidewater.protocol.value.Asset;
  * each is copied when it is next changed here.
  */
 public final class Accounts {
+  /** A sum starts with room for this many rows at most, since its parts may share assets. */
+  private static final int ROOM_AT_FIRST = 512;
+
   final AccountNames names;
   final PathOrder order;
   final Figures figures;
@@ -74,9 +78,11 @@ public final class Accounts {
 
   /** A new table with the sum of all that is at or under a path, or with null of everything. */
   long[] sum(@Nullable AccountPath path) {
-    long[] sum = Figures.NONE;
-    // The tables are gathered first, so that their cache misses overlap.
-    for (long[] part : order.accountsWithin(path).mapToObj(this::table).toList()) {
+    List<long[]> parts = order.accountsWithin(path).mapToObj(this::table).toList();
+    // This pass waits for nothing, so the tables' cache misses overlap.
+    long rows = parts.stream().mapToLong(Figures::size).sum();
+    long[] sum = figures.withRoom((int) Math.min(rows, ROOM_AT_FIRST));
+    for (long[] part : parts) {
       sum = figures.addAll(sum, part);
     }
     return sum;

@@ -30,7 +30,7 @@ public final class BalanceSheet {
   public record Positions(Map<Tree, Long> parents, ToLongFunction<LedgerName> children) {}
 
   /** A page ends early once its rows may have read this many accounts and figures. */
-  private static final int MOST_WORK = 500_000;
+  private static final int MOST_WORK = 250_000;
 
   private interface Visitor {
     /** Takes a row and the first account within it, and says whether it did. */

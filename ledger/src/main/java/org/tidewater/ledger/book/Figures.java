@@ -55,6 +55,10 @@ final class Figures {
     return copy;
   }
 
+  long[] withRoom(int rows) {
+    return resize(NONE, Math.max(FEWEST_ROWS, 2 * rows));
+  }
+
   long first(long[] table, long key) {
     return table[find(table, key) + FIRST];
   }
