@@ -254,7 +254,7 @@ public final class ApplyCost {
           settled += outcome.status() == Status.SETTLED ? 1 : 0;
         }
       }
-      var page = (Balances.Page) node.ledger.balances(new BalanceQuery(null, null, null, 5, null, Integer.MAX_VALUE));
+      var page = (Balances.Page) node.ledger.allBalances(new BalanceQuery(null, null, null, 5, null, Integer.MAX_VALUE)).get();
       for (Balances.Row row : page.accounts()) {
         for (Balances.Holding held : row.holdings()) {
           digest += (row.account() + " " + held.asset()).hashCode() * (held.balance().units() + 3 * held.locked().units());

@@ -31,10 +31,15 @@ final class AccountNames {
 
   private static final int PAGE_BYTES = Integer.BYTES << PLACE_BITS;
 
+  /** Growing one index of a million takes 40 ms, so at this size it is split among many. */
+  private static final int SPLIT_AT = 1 << 14;
+
+  private static final int SPLIT_INTO = 64;
+
   private final Salt salt;
 
-  /** Leads to a record's address, so that a look-up reads nothing else. */
-  private final Index index = new Index();
+  /** They lead to a record's address, so that a look-up reads nothing else. */
+  private Index[] indexes = {new Index()};
 
   private byte[][] pages = {{}};
   private int usedBytes;
@@ -56,6 +61,7 @@ final class AccountNames {
   int find(AccountPath path) {
     String name = path.value();
     long digest = salt.of(name, 0);
+    Index index = indexOf(digest);
     for (int at = index.first(digest); at != Index.END; at = index.next(digest, at)) {
       int address = index.slot(at);
       if (isAt(address, name)) {
@@ -66,7 +72,25 @@ final class AccountNames {
   }
 
   long touch(AccountPath path) {
-    return index.touch(salt.of(path.value(), 0));
+    long digest = salt.of(path.value(), 0);
+    return indexOf(digest).touch(digest);
+  }
+
+  private Index indexOf(long digest) {
+    return indexes[(int) digest & (indexes.length - 1)];
+  }
+
+  private void index(AccountPath path, int address) {
+    long digest = salt.of(path.value(), 0);
+    indexOf(digest).add(digest, address);
+  }
+
+  private void split() {
+    indexes = new Index[SPLIT_INTO];
+    Arrays.setAll(indexes, _ -> new Index());
+    for (int account = 0; account < size; account++) {
+      index(path(account), (int) entries[account]);
+    }
   }
 
   int add(AccountPath path) {
@@ -75,7 +99,10 @@ final class AccountNames {
     INT.set(page(address), start(address), size);
     INT.set(page(address), start(address) + LENGTH_AT, name.length);
     System.arraycopy(name, 0, page(address), start(address) + NAME_AT, name.length);
-    index.add(salt.of(path.value(), 0), address);
+    if (size == SPLIT_AT) {
+      split();
+    }
+    index(path, address);
     if (size == entries.length) {
       entries = Arrays.copyOf(entries, size + size / 2 + 4);
     }
