@@ -29,7 +29,7 @@ public final class BalanceSheet {
    */
   public record Positions(Map<Tree, Long> parents, ToLongFunction<LedgerName> children) {}
 
-  /** A page ends early once its rows may have read this many accounts and figures. */
+  /** A read ends early once its rows may have read this many accounts and figures. */
   private static final int MOST_WORK = 250_000;
 
   private interface Visitor {
@@ -56,22 +56,31 @@ public final class BalanceSheet {
     List<Balances.Row> rows = new ArrayList<>();
     AccountPath next =
         walk((path, first) -> {
-          if (pageSize >= Math.max(1, query.limit()) || pageWork >= MOST_WORK) {
+          if (pageSize >= Math.max(1, query.limit())
+              || pageWork > MOST_WORK / query.pagesAtOnce()) {
             return false;
           }
           long[] table = tableOf(path, first);
           rows.add(row(path, first, table, positions));
           pageSize += 1 + rows.getLast().holdings().size();
-          pageWork += Figures.size(table) + (rows.getLast().leaf() ? 0 : summing(path, table));
+          pageWork += Figures.size(table) + (rows.getLast().leaf() ? 0 : summing(path));
           return true;
         });
     return answer(rows, positions, next);
   }
 
-  /** A bound that follows from the books alone, so that every replica ends a page alike. */
-  private long summing(AccountPath group, long[] sum) {
-    long leaves = order.count(order.startOf(group), order.endOf(group));
-    return Math.min(Totals.LARGE, leaves * (1 + Figures.size(sum)));
+  /** What summing a group may cost. It follows from the books, so all replicas end a page alike. */
+  private long summing(AccountPath group) {
+    int from = order.startOf(group);
+    int to = order.endOf(group);
+    if (order.count(from, to) >= Totals.SURELY_KEPT) {
+      return 0;
+    }
+    long work = 0;
+    for (int place = from; place < to && work < Totals.LARGE; place = order.next(place)) {
+      work += 1 + Figures.size(accounts.table(order.accountAt(place)));
+    }
+    return work;
   }
 
   /** Every row. There may be millions, so each is worked out when it is asked for. */

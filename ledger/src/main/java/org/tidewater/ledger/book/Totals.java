@@ -25,6 +25,9 @@ final class Totals {
    */
   private static final int GROWTH_PER_WEIGHING = 512;
 
+  /** A group with this many accounts has been weighed since it became large, all but certainly. */
+  static final int SURELY_KEPT = LARGE + 12 * GROWTH_PER_WEIGHING;
+
   private static final int MOST_WAITING = 64;
 
   // The words of a change that waits.

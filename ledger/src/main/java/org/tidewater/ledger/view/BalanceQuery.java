@@ -14,6 +14,8 @@ import org.tidewater.protocol.value.Tree;
  * @param levels how many levels below {@code account} to list, from 0 to 5
  * @param after the previous page's {@link Balances.Page#next}
  * @param limit a page ends with the account that brings it to this many accounts and holdings
+ * @param pagesAtOnce how many pages are read together. They share a bound on the accounts summed,
+ *     and one that reaches its share ends early.
  */
 public record BalanceQuery(
     @Nullable AccountPath account,
@@ -21,7 +23,18 @@ public record BalanceQuery(
     @Nullable Asset asset,
     int levels,
     @Nullable AccountPath after,
-    int limit) {
+    int limit,
+    int pagesAtOnce) {
+  public BalanceQuery(
+      @Nullable AccountPath account,
+      @Nullable Tree tree,
+      @Nullable Asset asset,
+      int levels,
+      @Nullable AccountPath after,
+      int limit) {
+    this(account, tree, asset, levels, after, limit, 1);
+  }
+
   /** Whether a fresh answer depends on settlements in this tree. */
   public boolean touches(Tree candidate) {
     return (tree == null || tree == candidate) && (asset == null || asset.tree() == candidate);

@@ -173,7 +173,8 @@ class BookTest {
                   query.asset(),
                   query.levels(),
                   after,
-                  query.limit()));
+                  query.limit(),
+                  query.pagesAtOnce()));
       rows.addAll(page.accounts());
       after = page.next();
       if (after == null) {
@@ -208,16 +209,18 @@ class BookTest {
   }
 
   @Test
-  void aPageThatWouldSumTooManyAccountsEndsEarlyWhateverTheSalt() {
+  void aPageThatWouldSumMoreThanItsShareEndsEarlyWhateverTheSalt() {
     book = empty(1);
     for (int account = 0; account < 30_000; account++) {
       AccountPath path = new AccountPath("g" + account / 100 + "/" + account);
       book.open(path, Integer.MAX_VALUE);
       book.credit(stake(path, ASSETS.get(account % ASSETS.size()), 1), CAUSE);
     }
-    BalanceQuery query = new BalanceQuery(null, null, ASSETS.getFirst(), 1, null, 10_000);
+    BalanceQuery query = new BalanceQuery(null, null, ASSETS.getFirst(), 1, null, 10_000, 4);
     Balances.Page first = page(query);
     assertThat(first.next()).isNotNull();
+    assertThat(page(new BalanceQuery(null, null, ASSETS.getFirst(), 1, null, 10_000)).accounts())
+        .hasSize(300);
     assertThat(paged(query).accounts()).hasSize(300);
 
     book = restored(bytes(book.freeze()), 2);

@@ -46,7 +46,9 @@ public final class Overviews {
     }
     List<BalanceQuery> queries =
         branches.stream()
-            .map(at -> new BalanceQuery(at.account, read.tree(), read.asset(), 1, at.after, limit))
+            .map(at ->
+                new BalanceQuery(
+                    at.account, read.tree(), read.asset(), 1, at.after, limit, branches.size()))
             .toList();
     read.run(
         ledger -> queries.stream().map(ledger::balances).toList(),
