@@ -106,6 +106,16 @@ public final class Ledger {
     recovery = new Recovery(context, links, trees, this::confirmed);
     Restrictions restrictions = new Restrictions(context, links, recovery, trees::withdrawExpects);
     reception = new Reception(context, restrictions, book, parties, archive, roster);
+    context.memory().measureBy(this::usedBytes);
+  }
+
+  /** What counts against its memory limit. */
+  public long usedBytes() {
+    return book.heapBytes()
+        + parties.heapBytes()
+        + trees.heapBytes()
+        + links.heapBytes()
+        + archive.indexBytes();
   }
 
   private Holder.Owner owner(int slot) {

@@ -210,6 +210,14 @@ final class Trees implements Recovery.Children {
     return nextMillis;
   }
 
+  long heapBytes() {
+    return heapBytes(relays.get(Tree.SECURITIES)) + heapBytes(relays.get(Tree.CASH));
+  }
+
+  private static long heapBytes(@Nullable Relay relay) {
+    return relay == null ? 0 : relay.heapBytes();
+  }
+
   Frozen freeze(IntToLongFunction partyNumbers) {
     Map<Tree, FrozenRecords> records = new EnumMap<>(Tree.class);
     List<Frozen> parts = new ArrayList<>();

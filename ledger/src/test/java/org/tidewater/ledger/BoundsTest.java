@@ -52,7 +52,8 @@ class BoundsTest {
               UNACKNOWLEDGED,
               1_000,
               Limits.DEFAULT.postingsMillis(),
-              Limits.DEFAULT.pageBytes()));
+              Limits.DEFAULT.pageBytes(),
+              Limits.NO_MEMORY_LIMIT));
 
   @Test
   void aFarDeadlineDoesNotKeepTheOutcomesAfterIt() {

@@ -112,7 +112,8 @@ final class TestNetwork {
         unacknowledged,
         openAttempts,
         Limits.DEFAULT.postingsMillis(),
-        Limits.DEFAULT.pageBytes());
+        Limits.DEFAULT.pageBytes(),
+        Limits.NO_MEMORY_LIMIT);
   }
 
   /** Two custodians and banks; "alpha" and "gamma" share theirs; "alpha" has two funds. */
@@ -174,6 +175,7 @@ final class TestNetwork {
             snapshot,
             twins.get(ledger).shelf(),
             new Salt(nowMillis)));
+    assertThat(twins.get(ledger).usedBytes()).isEqualTo(ledgers.get(ledger).usedBytes());
   }
 
   /** Links stop at the first message that matches, until another test replaces this one. */

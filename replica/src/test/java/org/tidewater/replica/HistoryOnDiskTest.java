@@ -28,7 +28,18 @@ class HistoryOnDiskTest {
   private static final int COUNT = 600;
   private static final int IN_SECOND_PAGE = MemoryDisk.PAGE_BYTES + 44;
   private static final Limits LIMITS =
-      new Limits(100, 100, 100_000, KEEP_MILLIS, 100, 100, 100_000, 100, KEEP_MILLIS, 256);
+      new Limits(
+          100,
+          100,
+          100_000,
+          KEEP_MILLIS,
+          100,
+          100,
+          100_000,
+          100,
+          KEEP_MILLIS,
+          256,
+          Limits.NO_MEMORY_LIMIT);
 
   private final Rig rig = new Rig(1, 3, Rig.SMALL, LIMITS, Rig.CSD).settled();
   private final Machine leader = rig.leader(Rig.CSD);

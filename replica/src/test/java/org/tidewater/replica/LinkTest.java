@@ -88,7 +88,8 @@ class LinkTest {
             4,
             100,
             Limits.DEFAULT.postingsMillis(),
-            Limits.DEFAULT.pageBytes());
+            Limits.DEFAULT.pageBytes(),
+            Limits.NO_MEMORY_LIMIT);
     Rig rig = new Rig(1, 3, Rig.SMALL, fewUnacknowledged, ALL.toArray(LedgerName[]::new));
     Orders.funded(rig.settled());
     for (int i = 0; i < 12; i++) {

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
+import org.tidewater.server.config.Heap;
 
 /**
  * The options of the nodes' JVMs on one machine. They share its memory by how much each has to do,
@@ -45,6 +46,7 @@ public final class JvmOptions {
   private final int processes;
   private final ToDoubleFunction<ProcessPlan> weight;
   private final double totalWeight;
+  private long leastHeapMib = LEAST_HEAP_MIB;
 
   /** {@code processes} are all that run on the machine. */
   public JvmOptions(
@@ -66,6 +68,17 @@ public final class JvmOptions {
         new Machine(here.name(), here.cores(), memoryMib, here.site()),
         plan.processes(),
         process -> process.loops().size());
+  }
+
+  /** Gives every process a heap for at least this memory limit, or throws if they do not fit. */
+  public void makeRoomFor(int memoryMib) {
+    leastHeapMib = Math.max(LEAST_HEAP_MIB, Heap.neededMib(memoryMib));
+    if (processes * (OVERHEAD_MIB + leastHeapMib) > usableMib(machine)) {
+      throw new IllegalArgumentException(
+          "--memory-limit: the %d processes on %s would need %d MiB each, and it has %d to share; add machines or lower the limit"
+              .formatted(
+                  processes, machine.name(), OVERHEAD_MIB + leastHeapMib, usableMib(machine)));
+    }
   }
 
   static int mostProcesses(Machine machine) {
@@ -119,8 +132,8 @@ public final class JvmOptions {
   }
 
   private long heapMib(ProcessPlan process) {
-    long spareMib = usableMib(machine) - processes * (OVERHEAD_MIB + LEAST_HEAP_MIB);
-    return LEAST_HEAP_MIB + (long) (Math.max(0, spareMib) * share(process));
+    long spareMib = usableMib(machine) - processes * (OVERHEAD_MIB + leastHeapMib);
+    return leastHeapMib + (long) (Math.max(0, spareMib) * share(process));
   }
 
   private double share(ProcessPlan process) {

@@ -20,6 +20,7 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.config.Heap;
 import org.tidewater.server.disk.Folders;
 import org.tidewater.server.disk.PrivateFiles;
 import org.tidewater.server.http.caller.Credential;
@@ -32,7 +33,7 @@ public record NetworkFolder(Path path) {
   public static final String DEFAULT = ".tidewater";
 
   public static final String CONFIG = "node.json";
-  public static final String JVM_OPTIONS = "jvm.options";
+  public static final String JVM_OPTIONS = Heap.JVM_OPTIONS;
   public static final String DATA = "data";
 
   public NetworkFolder {

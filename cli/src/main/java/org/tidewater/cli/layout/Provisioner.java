@@ -1,5 +1,7 @@
 package org.tidewater.cli.layout;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.HashMap;
@@ -12,8 +14,10 @@ import org.tidewater.api.disk.Sync;
 import org.tidewater.api.disk.WholeFile;
 import org.tidewater.harness.topology.Topology;
 import org.tidewater.harness.topology.TopologyFile;
+import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.config.Heap;
 import org.tidewater.server.http.caller.Credential;
 import org.tidewater.server.pki.Authority;
 
@@ -39,7 +43,10 @@ public final class Provisioner {
     configs = new NodeConfigs(topology, plan, settings, listenHost);
   }
 
-  /** The folder must be empty or absent, so that no key or data is ever overwritten. */
+  /**
+   * The folder must be empty or absent, so that no key or data is ever overwritten. A ledger that
+   * has its processes to itself gets the memory limit that the smallest of their heaps can hold.
+   */
   public void write(Function<ProcessPlan, List<String>> jvmOptions) throws IOException {
     folder.createEmpty();
     for (ProcessPlan process : plan.processes()) {
@@ -47,8 +54,15 @@ public final class Provisioner {
         writeOperator(process.operator(), process.ledgers());
       }
     }
+    Map<String, List<ProcessPlan>> byOperator =
+        plan.processes().stream().collect(groupingBy(ProcessPlan::operator));
     for (ProcessPlan process : plan.processes()) {
-      writeNode(process);
+      List<ProcessPlan> group = Objects.requireNonNull(byOperator.get(process.operator()));
+      writeNode(
+          process,
+          process.ledgers().size() > 1
+              ? Limits.NO_MEMORY_LIMIT
+              : Heap.limitFitting(group.stream().map(jvmOptions).toList()));
       Files.write(
           folder.node(process).resolve(NetworkFolder.JVM_OPTIONS), jvmOptions.apply(process));
     }
@@ -69,10 +83,10 @@ public final class Provisioner {
     }
   }
 
-  private void writeNode(ProcessPlan process) throws IOException {
+  private void writeNode(ProcessPlan process, int memoryMib) throws IOException {
     new NodeFolder(folder.node(process))
         .write(
-            configs.of(process),
+            configs.of(process).withMemoryAtLeast(memoryMib),
             authority(process.operator()).issue(List.of(process.machine())),
             operator -> authority(operator).identity().certificate(),
             process.ledgers().stream()

@@ -13,6 +13,10 @@ public record Settings(Ladder ladder, Limits limits, Tuning tuning, Routing rout
     return new Settings(ladder, limits, tuning, routing);
   }
 
+  public Settings withMemoryAtLeast(int mib) {
+    return new Settings(ladder, limits.withMemoryAtLeast(mib), tuning, routing);
+  }
+
   public Settings withRouting(Routing routing) {
     return new Settings(ladder, limits, tuning, routing);
   }

@@ -36,6 +36,7 @@ import org.tidewater.replica.config.Tuning;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.config.Heap;
 import org.tidewater.server.config.LedgerEntry;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.config.OperatorConfig;
@@ -126,7 +127,7 @@ final class NewOperator {
     for (ProcessPlan process : processes) {
       NodeFolder home = new NodeFolder(folder.node(process));
       home.write(
-          configs.get(process.replica()),
+          configs.get(process.replica()).withMemoryAtLeast(Heap.limitFitting(options)),
           authority.issue(List.of(process.machine())),
           operator -> requireNonNull(trusted.get(operator)),
           List.of(credential));

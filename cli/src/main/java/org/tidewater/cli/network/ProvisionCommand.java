@@ -101,8 +101,21 @@ public final class ProvisionCommand extends Subcommand {
       description = "For test rigs only: lets operators share processes, to fit this many cores.")
   @Nullable Integer cores;
 
+  @Option(
+      names = "--memory-limit",
+      paramLabel = "MIB",
+      description =
+          "Sizes every heap for a ledger of at least this much (default: each ledger's limit follows from its heaps).")
+  @Nullable Integer memoryMib;
+
   @Override
   public Integer call() throws IOException {
+    if (cores != null) {
+      refuseIdle("with --pack, whose ledgers share their heaps", "--memory-limit");
+    }
+    if (memoryMib != null && memoryMib < 1) {
+      throw new IllegalArgumentException("--memory-limit must be 1 or more");
+    }
     if (hostsFile != null) {
       refuseIdle("with --hosts-file, which says it of each host", "--host-cores", "--host-memory");
     }
@@ -132,6 +145,10 @@ public final class ProvisionCommand extends Subcommand {
     return 0;
   }
 
+  private Settings settings() {
+    return memoryMib == null ? Settings.DEFAULT : Settings.DEFAULT.withMemoryAtLeast(memoryMib);
+  }
+
   private List<Machine> machines() throws IOException {
     if (hosts.isEmpty() == (hostsFile == null)) {
       throw new IllegalArgumentException("give either --hosts or --hosts-file");
@@ -154,10 +171,13 @@ public final class ProvisionCommand extends Subcommand {
               own,
               each ->
                   each.loops().stream().map(LoopPlan::ledgers).mapToDouble(traffic::cost).sum());
+      if (memoryMib != null) {
+        jvm.makeRoomFor(memoryMib);
+      }
       own.forEach(each -> options.put(each, cores == null ? jvm.unpacked(each) : jvm.packed(each)));
     }
     NetworkFolder folder = new NetworkFolder(directory);
-    new Provisioner(folder, topology, plan, Settings.DEFAULT, listen)
+    new Provisioner(folder, topology, plan, settings(), listen)
         .write(process -> requireNonNull(options.get(process)));
     new DriversKey(folder).draw();
     for (Machine machine : machines) {

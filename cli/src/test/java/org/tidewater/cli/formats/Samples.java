@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.config.Limits;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.config.HostConfig;
@@ -74,7 +75,11 @@ final class Samples {
     HostConfig config = config(node);
     try (InputStream in = Files.newInputStream(file(name + "/log-end.twb"));
         DataDirectory data = DataDirectory.lock(node.resolve("data"))) {
-      new BackupReader(in).carryOver(config.replicas().getFirst().ledger(), data.disk(config.id()));
+      new BackupReader(in)
+          .carryOver(
+              config.replicas().getFirst().ledger(),
+              data.disk(config.id()),
+              Limits.NO_MEMORY_LIMIT);
     }
     return node;
   }

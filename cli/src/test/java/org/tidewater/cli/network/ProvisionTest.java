@@ -21,6 +21,7 @@ import org.tidewater.harness.topology.TopologyFile;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.config.Heap;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.tls.NodeTls;
@@ -76,11 +77,56 @@ class ProvisionTest {
     assertThat(folder.resolve("out")).doesNotExist();
   }
 
-  private int provision(String hosts) throws IOException {
+  @Test
+  void aLedgersMemoryLimitFitsItsSmallestHeap() throws IOException {
+    assertThat(provision("a.example,b.example,c.example,192.0.2.4")).isZero();
+
+    List<Path> homes = replicasOf("dogwood");
+    int limit = memoryMib(homes.getFirst());
+    long leastHeap = Long.MAX_VALUE;
+    for (Path home : homes) {
+      assertThat(memoryMib(home)).isEqualTo(limit);
+      leastHeap = Math.min(leastHeap, heapMib(home));
+    }
+    assertThat(leastHeap).isBetween(Heap.neededMib(limit), Heap.neededMib(limit + 1));
+  }
+
+  @Test
+  void heapsAreSizedForALimitThatIsAskedForOrNothingIsWritten() throws IOException {
+    String hosts = "a.example,b.example,c.example";
+    assertThat(provision(hosts, "--memory-limit=110", "--host-memory=7")).isOne();
+    assertThat(folder.resolve("out")).doesNotExist();
+
+    assertThat(provision(hosts, "--memory-limit=110", "--host-memory=8")).isZero();
+    for (LedgerName ledger : Networks.small().names()) {
+      for (Path home : replicasOf(ledger.value())) {
+        assertThat(memoryMib(home)).isGreaterThanOrEqualTo(110);
+        assertThat(heapMib(home)).isGreaterThanOrEqualTo(Heap.neededMib(memoryMib(home)));
+      }
+    }
+  }
+
+  private List<Path> replicasOf(String ledger) {
+    return Stream.of(0, 1, 2).map(n -> folder.resolve("out/nodes/" + ledger + "-" + n)).toList();
+  }
+
+  private static int memoryMib(Path home) throws IOException {
+    return ConfigFiles.readNode(home.resolve(NetworkFolder.CONFIG)).limits().memoryMib();
+  }
+
+  private static long heapMib(Path home) throws IOException {
+    String options = Files.readString(home.resolve(Heap.JVM_OPTIONS));
+    return Long.parseLong(options.replaceAll("(?s).*-Xmx(\\d+)m.*", "$1"));
+  }
+
+  private int provision(String hosts, String... options) throws IOException {
     Path shape = folder.resolve(TopologyFile.NAME);
     TopologyFile.write(Networks.small(), shape);
+    Stream<String> usual =
+        Stream.of(
+            "provision", "--network=" + shape, "--hosts=" + hosts, "--dir=" + folder + "/out");
     return Tidewater.commandLine()
-        .execute("provision", "--network=" + shape, "--hosts=" + hosts, "--dir=" + folder + "/out");
+        .execute(Stream.concat(usual, Stream.of(options)).toArray(String[]::new));
   }
 
   private static NodeTls loadKeys(NodeConfig config, Path home) throws IOException {

@@ -186,6 +186,11 @@ public final class Archive {
         : recent.eventsFrom(client.number, first);
   }
 
+  /** Of the index, which has two or three keys for each outcome. */
+  public long indexBytes() {
+    return 12 * (recent.weight() + lasting.weight());
+  }
+
   public long added() {
     return added;
   }

@@ -120,6 +120,10 @@ final class Outcomes {
     return spans.weight();
   }
 
+  long weight() {
+    return spans.weight();
+  }
+
   Extent extent() {
     return tape.extent();
   }

@@ -17,6 +17,12 @@ public final class Accounts {
   /** A sum starts with room for this many rows at most, since its parts may share assets. */
   private static final int ROOM_AT_FIRST = 512;
 
+  /** Besides its name: its places in the indexes, and the least that a table takes. */
+  private static final int ACCOUNT_BYTES = 96;
+
+  /** A row in a table that has just doubled. */
+  private static final int ROW_BYTES = 56;
+
   final AccountNames names;
   final PathOrder order;
   final Figures figures;
@@ -26,6 +32,8 @@ public final class Accounts {
 
   /** A table of an earlier generation may be in a frozen copy. */
   private int generation = 1;
+
+  private long heapBytes;
 
   private Accounts(AccountNames names, PathOrder order, Figures figures, Rows<long[]> tables) {
     this.names = names;
@@ -47,8 +55,13 @@ public final class Accounts {
   int add(AccountPath path, int place) {
     int account = names.add(path);
     order.insert(place, account);
+    heapBytes += ACCOUNT_BYTES + path.value().length();
     tables.attach(tables.add(), Figures.NONE);
     return account;
+  }
+
+  long heapBytes() {
+    return heapBytes;
   }
 
   long[] table(int account) {
@@ -61,7 +74,9 @@ public final class Accounts {
     long[] before = table(account);
     long[] own =
         Figures.generation(before) == generation ? before : Figures.copy(before, generation);
+    int rows = Figures.size(own);
     long[] after = figures.add(own, key, firstBy, secondBy);
+    heapBytes += (long) ROW_BYTES * (Figures.size(after) - rows);
     if (after == before) {
       return 0;
     }

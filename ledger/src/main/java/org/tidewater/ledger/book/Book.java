@@ -49,6 +49,10 @@ public final class Book {
     return accounts.names.size();
   }
 
+  public long heapBytes() {
+    return accounts.heapBytes();
+  }
+
   /** Opens a client's leaf account, or says why not. */
   public @Nullable Refusal open(AccountPath path, int maxAccounts) {
     Refusal refusal = whyUnusable(path);

@@ -16,6 +16,7 @@ import java.util.function.ToIntFunction;
  * @param openAttempts the widest that the cash root's window of attempts may be
  * @param postingsMillis for how long, at least, a posting can appear in a statement
  * @param pageBytes the unit in which history is sealed, chained, checked and read
+ * @param memoryMib what all its tables together may take, from which its replicas' heaps follow
  */
 public record Limits(
     int accounts,
@@ -27,7 +28,11 @@ public record Limits(
     int unacknowledged,
     int openAttempts,
     long postingsMillis,
-    int pageBytes) {
+    int pageBytes,
+    int memoryMib) {
+  /** For a rig that packs more ledgers into a process than it could hold if all were full. */
+  public static final int NO_MEMORY_LIMIT = 0;
+
   private static final long DAY_MILLIS = 24 * 3_600_000L;
 
   /** Postings are kept so long that a year's statement can be drawn a month after its end. */
@@ -42,7 +47,8 @@ public record Limits(
           200_000,
           100_000,
           400 * DAY_MILLIS,
-          16 << 10);
+          16 << 10,
+          NO_MEMORY_LIMIT);
 
   public Limits {
     requirePositive("accounts", accounts);
@@ -54,6 +60,9 @@ public record Limits(
     requirePositive("unacknowledged", unacknowledged);
     requirePositive("openAttempts", openAttempts);
     requirePositive("postingsMillis", postingsMillis);
+    if (memoryMib < 0) {
+      throw new IllegalArgumentException("memoryMib must be 1 or more, or 0 for no limit");
+    }
     if (pageBytes < 256 || pageBytes > 32 << 10 || Integer.bitCount(pageBytes) != 1) {
       throw new IllegalArgumentException("pageBytes must be a power of two from 256 to 32768");
     }
@@ -73,6 +82,7 @@ public record Limits(
       case EXPECTS_PER_CHILD -> expectsPerChild;
       case LOCKS_PER_CHILD -> locksPerChild;
       case UNACKNOWLEDGED -> unacknowledged;
+      case MEMORY_MIB -> memoryMib;
     };
   }
 
@@ -89,7 +99,8 @@ public record Limits(
         raised.applyAsInt(Limit.UNACKNOWLEDGED),
         openAttempts,
         postingsMillis,
-        pageBytes);
+        pageBytes,
+        raised.applyAsInt(Limit.MEMORY_MIB));
   }
 
   public Limits withHistory(long otherPostingsMillis, int otherPageBytes) {
@@ -103,6 +114,15 @@ public record Limits(
         unacknowledged,
         openAttempts,
         otherPostingsMillis,
-        otherPageBytes);
+        otherPageBytes,
+        memoryMib);
+  }
+
+  public Limits withMemoryAtLeast(int mib) {
+    return atLeast(Map.of(Limit.MEMORY_MIB, mib));
+  }
+
+  public long memoryBytes() {
+    return memoryMib == NO_MEMORY_LIMIT ? Long.MAX_VALUE : (long) memoryMib << 20;
   }
 }

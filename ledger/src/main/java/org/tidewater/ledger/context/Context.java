@@ -23,6 +23,7 @@ public final class Context {
 
   private final LedgerConfig config;
   private final LoggedLimits limits;
+  private final Memory memory;
   private final Map<Alarm, Long> alarms = new EnumMap<>(Alarm.class);
   private final Queue<Runnable> errands = new ArrayDeque<>();
   private final Hasher hasher = new Hasher();
@@ -41,6 +42,7 @@ public final class Context {
     this.inflow = new Inflow(salt);
     this.config = config;
     this.limits = new LoggedLimits(config.limits());
+    this.memory = new Memory(limits);
   }
 
   public LedgerConfig config() {
@@ -58,6 +60,10 @@ public final class Context {
 
   public Result raiseLimit(Limit limit, int value) {
     return limits.raise(limit, value);
+  }
+
+  public Memory memory() {
+    return memory;
   }
 
   public Salt salt() {

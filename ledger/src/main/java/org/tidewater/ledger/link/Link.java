@@ -1,6 +1,7 @@
 package org.tidewater.ledger.link;
 
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.digest.RunningDigest;
@@ -19,13 +20,14 @@ public final class Link {
   private final LedgerName neighbour;
   private final RunningDigest digest;
   private final int number;
-  private final Outbox outbox = new Outbox();
+  private final Outbox outbox;
 
   private long acknowledged;
   private long received;
   private boolean stalled;
 
-  Link(LedgerName neighbour, int number, RunningDigest digest) {
+  Link(LedgerName neighbour, int number, RunningDigest digest, IntConsumer onBacklog) {
+    this.outbox = new Outbox(onBacklog);
     this.number = number;
     this.neighbour = neighbour;
     this.digest = digest;

@@ -16,8 +16,12 @@ import org.tidewater.protocol.wire.MalformedException;
 
 /** All of a ledger's links, by neighbour. */
 public final class Links {
+  /** A message, in an outbox that may have just doubled. */
+  private static final int MESSAGE_BYTES = 256;
+
   private final Map<LedgerName, Link> links = new LinkedHashMap<>();
   private final RunningDigest digest;
+  private long backlog;
 
   public Links(SortedSet<LedgerName> neighbours, RunningDigest digest) {
     this.digest = digest;
@@ -25,7 +29,7 @@ public final class Links {
   }
 
   public void add(LedgerName neighbour) {
-    links.put(neighbour, new Link(neighbour, links.size(), digest));
+    links.put(neighbour, new Link(neighbour, links.size(), digest, more -> backlog += more));
   }
 
   public @Nullable Link find(LedgerName name) {
@@ -38,6 +42,10 @@ public final class Links {
 
   public Collection<Link> all() {
     return Collections.unmodifiableCollection(links.values());
+  }
+
+  public long heapBytes() {
+    return MESSAGE_BYTES * backlog;
   }
 
   public void write(ByteWriter out) {

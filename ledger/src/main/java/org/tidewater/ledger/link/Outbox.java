@@ -1,6 +1,7 @@
 package org.tidewater.ledger.link;
 
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageCodec;
 import org.tidewater.protocol.message.MessageRun;
@@ -13,6 +14,7 @@ final class Outbox {
   /** An empty outbox that once held more than this gives its memory back. */
   private static final int MOST_KEPT = 1 << 13;
 
+  private final IntConsumer onGrowth;
   private ByteWriter bytes = new ByteWriter();
 
   /** Where each message starts, and then where the last one ends. */
@@ -23,11 +25,16 @@ final class Outbox {
   /** Acknowledged messages at the front, removed in bulk. */
   private int spent;
 
+  Outbox(IntConsumer onGrowth) {
+    this.onGrowth = onGrowth;
+  }
+
   int size() {
     return count - spent;
   }
 
   void add(Message message) {
+    onGrowth.accept(1);
     MessageCodec.write(message, bytes);
     if (++count == starts.length) {
       starts = Arrays.copyOf(starts, 2 * count);
@@ -42,6 +49,7 @@ final class Outbox {
   }
 
   void drop(int oldest) {
+    onGrowth.accept(-oldest);
     spent += oldest;
     if (spent < size()) {
       return;

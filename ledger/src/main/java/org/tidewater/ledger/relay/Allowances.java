@@ -39,7 +39,7 @@ final class Allowances {
 
   /** The bound on memory. Each level has only what the one above would give it. */
   boolean admits(Child child) {
-    long most = context.limits().expectsPerChild();
+    long most = context.memory().mostExpects();
     for (int level = 1; level < depth; level++) {
       most = mostOf(most);
     }
@@ -91,7 +91,7 @@ final class Allowances {
   }
 
   private int room() {
-    return Math.min(fromParent, context.limits().expectsPerChild() / 2);
+    return Math.min(fromParent, context.memory().mostExpects() / 2);
   }
 
   private long share(int held, long room, int holders) {

@@ -37,12 +37,19 @@ final class Gate {
 
   boolean admitsExpect(Holder holder, Terms terms) {
     return admitsWork(holder, terms)
+        && (isOwn(holder) || context.memory().hasRoomForNewWork())
         && context.ladder().admits(context.nowMillis(), terms.deadline());
   }
 
   boolean admitsLock(Holder holder, Attempt attempt, Terms terms) {
     return admitsWork(holder, terms)
+        && (isOwn(holder) || context.memory().hasRoomForLock())
         && context.ladder().admits(context.nowMillis(), attempt.cutoff(), terms.deadline());
+  }
+
+  /** This ledger's instructions have few records each, and were let in with room for them. */
+  private static boolean isOwn(Holder holder) {
+    return !(holder instanceof Child);
   }
 
   boolean isParentCongested() {

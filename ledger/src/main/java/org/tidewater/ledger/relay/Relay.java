@@ -12,6 +12,7 @@ import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.Stake;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.Memory;
 import org.tidewater.ledger.context.Trickle;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
@@ -395,6 +396,10 @@ public final class Relay {
   }
 
   /** The open EXPECTs and locks that the parent knows of. */
+  public long heapBytes() {
+    return (long) Memory.RECORD_BYTES * (records.expectCount() + records.lockCount());
+  }
+
   public int recordsWithParent() {
     return records.withParent();
   }

@@ -68,6 +68,7 @@ public final class Parties {
   private final LongConsumer advance = this::advance;
   private long lastNumber;
   private long weight;
+  private long heapBytes;
 
   public Parties(Context context, Book book, Archive archive, Function<Tree, Relay> relays) {
     this.context = context;
@@ -103,6 +104,7 @@ public final class Parties {
   private void add(PartyRow row, Reference reference) {
     table.index(row, reference);
     weight += row.weight();
+    heapBytes += row.heapBytes();
     if (!row.isFinished()) {
       party(row).countDue(IN, 1);
       party(row).countDue(OUT, 1);
@@ -140,6 +142,7 @@ public final class Parties {
 
   void forget(PartyRow row) {
     weight -= row.weight();
+    heapBytes -= row.heapBytes();
     table.remove(row);
   }
 
@@ -255,6 +258,10 @@ public final class Parties {
 
   public int size() {
     return table.rows().size();
+  }
+
+  public long heapBytes() {
+    return heapBytes;
   }
 
   long lastNumber() {

@@ -201,6 +201,13 @@ final class PartyRow extends Row {
     return getSecret(SECRET);
   }
 
+  /**
+   * Its row, its objects and indexes, and a place in a line. A block has objects for each share.
+   */
+  int heapBytes() {
+    return 1_300 + 600 * (weight() - 1) + brief().stored().length;
+  }
+
   int weight() {
     return (int) get(WEIGHT);
   }

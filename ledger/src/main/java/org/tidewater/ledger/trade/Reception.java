@@ -67,10 +67,7 @@ public final class Reception {
 
   private Result serve(Command.Request request, Subtree sender) {
     return switch (request) {
-      case Command.Open open -> {
-        Refusal refusal = book.open(open.account(), context.limits().accounts());
-        yield refusal == null ? Result.DONE : new Result.Refused(refusal, Field.ACCOUNT);
-      }
+      case Command.Open open -> open(open.account());
       case Command.Instruct instruct -> instruct(instruct);
       case Command.Admit admit -> roster.admit(admit.child());
       case Control control -> control(control, sender);
@@ -88,6 +85,15 @@ public final class Reception {
       case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
       case Command.ClearAlarms clear -> context.clearAlarms(clear.revision());
     };
+  }
+
+  private Result open(AccountPath account) {
+    if (!context.memory().hasRoomForAccount()
+        && book.whyUnusable(account) == Refusal.UNKNOWN_ACCOUNT) {
+      return new Result.Refused(Refusal.MEMORY_FULL, Field.NONE);
+    }
+    Refusal refusal = book.open(account, context.limits().accounts());
+    return refusal == null ? Result.DONE : new Result.Refused(refusal, Field.ACCOUNT);
   }
 
   public Credentials credentials() {
@@ -176,6 +182,9 @@ public final class Reception {
     }
     if (archive.trim() + parties.weight() >= context.limits().keptInstructions()) {
       return new Result.Refused(Refusal.OVERLOADED, Field.NONE);
+    }
+    if (!context.memory().hasRoomForNewWork()) {
+      return new Result.Refused(Refusal.MEMORY_FULL, Field.NONE);
     }
     HashLock drawn = hashOfSecret(request);
     Optional<Result.Refused> refused =

@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.Snapshot;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Limit;
+import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
@@ -63,9 +66,18 @@ public final class BackupReader {
   /**
    * As {@link #restore}, for a backup of the very end of a stopped group's log. Nothing has been
    * lost, so the ledger carries on as after any other stop.
+   *
+   * @param memoryMib its memory limit, if it has none yet
    */
-  public Ledger carryOver(LedgerConfig config, Disk disk) throws IOException {
-    return seed(config, disk, _ -> {});
+  public Ledger carryOver(LedgerConfig config, Disk disk, int memoryMib) throws IOException {
+    return seed(
+        config,
+        disk,
+        ledger -> {
+          if (ledger.limits().memoryMib() == Limits.NO_MEMORY_LIMIT && memoryMib > 0) {
+            ledger.apply(ledger.nowMillis(), new Command.RaiseLimit(Limit.MEMORY_MIB, memoryMib));
+          }
+        });
   }
 
   private Ledger seed(LedgerConfig config, Disk disk, Consumer<Ledger> mark) throws IOException {

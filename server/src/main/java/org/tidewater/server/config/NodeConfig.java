@@ -55,6 +55,21 @@ public record NodeConfig(
         tuning);
   }
 
+  public NodeConfig withMemoryAtLeast(int mib) {
+    return new NodeConfig(
+        version,
+        operator,
+        certificate,
+        privateKey,
+        credentials,
+        dataDirectory,
+        operators,
+        loops,
+        ladder,
+        limits.withMemoryAtLeast(mib),
+        tuning);
+  }
+
   public HostConfig hostConfig(LoopConfig loop) {
     return new HostConfig(
         loop.host(),

@@ -48,6 +48,7 @@ public record Metrics(
       addHost(page, host.stats());
       RiskMetrics.addExposure(page, replica.inspect().exposure(clock.wallMillis()));
       RiskMetrics.addClosures(page, replica.inspect());
+      RiskMetrics.addMemory(page, replica.inspect());
       RiskMetrics.addGroup(page, host.vitals(ledger));
       RiskMetrics.addTimes(page, host.stats(), clock.wallMillis());
       return registry.scrape();

@@ -37,6 +37,11 @@ final class RiskMetrics {
         ledger.links().all().stream().map(Link::neighbour).filter(closures::isSuspended).count());
   }
 
+  static void addMemory(Page page, Ledger ledger) {
+    page.gauge("memory.used.bytes", ledger.usedBytes());
+    page.gauge("memory.limit.bytes", (long) ledger.limits().memoryMib() << 20);
+  }
+
   static void addGroup(Page page, Vitals vitals) {
     page.gauge("replicas", vitals.replicas());
     page.seconds("queue.delay", vitals.queueDelayMillis());

@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.tidewater.server.config.ConfigException;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.FixedSettings;
+import org.tidewater.server.config.Heap;
 import org.tidewater.server.config.ListenNames;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NamedFiles;
@@ -35,6 +37,10 @@ public final class Node implements AutoCloseable {
     NodeConfig config = ConfigFiles.readNode(configFile);
     NamedFiles.check(config, configFile);
     ListenNames.check(config, configFile);
+    // Before recovery, which could run out of heap; and after it, since limits may have been
+    // raised.
+    long ledgers = config.loops().stream().mapToLong(loop -> loop.ledgers().size()).sum();
+    requireHeap(configFile, ledgers * config.limits().memoryMib());
     Path folder = Objects.requireNonNull(configFile.toAbsolutePath().getParent());
     CredentialList credentials = CredentialList.read(folder.resolve(config.credentials()));
     KeyWatch keys = new KeyWatch(config, folder);
@@ -46,6 +52,11 @@ public final class Node implements AutoCloseable {
         fixed.checkAgainst(node.data.writeOnce(loop.host() + ".json", ConfigFiles.toJson(fixed)));
         node.hosts.add(new RunningHost(files, loop, onHalt));
       }
+      long memoryMib = 0;
+      for (RunningHost host : node.hosts) {
+        memoryMib += host.recoveredMemoryMib();
+      }
+      requireHeap(configFile, memoryMib);
       for (RunningHost host : node.hosts) {
         host.serve(credentials);
       }
@@ -54,6 +65,12 @@ public final class Node implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       node.close();
       throw e;
+    }
+  }
+
+  private static void requireHeap(Path configFile, long memoryMib) throws ConfigException {
+    if (!Heap.holds(memoryMib)) {
+      throw new ConfigException(configFile, "limits: " + Heap.whyTooSmall(memoryMib), null);
     }
   }
 

@@ -74,13 +74,24 @@ final class RunningHost implements AutoCloseable {
     return connections;
   }
 
-  /** Waits for recovery, and opens both ports. */
-  void serve(CredentialList credentials) throws IOException {
+  private Host awaitRecovery() throws IOException {
     if (!recovery.awaitUninterruptibly().isSuccess()) {
       Throwable cause = recovery.cause();
       throw new IOException("cannot recover " + config.host() + ": " + cause, cause);
     }
-    Host host = recovery.getNow();
+    return recovery.getNow();
+  }
+
+  /** Waits for recovery, and adds up its ledgers' memory limits. It must come before serving. */
+  long recoveredMemoryMib() throws IOException {
+    return awaitRecovery().replicas().stream()
+        .mapToLong(replica -> replica.inspect().limits().memoryMib())
+        .sum();
+  }
+
+  /** Waits for recovery, and opens both ports. */
+  void serve(CredentialList credentials) throws IOException {
+    Host host = awaitRecovery();
     HttpApi api =
         loop.executor().submit(() -> api(host, credentials)).syncUninterruptibly().getNow();
     connections.network().onLost(host::lost);

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.ToIntFunction;
 import org.tidewater.api.disk.Sync;
 import org.tidewater.api.disk.WholeFile;
 import org.tidewater.replica.backup.BackupReader;
@@ -20,8 +22,13 @@ import org.tidewater.server.config.RunningRules;
 import org.tidewater.server.disk.DataDirectory;
 import org.tidewater.server.disk.Folders;
 
-/** One host's folder and recorded settings, and the drafts that are to take their place. */
-record StoppedHost(HostConfig config, FixedSettings settings, DataDirectory data) {
+/**
+ * One host's folder and recorded settings, and the drafts that are to take their place.
+ *
+ * @param jvmOptions none unless it is its process's only ledger
+ */
+record StoppedHost(
+    HostConfig config, FixedSettings settings, DataDirectory data, List<String> jvmOptions) {
   private static final String DRAFT = ".upgrading";
   static final String KEPT = ".before-" + RunningRules.RULES;
 
@@ -47,13 +54,13 @@ record StoppedHost(HostConfig config, FixedSettings settings, DataDirectory data
   }
 
   /** A ledger with no file in {@code logEnds} has never started. */
-  void draft(Path logEnds) throws IOException {
+  void draft(Path logEnds, ToIntFunction<ReplicaConfig> memoryMib) throws IOException {
     Disk disk = data.disk(new HostId(config.id() + DRAFT));
     for (ReplicaConfig replica : config.replicas()) {
       Path backup = logEnds.resolve(replica.name() + ".twb");
       if (Files.exists(backup)) {
         try (InputStream in = new BufferedInputStream(Files.newInputStream(backup))) {
-          new BackupReader(in).carryOver(replica.ledger(), disk);
+          new BackupReader(in).carryOver(replica.ledger(), disk, memoryMib.applyAsInt(replica));
         }
       }
     }

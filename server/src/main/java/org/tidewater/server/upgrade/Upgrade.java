@@ -14,6 +14,7 @@ import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.FixedSettings;
+import org.tidewater.server.config.Heap;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.disk.DataDirectory;
@@ -77,9 +78,29 @@ public final class Upgrade implements Closeable {
       DataDirectory data = DataDirectory.lock(folder);
       directories.add(data);
       for (LoopConfig loop : node.loops()) {
-        hosts.add(new StoppedHost(node.hostConfig(loop), FixedSettings.of(node, loop), data));
+        hosts.add(
+            new StoppedHost(
+                node.hostConfig(loop),
+                FixedSettings.of(node, loop),
+                data,
+                optionsIfAlone(file, node)));
       }
     }
+  }
+
+  private static List<String> optionsIfAlone(Path configFile, NodeConfig node) throws IOException {
+    Path options = configFile.resolveSibling(Heap.JVM_OPTIONS);
+    boolean alone = node.loops().stream().mapToInt(loop -> loop.ledgers().size()).sum() == 1;
+    return alone && Files.exists(options) ? Files.readAllLines(options) : List.of();
+  }
+
+  /** Release 0.1.0 had no memory limit, so a ledger gets what its smallest heap can hold. */
+  private int memoryMib(ReplicaConfig replica) {
+    return Heap.limitFitting(
+        hosts.stream()
+            .filter(host -> replica.members().contains(host.config().id()))
+            .map(StoppedHost::jvmOptions)
+            .toList());
   }
 
   private boolean carryOver(Replayer earlier) throws IOException, InterruptedException {
@@ -167,7 +188,7 @@ public final class Upgrade implements Closeable {
       Path logEnds = Files.createTempDirectory(PrivateFiles.createDirectories(scratch), null);
       earlier.saveLogEnds(configFiles, logEnds);
       for (StoppedHost host : hosts) {
-        host.draft(logEnds);
+        host.draft(logEnds, this::memoryMib);
       }
     } catch (IOException | RuntimeException e) {
       discardDrafts();

@@ -25,6 +25,7 @@ class RaiseLimitTest extends WithClient {
           {"limit": "accounts", "value": 99999999999} | value
           {"limit": "accounts"}                       | value
           {"limit": "page_bytes", "value": 32768}     | limit
+          {"limit": "memory_mib", "value": 2000000000} | value
           {"value": 3000000}                          | limit
           """)
   void aBadRaiseIsRefusedByField(String body, String field) throws Exception {

@@ -62,6 +62,16 @@ class StartErrorsTest {
   }
 
   @Test
+  void aHeapThatIsTooSmallForTheLimits() throws IOException {
+    Path file = folder.resolve("node.json");
+    Files.writeString(
+        file, ConfigFiles.toJson(ConfigFiles.readNode(file).withMemoryAtLeast(100_000_000)));
+
+    assertRefused("limits: a memory limit of 100000000 MiB", "-Xmx250000064m in jvm.options");
+    assertThat(folder.resolve("data")).doesNotExist();
+  }
+
+  @Test
   void aFileForTheDataDirectory() throws IOException {
     Files.createFile(folder.resolve("data"));
     assertRefused("dataDirectory: ", "name one that is");

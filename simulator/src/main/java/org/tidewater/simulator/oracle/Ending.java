@@ -68,7 +68,13 @@ final class Ending {
       ReplicaStatus status = replica.status();
       Map<Integer, String> hashes =
           hashesByIndex.computeIfAbsent(status.appliedIndex(), _ -> new TreeMap<>());
-      hashes.computeIfAbsent(status.replica(), _ -> replica.inspect().freeze().hash());
+      hashes.computeIfAbsent(
+          status.replica(),
+          _ ->
+              replica.inspect().freeze().hash()
+                  + " in "
+                  + replica.inspect().usedBytes()
+                  + " bytes");
       if (Set.copyOf(hashes.values()).size() > 1) {
         throw Promise.SAVED_ON_A_MAJORITY.broken(
             ledger + "'s replicas differ at index " + status.appliedIndex() + ": " + hashes);

@@ -50,7 +50,8 @@ final class Shapes {
         dice.between(32, 128),
         dice.between(2, 16),
         usual.postingsMillis(),
-        usual.pageBytes());
+        usual.pageBytes(),
+        Limits.NO_MEMORY_LIMIT);
   }
 
   /** Pages so small, and often a keeping time so short, that a run seals and deletes many. */

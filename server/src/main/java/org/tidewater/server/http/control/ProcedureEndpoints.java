@@ -15,6 +15,7 @@ import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.server.config.Heap;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.errand.Download;
@@ -107,6 +108,12 @@ public final class ProcedureEndpoints {
     Limit limit =
         Fields.required("limit", raise.limit(), text -> Request.constant(text, Limit.values()));
     int value = Fields.required("value", raise.value(), Function.identity());
+    if (limit == Limit.MEMORY_MIB && !Heap.holds(value)) {
+      throw new ApiException(
+          ErrorCode.INVALID_VALUE,
+          "value",
+          Heap.whyTooSmall(value) + " of every replica, and restart them first");
+    }
     Write.submit(caller, new Command.RaiseLimit(limit, value), reply);
   }
 

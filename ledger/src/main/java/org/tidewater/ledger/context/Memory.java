@@ -1,0 +1,58 @@
+package org.tidewater.ledger.context;
+
+import java.util.function.LongSupplier;
+import org.tidewater.ledger.config.Limits;
+
+/**
+ * How much of its memory limit a ledger uses. It is reckoned from what the tables hold and not from
+ * how they happen to be laid out, so every replica refuses the same work.
+ *
+ * <p>What starts work is refused sooner than what ends it, so a full ledger can always drain.
+ */
+public final class Memory {
+  /** An EXPECT or a lock: its row, and its place in the indexes and timers. */
+  public static final int RECORD_BYTES = 160;
+
+  private static final int ACCOUNTS_PERCENT = 85;
+  private static final int NEW_WORK_PERCENT = 95;
+
+  private final LoggedLimits limits;
+  private LongSupplier usedBytes = () -> 0;
+
+  Memory(LoggedLimits limits) {
+    this.limits = limits;
+  }
+
+  /** It is asked for each piece of new work, so it may only add up a few counters. */
+  public void measureBy(LongSupplier tablesBytes) {
+    usedBytes = tablesBytes;
+  }
+
+  public long usedBytes() {
+    return usedBytes.getAsLong();
+  }
+
+  /** Accounts are never closed, so they must leave room to trade in. */
+  public boolean hasRoomForAccount() {
+    return isBelow(ACCOUNTS_PERCENT);
+  }
+
+  /** For an instruction, or a child's EXPECT. */
+  public boolean hasRoomForNewWork() {
+    return isBelow(NEW_WORK_PERCENT);
+  }
+
+  public boolean hasRoomForLock() {
+    return isBelow(100);
+  }
+
+  /** The room for EXPECTs in one tree that the children share, so that none can fill the memory. */
+  public int mostExpects() {
+    Limits now = limits.current();
+    return (int) Math.min(now.expectsPerChild(), now.memoryBytes() / 2 / RECORD_BYTES);
+  }
+
+  private boolean isBelow(int percent) {
+    return usedBytes() < limits.current().memoryBytes() / 100 * percent;
+  }
+}

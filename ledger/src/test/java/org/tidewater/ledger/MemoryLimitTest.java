@@ -1,0 +1,138 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.MAIN;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.config.Limit;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
+
+/** Whatever fills a ledger, it refuses more before it is over its memory limit, and recovers. */
+class MemoryLimitTest {
+  private static final int LIMIT_BYTES = 1 << 20;
+  private static final Result FULL = new Result.Refused(Refusal.MEMORY_FULL, Field.NONE);
+
+  private final TestNetwork net = TestNetwork.standard(Limits.DEFAULT);
+
+  @Test
+  void accountsLeaveRoomToTradeUntilTheLimitIsRaised() {
+    net.fund("alpha", SHARE, 1);
+    net.fund("beta", EURO, 1);
+    fill("alpha", number -> net.apply("alpha", open(number)));
+
+    assertThat(net.apply("alpha", open(0))).isEqualTo(Result.DONE);
+    Handle buyer = net.buy("beta", net.sell("alpha", 1, 1));
+    net.run();
+    assertThat(buyer.status()).isEqualTo(Status.SETTLED);
+
+    net.apply("alpha", new Command.RaiseLimit(Limit.MEMORY_MIB, 2));
+    assertThat(net.apply("alpha", open(-1))).isEqualTo(Result.DONE);
+  }
+
+  @Test
+  void blocksCountByTheirAllocationsAndGiveTheRoomBack() {
+    IntStream.range(0, 100).forEach(number -> net.apply("beta", open(number)));
+    List<Allocation> shares =
+        IntStream.range(0, 100).mapToObj(n -> new Allocation(account(n), new Amount(1))).toList();
+    Order block = receipt(new Split(EURO, shares));
+
+    assertThat(fill("beta", _ -> net.submit("beta", block))).isBetween(20, 200);
+    net.assertEverythingEnds();
+    net.acknowledgeAll();
+    assertThat(used("beta")).isLessThan(LIMIT_BYTES / 10);
+  }
+
+  @Test
+  void holdingsAndKeptOutcomesCount() {
+    Order issue = new Order.Issue(MAIN, new Leg(SHARE, new Amount(1)));
+    net.instruct("M", issue);
+    long before = used("M");
+    net.instruct("M", issue);
+    long outcomeBytes = used("M") - before;
+    net.instruct("M", new Order.Issue(MAIN, new Leg(Asset.of("DE0007164600"), new Amount(1))));
+
+    assertThat(outcomeBytes).isPositive();
+    assertThat(used("M")).isGreaterThan(before + 2 * outcomeBytes);
+    fill("M", _ -> net.submit("M", issue));
+  }
+
+  @Test
+  void messagesCountUntilTheyAreAcknowledged() {
+    net.hold(hop -> hop.message() instanceof Message.Expect);
+    net.expect("beta", EURO, 1);
+    long queued = used("beta");
+    net.release();
+    net.run();
+    net.acknowledgeAll();
+
+    assertThat(used("beta")).isLessThan(queued);
+  }
+
+  @Test
+  void oneChildsRecordsNeitherOverfillItsParentNorShutOutAnother() {
+    net.fund("alpha", SHARE, 1);
+    net.fund("gamma", EURO, 1);
+    net.apply("C", new Command.RaiseLimit(Limit.MEMORY_MIB, 1));
+    for (int i = 0; i < 8_000; i++) {
+      net.submit("beta", receipt(TestNetwork.split(EURO, 1)));
+      if (i % 100 == 0) {
+        net.run();
+        net.acknowledgeAll();
+      }
+    }
+    Handle buyer = net.buy("gamma", net.sell("alpha", 1, 1));
+    net.run();
+
+    assertThat(used("C")).isBetween(LIMIT_BYTES / 10L, LIMIT_BYTES / 2L);
+    assertThat(buyer.status()).isEqualTo(Status.SETTLED);
+  }
+
+  /** Returns how many were taken. */
+  private int fill(String ledger, IntFunction<Result> add) {
+    net.apply(ledger, new Command.RaiseLimit(Limit.MEMORY_MIB, 1));
+    int taken = 0;
+    while (!add.apply(taken).equals(FULL)) {
+      assertThat(used(ledger)).isLessThan(LIMIT_BYTES);
+      assertThat(taken++).isLessThan(100_000);
+    }
+    net.restoreTwin(ledger);
+    return taken;
+  }
+
+  private long used(String ledger) {
+    return net.ledgers.get(ledger).usedBytes();
+  }
+
+  private Order receipt(Split cash) {
+    return new Order.Settle(Side.RECEIVE, null, cash, net.in(60_000), Scope.NETWORK, 0, null);
+  }
+
+  private static Command open(int number) {
+    return new Command.Open(account(number));
+  }
+
+  private static AccountPath account(int number) {
+    return new AccountPath("fund/a" + number);
+  }
+}

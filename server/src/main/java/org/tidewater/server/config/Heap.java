@@ -1,0 +1,75 @@
+package org.tidewater.server.config;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.tidewater.ledger.config.Limits;
+
+/** How a process's heap and its ledgers' memory limits follow from each other. */
+public final class Heap {
+  /** Beside each {@code node.json}. */
+  public static final String JVM_OPTIONS = "jvm.options";
+
+  /** For connections, requests and the young generation. */
+  private static final int FIXED_MIB = 64;
+
+  /**
+   * A snapshot may come to share no page with its ledger, and a replica that installs a copy has
+   * two ledgers for a moment. The rest is for the end of the log, and for the collector.
+   */
+  private static final int PERCENT_OF_LIMIT = 250;
+
+  /**
+   * A limit is never lowered, so one that nobody asked for must not tie a ledger to a huge heap.
+   */
+  private static final int MOST_UNASKED_MIB = 4_096;
+
+  private static final Pattern MOST = Pattern.compile("-Xmx(\\d{1,15})([kKmMgG]?)");
+
+  private Heap() {}
+
+  public static long neededMib(long memoryMib) {
+    return FIXED_MIB + Math.ceilDiv(memoryMib * PERCENT_OF_LIMIT, 100);
+  }
+
+  /**
+   * The memory limit for a ledger whose replicas run alone, with these JVM options. It is {@link
+   * Limits#NO_MEMORY_LIMIT} if any of them sets no heap.
+   */
+  public static int limitFitting(List<List<String>> replicasOptions) {
+    long leastMib = replicasOptions.stream().mapToLong(Heap::mibIn).min().orElse(0);
+    return Math.clamp(
+        (leastMib - FIXED_MIB) * 100 / PERCENT_OF_LIMIT, Limits.NO_MEMORY_LIMIT, MOST_UNASKED_MIB);
+  }
+
+  private static long mibIn(List<String> options) {
+    long bytes = 0;
+    for (String option : options) {
+      Matcher most = MOST.matcher(option.strip());
+      if (most.matches()) {
+        int power = " kmg".indexOf(most.group(2).toLowerCase(Locale.ROOT));
+        bytes = Long.parseLong(most.group(1)) << (10 * power);
+      }
+    }
+    return bytes >> 20;
+  }
+
+  /** Whether this process could hold ledgers whose limits come to so much. */
+  public static boolean holds(long memoryMib) {
+    return memoryMib == Limits.NO_MEMORY_LIMIT || neededMib(memoryMib) <= ownMib();
+  }
+
+  public static String whyTooSmall(long memoryMib) {
+    return "a memory limit of %d MiB needs a heap of %d MiB, and this process has %d; put -Xmx%dm in %s"
+        .formatted(memoryMib, neededMib(memoryMib), ownMib(), neededMib(memoryMib), JVM_OPTIONS);
+  }
+
+  /** {@link Runtime#maxMemory} leaves out a survivor space, and so differs from {@code -Xmx}. */
+  private static long ownMib() {
+    var vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    return Long.parseLong(vm.getVMOption("MaxHeapSize").getValue()) >> 20;
+  }
+}
