@@ -30,6 +30,7 @@ import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.digest.RunningDigest;
+import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.operate.Recovery;
@@ -77,6 +78,7 @@ public final class Ledger {
   private final RunningDigest digest = new RunningDigest();
   private final Context context;
   private final Links links;
+  private final Lag lag;
   private final Book book;
   private final Trees trees;
   private final Roster roster;
@@ -96,11 +98,12 @@ public final class Ledger {
     this.shelf = shelf;
     context = new Context(config, salt);
     links = new Links(config.neighbours(), digest);
+    lag = new Lag(context, links);
     book = new Book(salt, this::freed, this::posted);
     journal = new Journal(context, book, shelf);
-    trees = new Trees(context, links, book, this::owner);
+    trees = new Trees(context, links, lag, book, this::owner);
     archive = new Archive(context, shelf);
-    parties = new Parties(context, book, archive, trees::relay);
+    parties = new Parties(context, book, archive, trees::relay, lag::millis);
     roster =
         new Roster(config, links, (tree, child) -> trees.relay(tree).addChild(links.get(child)));
     recovery = new Recovery(context, links, trees, this::confirmed);
@@ -156,6 +159,9 @@ public final class Ledger {
       case Command.Tick _ -> {}
     }
     context.runErrands();
+    if (!(command instanceof Command.Recovering)) {
+      lag.pingIfDue();
+    }
     journal.upkeep();
     digest.answered(result, archive.added());
     return result;
@@ -412,6 +418,7 @@ public final class Ledger {
             Frozen.copyOf(recovery::write),
             Frozen.copyOf(roster::write),
             Frozen.copyOf(links::write),
+            Frozen.copyOf(lag::write),
             book.freeze(),
             open.state(),
             Frozen.copyOf(credentials()::write),
@@ -439,6 +446,7 @@ public final class Ledger {
     ledger.recovery.restore(in);
     ledger.roster.restore(in);
     ledger.links.restore(in);
+    ledger.lag.restore(in);
     ledger.book.restore(in);
     ledger.parties.restore(in);
     ledger.credentials().restore(in);

@@ -21,6 +21,7 @@ import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.match.Bridge;
@@ -45,12 +46,14 @@ import org.tidewater.protocol.wire.ByteReader;
 final class Trees implements Recovery.Children {
   private final Context context;
   private final Book book;
+  private final Lag lag;
   private final Map<Tree, Relay> relays = new EnumMap<>(Tree.class);
   private final Map<Tree, Venue> venues = new EnumMap<>(Tree.class);
 
-  Trees(Context context, Links links, Book book, IntFunction<Holder.Owner> owners) {
+  Trees(Context context, Links links, Lag lag, Book book, IntFunction<Holder.Owner> owners) {
     this.context = context;
     this.book = book;
+    this.lag = lag;
     LedgerConfig config = context.config();
     for (Tree tree : Tree.values()) {
       Branch branch = config.branch(tree);
@@ -99,6 +102,7 @@ final class Trees implements Recovery.Children {
           relay(down.tree()).fromParent(sender, down);
       case Message.Allowance allowance when relays.containsKey(allowance.tree()) ->
           relay(allowance.tree()).fromParent(sender, allowance);
+      case Message.Probe probe -> lag.receive(sender, probe);
       case Message.Across across when sender.neighbour().equals(config.otherRoot()) ->
           venue(config.role() == Role.DEPOSITORY ? Tree.SECURITIES : Tree.CASH)
               .fromOtherVenue(across);

@@ -34,7 +34,16 @@ class CrowdTest {
   void aSettlementDateOpensOverSeveralEntries() {
     instructCrowd(dateMillis, false);
 
-    assertSpreadFrom(dateMillis, () -> net.health("alpha").expects());
+    net.tickAt(dateMillis - 1);
+    assertThat(net.health("alpha").expects()).isZero();
+    for (int before = 0; before < CROWD; before = net.health("alpha").expects()) {
+      net.pass(20);
+      assertThat(net.health("alpha").expects()).isBetween(before + 1, before + 1_050);
+      if (before < 100) {
+        net.restoreTwin("alpha");
+      }
+    }
+    assertThat(net.nowMillis).isLessThan(dateMillis + 1_000);
   }
 
   @Test

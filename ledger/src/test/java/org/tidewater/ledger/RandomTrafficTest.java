@@ -174,7 +174,7 @@ class RandomTrafficTest {
             new Message.Decline(tree, attempt),
             new Message.Claim(tree, attempt, claim.secret()),
             new Message.Claim(tree, claim.attempt(), claim.secret()),
-            new Message.Ready(attempt, true),
+            new Message.Ready(attempt),
             new Message.Locked(tree, attempt),
             new Message.Gone(tree, attempt.hash()),
             new Message.Refunded(tree, attempt, direction),

@@ -81,7 +81,7 @@ class WriteTest {
   }
 
   @Test
-  void aStandingBacklogPutsOffNewSalesButABurstDoesNot() {
+  void aStandingBacklogPutsOffNewSalesButASpikeDoesNot() {
     Rig sellers =
         new Rig(1, 3, Tuning.DEFAULT, Rig.CSD, Rig.RESERVE, Rig.SELLER, Rig.BUYER).settled();
     Machine asked = Orders.funded(sellers).followers(Rig.SELLER).getFirst();
@@ -92,19 +92,19 @@ class WriteTest {
     sellers.drop = frame -> frame.touches(asked);
     asked.replica().submit(Collections.nCopies(5_001, Orders.open("a")), _ -> {});
 
-    asked.replica().submit(List.of(Orders.sale(sellers, "burst")), keep);
-    long untilMillis = sellers.nowMillis + 100;
-    sellers.runUntil(() -> sellers.nowMillis >= untilMillis);
+    for (long millis : new long[] {100, 700, 700, 100}) {
+      asked.replica().submit(List.of(Orders.sale(sellers, "spike" + sellers.nowMillis)), keep);
+      long untilMillis = sellers.nowMillis + millis;
+      sellers.runUntil(() -> sellers.nowMillis >= untilMillis);
+    }
     asked.replica().submit(List.of(Orders.sale(sellers, "late"), earlier, Orders.open("b")), keep);
     sellers.drop = _ -> false;
-    sellers.runUntil(() -> results.size() == 4);
+    sellers.runUntil(() -> results.size() == 7);
 
     assertThat(results)
         .filteredOn(Result.Refused.class::isInstance)
         .containsExactly(new Result.Refused(Refusal.OVERLOADED, Field.NONE));
-    assertThat(List.of("burst", "late"))
-        .map(reference -> Orders.has(asked.replica().inspect(), reference))
-        .containsExactly(true, false);
+    assertThat(Orders.has(asked.replica().inspect(), "late")).isFalse();
   }
 
   @Test

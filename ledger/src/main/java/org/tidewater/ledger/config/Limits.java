@@ -13,7 +13,7 @@ import java.util.function.ToIntFunction;
  * @param expectsPerChild the room for open EXPECTs in one tree, most of which one child may take
  * @param locksPerChild open locks of one child in one tree
  * @param unacknowledged messages waiting on one link, past which no new work goes there
- * @param openAttempts the widest that the cash root's window of attempts may be
+ * @param openAttempts how many attempts the cash root runs at once
  * @param postingsMillis for how long, at least, a posting can appear in a statement
  * @param pageBytes the unit in which history is sealed, chained, checked and read
  * @param memoryMib what all its tables together may take, from which its replicas' heaps follow
@@ -45,7 +45,7 @@ public record Limits(
           2_000_000,
           200_000,
           200_000,
-          100_000,
+          1_000_000,
           400 * DAY_MILLIS,
           16 << 10,
           NO_MEMORY_LIMIT);

@@ -53,7 +53,7 @@ public final class RunningDigest {
               case Message.Expect m -> 1 + m.hash().word0() + of(m.terms());
               case Message.Wanted m -> 2 + m.hash().word0();
               case Message.Unwanted m -> 3 + m.hash().word0();
-              case Message.Ready m -> (m.crowded() ? 4 : 5) + of(m.attempt());
+              case Message.Ready m -> 4 + of(m.attempt());
               case Message.Lock m -> 6 + of(m.attempt()) + of(m.terms());
               case Message.Locked m -> 7 + of(m.attempt());
               case Message.Claim m -> 8 + of(m.attempt());
@@ -64,6 +64,8 @@ public final class RunningDigest {
               case Message.Gone m -> 13 + m.hash().word0();
               case Message.Decline m -> 14 + of(m.attempt());
               case Message.Allowance m -> 16 + ((long) m.expects() << 5);
+              case Message.Ping _ -> 17;
+              case Message.Pong m -> 18 + ((long) m.lagMillis() << 5);
               case Message.Watermark m -> 15 + m.reached().epochMillis() * ODD;
             });
   }

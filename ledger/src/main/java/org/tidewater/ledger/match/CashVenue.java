@@ -35,7 +35,7 @@ public final class CashVenue implements Venue {
     this.relay = relay;
     this.toSecurities = toSecurities;
     this.wanted = new Hashes(context.salt());
-    this.admission = new Admission(context);
+    this.admission = new Admission(context, relay.records());
     this.matcher = new Matcher(context, Tree.CASH, relay, admission);
     this.nextWatermarkMillis = toSecurities.isRemote() ? 0 : Timers.NEVER;
   }
@@ -78,39 +78,37 @@ public final class CashVenue implements Venue {
 
   private void bothPresent(@Nullable OpenRecord offer) {
     if (offer != null && offer.kind() == Kind.TRADE && offer.atVenue() == AtVenue.OFFERED) {
-      if (toSecurities.isRemote()) {
-        admission.enqueue(offer.slot(), relay.senderOf(offer));
+      if (mayOpen() && !admission.hasQueue()) {
+        open(offer);
       } else {
-        open(new Admission.Turn(offer.slot(), false, false));
+        admission.enqueue(offer);
       }
     }
   }
 
   private void openAttempts() {
-    while (admission.hasQueue() && !toSecurities.isCongested()) {
-      Admission.Turn turn = admission.next();
-      if (turn == null) {
-        return;
-      }
-      open(turn);
+    while (admission.hasQueue() && mayOpen()) {
+      open(admission.next());
     }
   }
 
+  private boolean mayOpen() {
+    return !toSecurities.isRemote()
+        || (!toSecurities.isCongested()
+            && matcher.openAttempts() < context.limits().openAttempts());
+  }
+
   /** Step 3. Near its deadline a trade's attempts would share one T, so each takes 1 ms less. */
-  private void open(Admission.Turn turn) {
-    OpenRecord offer = relay.records().at(turn.slot());
+  private void open(OpenRecord offer) {
     long latestMillis =
         context.ladder().cutoff(context.nowMillis(), offer.deadline()).epochMillis();
-    // On a crowded network a short attempt would lock both legs only to refund them.
-    long leastMillis = turn.late() ? context.ladder().patienceMillis() : 0;
-    long earliestMillis =
-        Math.max(context.nowMillis() + leastMillis, latestMillis - MAX_SIBLING_CUTOFFS);
+    long earliestMillis = Math.max(context.nowMillis(), latestMillis - MAX_SIBLING_CUTOFFS);
     for (long millis = latestMillis; matcher.isLive(offer) && millis > earliestMillis; millis--) {
       Attempt attempt = new Attempt(offer.hash(), new Cutoff(millis));
       if (matcher.use(attempt)) {
         matcher.bind(offer, attempt.cutoff());
         admission.opened();
-        relay.fromVenue(new Message.Ready(attempt, turn.crowded()), offer);
+        relay.fromVenue(new Message.Ready(attempt), offer);
         return;
       }
     }
@@ -138,7 +136,6 @@ public final class CashVenue implements Venue {
       return;
     }
     if (match.kind() == Kind.TRADE) {
-      admission.claimed(match.slot());
       toSecurities.send(new Message.Decided(claim.attempt(), claim.secret()));
     }
     matcher.settle(match, claim.secret());
@@ -151,7 +148,6 @@ public final class CashVenue implements Venue {
     matcher.closeUpTo(nowMillis);
     matcher.expireOffers();
     admission.lapsed(openBefore - matcher.openAttempts());
-    admission.runTimers();
     if (nowMillis >= nextWatermarkMillis) {
       nextWatermarkMillis = nowMillis + context.ladder().watermarkMillis();
       // A link that is not moving would only collect them.
@@ -190,7 +186,7 @@ public final class CashVenue implements Venue {
   public void restore(ByteReader in) {
     nextWatermarkMillis = in.readLong();
     wanted.restore(in);
-    admission.restore(in, relay);
+    admission.restore(in);
     matcher.restore(in);
   }
 }

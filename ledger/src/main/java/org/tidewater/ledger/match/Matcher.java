@@ -34,9 +34,6 @@ final class Matcher {
   interface Listener {
     /** Its EXPECT has ended, with a match or without. */
     void offerEnded(OpenRecord record);
-
-    /** The record itself has. */
-    default void ended(OpenRecord record) {}
   }
 
   private final Context context;
@@ -95,7 +92,6 @@ final class Matcher {
   void withdraw(@Nullable OpenRecord offer) {
     if (offer != null) {
       endOffer(offer);
-      listener.ended(offer);
       relay.fromVenue(new Message.Gone(tree, offer.hash()), offer);
     }
   }
@@ -168,7 +164,6 @@ final class Matcher {
     cutoffs.clear(match.slot());
     openRecords--;
     openAttempts -= match.kind() == Kind.TRADE ? 1 : 0;
-    listener.ended(match);
     return match.attempt();
   }
 

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import java.util.function.LongSupplier;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.protocol.value.Kind;
@@ -7,151 +8,131 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * Holds new sales to the pace at which the cash root takes them, once a READY has said that it is
- * crowded, or has come during a {@link Surge}. A refusal here costs the network nothing, where an
- * EXPECT costs a step at every hop.
+ * Keeps new work out of a network that is queueing, here, where it has cost nothing yet.
  *
- * <p>Each READY earns a quarter of a new sale if it is crowded, and one and an eighth if not, so
- * the root's queue stays short but not empty. A heavy seller earns less as its own sales spend
- * longer {@link Queueing}, which keeps the links short too. Buyers are never paced: their sellers
- * are already waiting.
+ * <p>New sales are free until the lag is twice a hop's margin, and are then refused beyond what a
+ * {@link Throttle} allows. Buyers are never refused: their sellers are already waiting. Deferred
+ * instructions cannot be refused and fall due in crowds, so they always start through a throttle,
+ * whose lower aim leaves the network quick for everyone else.
  */
 final class Pacer {
-  /** Credit is in thousandths of a sale, so that a millisecond can earn some. */
-  private static final long SALE = 1_000;
+  private static final long SECOND_MILLIS = 1_000;
 
-  private static final long CROWDED_READY = SALE / 4;
-  private static final long CLEAR_READY = 9 * SALE / 8;
+  /** A throttle that nobody has pressed against for this long is forgotten. */
+  private static final long KEPT_MILLIS = 2_000;
 
-  /** Equal for every ledger, which evens out their shares, and lets a quiet one start. */
-  private static final long SALES_A_SECOND = 2;
+  /** Low, because every ledger's crowd may start in the same instant. */
+  private static final long FIRST_DEFERRED_A_SECOND = 100;
 
-  private static final long FIRST_CREDIT = 32 * SALE;
-  private static final long MOST_CREDIT = 20_000 * SALE;
+  /** A sale with less time than this would only expire on its way. */
+  private static final long LAGS_A_TRADE = 8;
+
+  private static final int VERSION_ONE_BYTES = 64;
 
   private final Context context;
-  private final Surge surge;
-  private final Queueing queueing = new Queueing();
-  private long pacedUntilMillis;
-  private long credit;
-  private long creditedMillis;
+  private final LongSupplier lagMillis;
+  private final Throttle sales;
+  private final Throttle deferred;
+  private long salesUntilMillis;
+  private long deferredUntilMillis;
+  private long advancedMillis;
+  private int soldThisSecond;
+  private int soldLastSecond;
 
-  /** Not stored: restoring the parties counts them again. */
-  private int openSales;
-
-  Pacer(Context context) {
+  Pacer(Context context, LongSupplier lagMillis) {
     this.context = context;
-    this.surge = new Surge(context);
+    this.lagMillis = lagMillis;
+    this.sales = new Throttle(context.ladder().hopMillis());
+    this.deferred = new Throttle(context.ladder().hopMillis() / 3);
   }
 
-  /** Only a READY from the cash root counts, so the pace owes nothing to what is inside. */
-  void heardReady(PartyRow party, boolean saysCrowded) {
-    if (!party.isNetworkSale()) {
+  void runTimers() {
+    long nowMillis = context.nowMillis();
+    if (nowMillis == advancedMillis) {
       return;
     }
-    long nowMillis = context.nowMillis();
-    boolean crowded = saysCrowded || surge.isOn();
-    long queuedMillis = surge.isHeavy() ? queueing.millis() : 0;
-    boolean paced = nowMillis < pacedUntilMillis;
-    if (paced) {
-      add(crowded ? CROWDED_READY : earnedAfter(queuedMillis));
-    } else {
-      // A ledger that was already trading goes on for a moment, in case this is only a backlog.
-      credit = FIRST_CREDIT + (saysCrowded ? 0 : surge.flow() * SALE / 4);
-      creditedMillis = nowMillis;
+    long seconds = nowMillis / SECOND_MILLIS - advancedMillis / SECOND_MILLIS;
+    if (seconds > 0) {
+      soldLastSecond = seconds == 1 ? soldThisSecond : 0;
+      soldThisSecond = 0;
     }
-    if (crowded || queuedMillis >= (paced ? aimMillis() : context.ladder().promptMillis())) {
-      pacedUntilMillis = nowMillis + context.ladder().longestAttemptMillis();
+    advancedMillis = nowMillis;
+    long lag = lagMillis.getAsLong();
+    boolean overloaded = lag >= 2 * context.ladder().hopMillis();
+    if (overloaded && nowMillis >= salesUntilMillis) {
+      sales.restart(Math.max(soldThisSecond, soldLastSecond), nowMillis);
     }
-  }
-
-  /** One sale at the aim, more below it and less above. */
-  private long earnedAfter(long queuedMillis) {
-    long earned =
-        SALE + SALE * (aimMillis() - queuedMillis) / (2 * context.ladder().promptMillis());
-    return Math.clamp(earned, CROWDED_READY, CLEAR_READY);
-  }
-
-  /** Enough to keep every loop's batches full. More only gives the collector work. */
-  private long aimMillis() {
-    return context.ladder().promptMillis() / 2;
-  }
-
-  void locked(PartyRow party) {
-    if (party.isNetworkSale()) {
-      surge.locked();
+    if (overloaded || (nowMillis < salesUntilMillis && sales.isTight())) {
+      salesUntilMillis = nowMillis + KEPT_MILLIS;
+    }
+    if (nowMillis < salesUntilMillis) {
+      sales.advance(nowMillis, lag);
+    }
+    if (nowMillis < deferredUntilMillis) {
+      deferred.advance(nowMillis, lag);
     }
   }
 
-  void paid(PartyRow party, long lockedMillis) {
-    if (party.isNetworkSale()) {
-      queueing.settled(lockedMillis, context.nowMillis());
-    }
-    unlocked(party);
+  /** Whether this order must keep to the pace. */
+  boolean paces(Order.Settle order, long nowMillis) {
+    return nowMillis < salesUntilMillis && isNetworkSale(order);
   }
 
-  void unlocked(PartyRow party) {
-    if (party.isNetworkSale()) {
-      surge.unlocked();
-    }
+  /** Whether a sale may start, after so many others that have not yet been counted. */
+  boolean hasRoom(Order.Settle sale, int others, long nowMillis) {
+    long leftMillis = context.ladder().expiryMillis(sale.deadline()) - nowMillis;
+    return leftMillis >= LAGS_A_TRADE * lagMillis.getAsLong() && sales.allows(others, nowMillis);
   }
 
   boolean admits(Order.Settle order) {
     return !paces(order, context.nowMillis()) || hasRoom(order, 0, context.nowMillis());
   }
 
-  void started(PartyRow party) {
-    if (context.nowMillis() < pacedUntilMillis && party.isNetworkSale()) {
-      add(-SALE);
+  /** A sale counts whether or not it is funded, so the pace owes nothing to what is inside. */
+  void accepted(PartyRow party) {
+    if (party.isNetworkSale()) {
+      soldThisSecond++;
+      if (context.nowMillis() < salesUntilMillis) {
+        sales.take();
+      }
     }
-  }
-
-  void opened(PartyRow party) {
-    openSales += party.isNetworkSale() ? 1 : 0;
-  }
-
-  void finished(PartyRow party) {
-    openSales -= party.isNetworkSale() ? 1 : 0;
-  }
-
-  /** Whether this order must keep to the pace. */
-  boolean paces(Order.Settle order, long nowMillis) {
-    return nowMillis < pacedUntilMillis && isNetworkSale(order);
-  }
-
-  /** Whether a sale may start, after so many others that have not yet been counted. */
-  boolean hasRoom(Order.Settle sale, int others, long nowMillis) {
-    // It must get through the root's queue, and then through an attempt on a loaded network.
-    long leftMillis = context.ladder().expiryMillis(sale.deadline()) - nowMillis;
-    // With no sale open, no READY can come to say whether that queue is still there.
-    return (leftMillis >= context.ladder().patienceMillis() || openSales + others == 0)
-        && creditAt(nowMillis) >= (others + 1) * SALE;
   }
 
   static boolean isNetworkSale(Order.Settle order) {
     return order.kind() == Kind.TRADE && order.holdsSecret() && !order.scope().isInternal();
   }
 
-  private long creditAt(long nowMillis) {
-    return credit + (nowMillis - creditedMillis) * SALES_A_SECOND;
+  boolean hasRoomForDeferred() {
+    return context.nowMillis() >= deferredUntilMillis || deferred.allows(0, context.nowMillis());
   }
 
-  private void add(long change) {
-    credit = Math.min(MOST_CREDIT, creditAt(context.nowMillis()) + change);
-    creditedMillis = context.nowMillis();
+  void startedDeferred() {
+    if (context.nowMillis() >= deferredUntilMillis) {
+      deferred.restart(FIRST_DEFERRED_A_SECOND, context.nowMillis());
+    }
+    deferredUntilMillis = context.nowMillis() + KEPT_MILLIS;
+    deferred.take();
   }
 
   void write(ByteWriter out) {
-    out.writeLong(pacedUntilMillis).writeLong(credit).writeLong(creditedMillis);
-    surge.write(out);
-    queueing.write(out);
+    out.writeLong(salesUntilMillis).writeLong(deferredUntilMillis).writeLong(advancedMillis);
+    out.writeInt(soldThisSecond).writeInt(soldLastSecond);
+    sales.write(out);
+    deferred.write(out);
   }
 
+  /** Layout 1 has an earlier kind of pace, which is dropped. */
   void restore(ByteReader in) {
-    pacedUntilMillis = in.readLong();
-    credit = in.readLong();
-    creditedMillis = in.readLong();
-    surge.restore(in);
-    queueing.restore(in);
+    if (in.isVersionOne()) {
+      var _ = in.readRaw(VERSION_ONE_BYTES);
+      return;
+    }
+    salesUntilMillis = in.readLong();
+    deferredUntilMillis = in.readLong();
+    advancedMillis = in.readLong();
+    soldThisSecond = in.readInt();
+    soldLastSecond = in.readInt();
+    sales.restore(in);
+    deferred.restore(in);
   }
 }

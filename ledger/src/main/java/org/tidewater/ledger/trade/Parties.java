@@ -6,10 +6,13 @@ import static org.tidewater.protocol.value.Direction.OUT;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.Ending;
@@ -43,6 +46,9 @@ public final class Parties {
   /** So one ledger retries at most 250 lapsed attempts a second, until they fill ten seconds. */
   private static final long STAGGER_MILLIS = 4;
 
+  /** Deferred parties start in runs, so that a crowd does not cost a commit for each. */
+  private static final long TURN_MILLIS = 20;
+
   private final Context context;
   private final Book book;
   private final Archive archive;
@@ -56,6 +62,10 @@ public final class Parties {
   private final Stranded crowdedOut;
 
   private final Pacer pacer;
+
+  /** Deferred parties that wait for the pacer, oldest first. */
+  private final NavigableSet<Long> inTurn = new TreeSet<>();
+
   private final Timers timers = new Timers();
 
   /** A settlement date opens, and its cut-off comes, for every instruction at once. */
@@ -70,7 +80,12 @@ public final class Parties {
   private long weight;
   private long heapBytes;
 
-  public Parties(Context context, Book book, Archive archive, Function<Tree, Relay> relays) {
+  public Parties(
+      Context context,
+      Book book,
+      Archive archive,
+      Function<Tree, Relay> relays,
+      LongSupplier lagMillis) {
     this.context = context;
     this.book = book;
     this.archive = archive;
@@ -78,7 +93,7 @@ public final class Parties {
     this.table = new PartyTable(context.salt());
     this.views = new PartyViews(this, context);
     this.room = new WaitingRoom(context, number -> rowOf(number).order(), advance);
-    this.pacer = new Pacer(context);
+    this.pacer = new Pacer(context, lagMillis);
     this.stranded = new Stranded(tree -> relay(tree).isParentCongested());
     this.crowdedOut =
         new Stranded(tree -> !relay(tree).hasRoomToExpect() || relay(tree).isParentCongested());
@@ -89,7 +104,7 @@ public final class Parties {
     row.noteInstructed(context.nowMillis());
     row.setShadowed(shadowed);
     add(row, request.reference());
-    pacer.started(row);
+    pacer.accepted(row);
     party(row).setHold(hold);
     return row;
   }
@@ -108,7 +123,6 @@ public final class Parties {
     if (!row.isFinished()) {
       party(row).countDue(IN, 1);
       party(row).countDue(OUT, 1);
-      pacer.opened(row);
     }
   }
 
@@ -124,7 +138,6 @@ public final class Parties {
     if (ending.status() == Status.CANCELLED && !row.isShadowed()) {
       passTicketOn(row);
     }
-    pacer.finished(row);
     stopWaiting(row.number());
     archive.add(row.client(), ending);
   }
@@ -163,8 +176,21 @@ public final class Parties {
     return true;
   }
 
+  /** Whether a party may begin now. Otherwise it is set aside until it may. */
+  boolean takeTurn(PartyRow row) {
+    if (!row.isDeferred()) {
+      return true;
+    } else if (pacer.hasRoomForDeferred()) {
+      pacer.startedDeferred();
+      return true;
+    }
+    inTurn.add(row.number());
+    room.leave(row.number());
+    return false;
+  }
+
   boolean isStranded(long number) {
-    return stranded.contains(number) || crowdedOut.contains(number);
+    return stranded.contains(number) || crowdedOut.contains(number) || inTurn.contains(number);
   }
 
   boolean hasRoomToExpect(Order.Settle order) {
@@ -201,6 +227,9 @@ public final class Parties {
     room.leave(number);
     stranded.remove(number);
     crowdedOut.remove(number);
+    if (!inTurn.isEmpty()) {
+      inTurn.remove(number);
+    }
   }
 
   void setTimer(PartyRow row, long millis) {
@@ -287,6 +316,10 @@ public final class Parties {
 
   public void runTimers() {
     long nowMillis = context.nowMillis();
+    pacer.runTimers();
+    while (!inTurn.isEmpty() && pacer.hasRoomForDeferred()) {
+      advance(inTurn.removeFirst());
+    }
     for (int slot = turnstile.poll(nowMillis);
         slot != Rows.NONE;
         slot = turnstile.poll(nowMillis)) {
@@ -300,9 +333,11 @@ public final class Parties {
   }
 
   public long nextTimerMillis() {
-    return stranded.canResume() || crowdedOut.canResume()
-        ? context.nowMillis()
-        : Math.min(turnstile.nextMillis(), room.nextTimerMillis());
+    if (stranded.canResume() || crowdedOut.canResume()) {
+      return context.nowMillis();
+    }
+    long turnMillis = inTurn.isEmpty() ? Timers.NEVER : context.nowMillis() + TURN_MILLIS;
+    return Math.min(turnMillis, Math.min(turnstile.nextMillis(), room.nextTimerMillis()));
   }
 
   public Snapshot freeze() {
@@ -321,7 +356,8 @@ public final class Parties {
             Frozen.copyOf(stranded::write),
             Frozen.copyOf(pacer::write),
             Frozen.copyOf(turnstile::write),
-            Frozen.copyOf(crowdedOut::write));
+            Frozen.copyOf(crowdedOut::write),
+            Frozen.copyOf(out -> out.writeList(inTurn, (number, to) -> to.writeLong(number))));
     return new Snapshot(state, numbers);
   }
 
@@ -338,6 +374,7 @@ public final class Parties {
     turnstile.restore(in);
     if (!in.isVersionOne()) {
       crowdedOut.restore(in);
+      inTurn.addAll(in.readList(ByteReader::readLong));
     }
   }
 }

@@ -68,7 +68,9 @@ final class Party implements Holder.Owner {
       setTimer(Math.min(row.restsUntilMillis(), expiryMillis));
     } else {
       setTimer(expiryMillis);
-      begin();
+      if (parties.takeTurn(row)) {
+        begin();
+      }
     }
   }
 
@@ -96,10 +98,7 @@ final class Party implements Holder.Owner {
   @Override
   public void tell(Message.Down message) {
     switch (message) {
-      case Message.Ready ready -> {
-        parties.pacer().heardReady(row, ready.crowded());
-        onReady(ready.attempt().cutoff());
-      }
+      case Message.Ready ready -> onReady(ready.attempt().cutoff());
       case Message.Locked locked -> onLocked(locked.attempt());
       case Message.Settled posting -> onSettled(posting.direction());
       case Message.Refunded refund -> onRefunded(refund.direction());
@@ -145,9 +144,7 @@ final class Party implements Holder.Owner {
     countDue(direction, -1);
     if (direction == OUT) {
       row.become(Giving.PAID);
-      long lockedMillis = context.nowMillis() - row.lockedMillis();
-      parties.pacer().paid(row, lockedMillis);
-      parties.room().paid(lockedMillis);
+      parties.room().paid(context.nowMillis() - row.lockedMillis());
     } else {
       row.become(Getting.RECEIVED);
       if (row.isFinished()) {
@@ -164,7 +161,6 @@ final class Party implements Holder.Owner {
         Backoff.rest(row, parties.staggerMillis(row.tree(OUT)), context);
       }
       row.become(Giving.OPEN);
-      parties.pacer().unlocked(row);
       withdraw();
       // Rule 8: only now that its own lock is back may the party let the other leg go.
       Cutoff receiving = row.lockOf(IN);
@@ -194,7 +190,6 @@ final class Party implements Holder.Owner {
 
   private void lock(Cutoff cutoff) {
     row.lock(OUT, cutoff);
-    parties.pacer().locked(row);
     noteAttempt(cutoff);
     parties.room().locked(row.number(), row.priority(), stake(OUT));
     send(new Message.Lock(new Attempt(row.hash(), cutoff), row.terms(OUT)));

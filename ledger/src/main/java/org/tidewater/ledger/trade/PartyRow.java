@@ -241,6 +241,12 @@ final class PartyRow extends Row {
     return holdsSecret() && !is(STEPS_UP) && kind() == Kind.TRADE;
   }
 
+  /** Whether it starts on a date or a release, and not as it arrives, and goes to the roots. */
+  boolean isDeferred() {
+    return !is(STEPS_UP)
+        && (notBeforeMillis() > get(INSTRUCTED) || !hold().revision().equals(Revision.FIRST));
+  }
+
   private Asset asset(Direction direction) {
     return new Asset(get(fieldsOf(direction).asset()));
   }

@@ -90,16 +90,6 @@ public record Ladder(
     return cutoff.epochMillis() + allowanceMillis() + depth * hopMillis;
   }
 
-  /** An attempt that is claimed within this time shows a network with room to spare. */
-  public long promptMillis() {
-    return shortestAttemptMillis;
-  }
-
-  /** How long an attempt is expected to take, at most, on a network that is full. */
-  public long patienceMillis() {
-    return longestAttemptMillis / 2;
-  }
-
   /** How often the cash root sends its watermark, which is the margin of the roots' link. */
   public long watermarkMillis() {
     return Math.max(1, hopMillis / 2);

@@ -38,12 +38,8 @@ public sealed interface Message {
   /** That buyer's EXPECT has ended. */
   record Unwanted(HashLock hash) implements Across {}
 
-  /**
-   * Step 3: the cash root has bound the seller's EXPECT to this attempt.
-   *
-   * @param crowded advice to take fewer new sales, because trades are queueing at that root
-   */
-  record Ready(Attempt attempt, boolean crowded) implements Down {
+  /** Step 3: the cash root has bound the seller's EXPECT to this attempt. */
+  record Ready(Attempt attempt) implements Down {
     @Override
     public Tree tree() {
       return Tree.CASH;
@@ -96,6 +92,15 @@ public sealed interface Message {
       }
     }
   }
+
+  /** Measures the queues on one link. It ends no record. */
+  sealed interface Probe extends Message {}
+
+  /** From a child, or from the securities root to the cash root, among its work. */
+  record Ping() implements Probe {}
+
+  /** The answer, with the longest that messages queue at any hop further up. */
+  record Pong(int lagMillis) implements Probe {}
 
   /** The cash root's clock has reached this time, and every earlier decision has been sent. */
   record Watermark(Cutoff reached) implements Across {}

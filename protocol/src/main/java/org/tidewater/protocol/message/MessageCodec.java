@@ -33,7 +33,9 @@ import org.tidewater.protocol.wire.MalformedException;
  */
 public final class MessageCodec {
   /** The size of each type of message, by its tag. */
-  private static final int[] BYTES = {0, 59, 33, 33, 42, 67, 42, 42, 41, 51, 43, 34, 34, 42, 9, 6};
+  private static final int[] BYTES = {
+    0, 59, 33, 33, 41, 67, 42, 42, 41, 51, 43, 34, 34, 42, 9, 6, 1, 5
+  };
 
   private MessageCodec() {}
 
@@ -52,10 +54,7 @@ public final class MessageCodec {
       }
       case Wanted m -> m.hash().write(out.writeByte(2));
       case Unwanted m -> m.hash().write(out.writeByte(3));
-      case Ready m -> {
-        m.attempt().write(out.writeByte(4));
-        out.writeBoolean(m.crowded());
-      }
+      case Ready m -> m.attempt().write(out.writeByte(4));
       case Lock m -> {
         m.attempt().write(out.writeByte(5));
         m.terms().write(out);
@@ -83,6 +82,8 @@ public final class MessageCodec {
       case Decline m -> m.attempt().write(out.writeByte(13).writeEnum(m.tree()));
       case Watermark m -> m.reached().write(out.writeByte(14));
       case Message.Allowance m -> out.writeByte(15).writeEnum(m.tree()).writeInt(m.expects());
+      case Message.Ping _ -> out.writeByte(16);
+      case Message.Pong m -> out.writeByte(17).writeInt(m.lagMillis());
     }
   }
 
@@ -110,7 +111,13 @@ public final class MessageCodec {
       case 1 -> new Expect(HashLock.read(in), Terms.read(in));
       case 2 -> new Wanted(HashLock.read(in));
       case 3 -> new Unwanted(HashLock.read(in));
-      case 4 -> new Ready(Attempt.read(in), in.readBoolean());
+      case 4 -> {
+        Attempt attempt = Attempt.read(in);
+        if (in.isVersionOne()) {
+          var _ = in.readBoolean(); // Whether the root was crowded.
+        }
+        yield new Ready(attempt);
+      }
       case 5 -> new Lock(Attempt.read(in), Terms.read(in));
       case 6 -> new Locked(Tree.read(in), Attempt.read(in));
       case 7 -> {
@@ -138,6 +145,8 @@ public final class MessageCodec {
       case 13 -> new Decline(Tree.read(in), Attempt.read(in));
       case 14 -> new Watermark(Cutoff.read(in));
       case 15 -> new Message.Allowance(Tree.read(in), in.readInt());
+      case 16 -> new Message.Ping();
+      case 17 -> new Message.Pong(in.readInt());
       default -> throw new MalformedException("no such message: " + tag);
     };
   }

@@ -45,7 +45,7 @@ class MessageCodecTest {
         new Message.Expect(attempt.hash(), terms),
         new Message.Wanted(attempt.hash()),
         new Message.Unwanted(attempt.hash()),
-        new Message.Ready(attempt, true),
+        new Message.Ready(attempt),
         new Message.Lock(attempt, terms),
         new Message.Locked(tree, attempt),
         new Message.Claim(tree, attempt, secret),
@@ -70,13 +70,15 @@ class MessageCodecTest {
     assertThat(messages.stream().map(message -> MessageCodec.read(new ByteReader(encode(message)))))
         .isEqualTo(messages);
     assertThat(messages.stream().map(message -> encode(message).length))
-        .containsExactly(59, 33, 33, 42, 67, 42, 42, 41, 51, 43, 34, 34, 42, 9);
+        .containsExactly(59, 33, 33, 41, 67, 42, 42, 41, 51, 43, 34, 34, 42, 9);
   }
 
   @Property
   void aRunOfThemComesBackInAnySlice(@ForAll long seed) {
     Random random = new Random(seed);
     List<Message> messages = new ArrayList<>(oneOfEach(random));
+    messages.add(new Message.Ping());
+    messages.add(new Message.Pong(random.nextInt(1_000)));
     messages.add(new Message.Allowance(Tree.CASH, random.nextInt(1_000)));
     Collections.shuffle(messages, random);
     ByteWriter out = new ByteWriter();

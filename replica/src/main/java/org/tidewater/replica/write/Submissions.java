@@ -19,11 +19,19 @@ import org.tidewater.replica.wire.Peers;
  */
 public final class Submissions implements Member.Listener {
   private static final int MAX_BATCH_BYTES = 2 << 20;
-  private static final long STANDING_MILLIS = 100;
+  private static final long QUEUEING_MILLIS = 100;
+
+  /** Longer than a spike that the network could still carry in time. */
+  private static final long STANDING_MILLIS = 1_500;
+
+  /** A queue that is back within this time has not gone: refusing had only cut it short. */
+  private static final long LULL_MILLIS = 1_000;
 
   private final Calls<List<Result>, Submission> calls;
   private final Backlog backlog;
   private int round;
+  private long queueBeganMillis;
+  private long queueSeenMillis = Long.MIN_VALUE;
 
   public Submissions(long firstId, int maxRequests) {
     this.calls = new Calls<>(firstId);
@@ -85,11 +93,18 @@ public final class Submissions implements Member.Listener {
   }
 
   /**
-   * Whether requests come faster than the log takes them. A burst leaves many waiting, and a
-   * failover leaves some waiting long, but only a standing queue does both.
+   * Whether requests come faster than the log takes them. A burst leaves many waiting, a failover
+   * leaves some waiting long, and a spike does both, but not for long. Ask as each batch comes.
    */
   public boolean isSwamped(long nowMillis) {
-    return backlog.isLong() && nowMillis - calls.oldest().addedMillis >= STANDING_MILLIS;
+    if (!backlog.isLong() || nowMillis - calls.oldest().addedMillis < QUEUEING_MILLIS) {
+      return false;
+    }
+    if (nowMillis - LULL_MILLIS > queueSeenMillis) {
+      queueBeganMillis = nowMillis;
+    }
+    queueSeenMillis = nowMillis;
+    return nowMillis - queueBeganMillis >= STANDING_MILLIS;
   }
 
   public int backlog() {

@@ -66,7 +66,7 @@ final class Forger {
   private Message down(Lead lead, Tree tree, Attempt attempt) {
     Direction direction = dice.pick(List.of(Direction.values()));
     return switch (dice.nextInt(5)) {
-      case 0 -> new Message.Ready(attempt, true);
+      case 0 -> new Message.Ready(attempt);
       case 1 -> new Message.Locked(tree, attempt);
       case 2 -> new Message.Settled(tree, attempt, direction, secret(lead), amount());
       case 3 -> new Message.Refunded(tree, attempt, direction);

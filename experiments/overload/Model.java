@@ -1,0 +1,73 @@
+package org.tidewater.ledger;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.tidewater.ledger.LoadModel.Bottleneck;
+import org.tidewater.ledger.LoadModel.Trade;
+
+/** Runs the tests' LoadModel at full size. Arguments: CASE INSTITUTIONS BOTTLENECK CAPACITY BEAT_MS. */
+public final class Model {
+  public static void main(String[] args) {
+    int institutions = Integer.parseInt(args[1]);
+    int capacity = Integer.parseInt(args[3]);
+    LoadModel model =
+        new LoadModel(institutions, Bottleneck.valueOf(args[2]), capacity, Long.parseLong(args[4]));
+    String result =
+        switch (args[0]) {
+          case "spikes" -> spikes(model, capacity);
+          case "over3" -> overload(model, capacity, 3 * capacity);
+          case "over1.3" -> overload(model, capacity, 13 * capacity / 10);
+          case "stall" -> stall(model, capacity);
+          case "date" -> date(model, capacity, 1);
+          case "dates" -> date(model, capacity, institutions / 2);
+          default -> throw new IllegalArgumentException("no such case: " + args[0]);
+        };
+    System.out.printf(
+        "%s: %s%n   %% of capacity each second: %s%n",
+        String.join(" ", args),
+        result,
+        LongStream.range(0, model.now() / 1_000)
+            .mapToObj(s -> "" + 100 * model.settledASecond(1_000 * s, 1_000 * s + 1_000) / capacity)
+            .collect(Collectors.joining(" ")));
+  }
+
+  private static String spikes(LoadModel model, int capacity) {
+    model.offer(capacity * 6 / 10, 3_000);
+    model.offer(capacity * 12 / 10, 1_000);
+    model.offer(capacity * 6 / 10, 3_000);
+    model.offer(0, 8_000);
+    return "p99 %d ms, %d put off".formatted(model.p99(_ -> true), model.putOffs());
+  }
+
+  private static String overload(LoadModel model, int capacity, int rate) {
+    model.offer(rate, 25_000);
+    List<Trade> light =
+        model.trades.stream().filter(t -> t.seller.equals("i5") && t.dueMillis < 15_000).toList();
+    return "%d%% of capacity, %d accepted and expired, %d lapsed, the sixth seller settled %d%%"
+        .formatted(
+            100 * model.settledASecond(2_000, 25_000) / capacity,
+            model.trades.stream().filter(t -> !t.isSettled() && t.settledSides == 0 && t.toldMillis < Long.MAX_VALUE).count(),
+            model.net.health("C").attempts().lapsed(),
+            100 * light.stream().filter(Trade::isSettled).count() / light.size());
+  }
+
+  private static String stall(LoadModel model, int capacity) {
+    model.offer(capacity / 2, 2_000);
+    model.stall("cust0", capacity / 2, 3_000);
+    long endMillis = model.now();
+    model.offer(capacity / 2, 20_000);
+    model.offer(0, 5_000);
+    return "waits under 1 s from %d ms after it, %d put off, %d lost"
+        .formatted(model.lastSlowMillis() - endMillis, model.putOffs(), model.trades.stream().filter(t -> !t.isSettled()).count());
+  }
+
+  private static String date(LoadModel model, int capacity, int pairs) {
+    int crowd = 8 * capacity;
+    List<Trade> dated = model.openDate(crowd, pairs, capacity / 50, 15_000);
+    long lastMillis = dated.stream().filter(Trade::isSettled).mapToLong(t -> t.toldMillis).max().orElseThrow();
+    long settled = dated.stream().filter(Trade::isSettled).count();
+    return "%d%% settled, at %d%% of capacity; bystanders' p99 %d ms"
+        .formatted(100 * settled / crowd, 100_000 * settled / (lastMillis - 3_000) / capacity, model.p99(t -> t.sale.notBeforeMillis() == 0));
+  }
+}

@@ -1,0 +1,148 @@
+package org.tidewater.ledger.link;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * The longest that messages queue at any hop between this ledger and the cash root, in either tree.
+ * Among its work a ledger sends a PING, which waits in the same queues, and the PONG brings the lag
+ * further up. It follows from the traffic on links alone, so it says nothing of what is below.
+ */
+public final class Lag {
+  private static final long NONE = -1;
+
+  /** So pings add little to a busy link, and nothing to one that is nearly idle. */
+  private static final int MESSAGES_A_PING = 64;
+
+  private final Context context;
+  private final long marginMillis;
+  private final List<Hop> hops;
+
+  public Lag(Context context, Links links) {
+    this.context = context;
+    this.marginMillis = context.ladder().hopMillis();
+    LedgerConfig config = context.config();
+    this.hops =
+        (config.role() == Role.DEPOSITORY
+                ? Stream.of(config.otherRoot())
+                : Stream.of(Tree.values())
+                    .map(config::branch)
+                    .filter(Objects::nonNull)
+                    .map(Branch::parent))
+            .filter(Objects::nonNull)
+            .distinct()
+            .map(name -> new Hop(links.get(name)))
+            .toList();
+  }
+
+  public long millis() {
+    long millis = 0;
+    for (Hop hop : hops) {
+      millis = Math.max(millis, hop.millis());
+    }
+    return millis;
+  }
+
+  /** After each command. */
+  public void pingIfDue() {
+    hops.forEach(Hop::pingIfDue);
+  }
+
+  public void receive(Link sender, Message.Probe probe) {
+    Hop above = hops.stream().filter(hop -> hop.link.equals(sender)).findFirst().orElse(null);
+    switch (probe) {
+      case Message.Ping _ when above == null ->
+          sender.send(new Message.Pong(Math.clamp(millis(), 0, Integer.MAX_VALUE)));
+      case Message.Pong pong when above != null -> above.heard(pong);
+      default -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+    }
+  }
+
+  public void write(ByteWriter out) {
+    hops.forEach(hop -> hop.write(out));
+  }
+
+  public void restore(ByteReader in) {
+    if (!in.isVersionOne()) {
+      hops.forEach(hop -> hop.restore(in));
+    }
+  }
+
+  /** One link towards the cash root. */
+  private final class Hop {
+    private final Link link;
+    private long pingedPosition;
+    private long pingedMillis = NONE;
+    private long heardMillis;
+    private long heardAtMillis;
+
+    /** A round trip with no queue, so that a neighbour which is merely far away shows no lag. */
+    private long quickestMillis = marginMillis;
+
+    Hop(Link link) {
+      this.link = link;
+    }
+
+    /** A queue that is not measured again is taken to have gone. */
+    long millis() {
+      long nowMillis = context.nowMillis();
+      return Math.max(
+          nowMillis - heardAtMillis < 2 * marginMillis ? heardMillis : 0,
+          isAwaited() ? nowMillis - pingedMillis - quickestMillis : 0);
+    }
+
+    /** A PING is given up in the end, because a restore from a backup may lose it. */
+    private boolean isAwaited() {
+      return pingedMillis != NONE
+          && context.nowMillis() - pingedMillis < context.ladder().longestAttemptMillis();
+    }
+
+    /** While there is a queue, even a little work is worth a PING. */
+    void pingIfDue() {
+      long oftenMillis = marginMillis / 4;
+      boolean queueing =
+          heardMillis >= oftenMillis && context.nowMillis() - heardAtMillis >= oftenMillis;
+      if (link.sent() - pingedPosition >= (queueing ? 1 : MESSAGES_A_PING) && !isAwaited()) {
+        link.send(new Message.Ping());
+        pingedPosition = link.sent();
+        pingedMillis = context.nowMillis();
+      }
+    }
+
+    void heard(Message.Pong pong) {
+      if (pingedMillis != NONE) {
+        long nowMillis = context.nowMillis();
+        long tripMillis = nowMillis - pingedMillis;
+        // It rises by a millisecond a second, in case the neighbour has moved.
+        long risenMillis = quickestMillis + nowMillis / 1_000 - heardAtMillis / 1_000;
+        quickestMillis = Math.min(tripMillis, Math.min(risenMillis, marginMillis));
+        heardMillis = Math.max(tripMillis - quickestMillis, pong.lagMillis());
+        heardAtMillis = nowMillis;
+        pingedMillis = NONE;
+      }
+    }
+
+    void write(ByteWriter out) {
+      out.writeLong(pingedPosition).writeLong(pingedMillis);
+      out.writeLong(heardMillis).writeLong(heardAtMillis).writeLong(quickestMillis);
+    }
+
+    void restore(ByteReader in) {
+      pingedPosition = in.readLong();
+      pingedMillis = in.readLong();
+      heardMillis = in.readLong();
+      heardAtMillis = in.readLong();
+      quickestMillis = in.readLong();
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package org.tidewater.ledger.trade;
+
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * Gives credit for new work at the rate that holds the lag at an aim. The pace answers the lag at
+ * once, so it is back as soon as a queue has gone, and the rate behind it learns what lasts.
+ */
+final class Throttle {
+  /** Rates are in thousandths of a start a second, so a millisecond earns that many millionths. */
+  private static final long A_SECOND = 1_000;
+
+  private static final long START = 1_000 * A_SECOND;
+  private static final long SLOWEST = 4 * A_SECOND;
+  private static final long FASTEST = 1_000_000 * A_SECOND;
+
+  /**
+   * Every ledger gains this much in each aim's time, and loses in proportion, so shares even out.
+   */
+  private static final long EQUAL_GAIN = 4 * A_SECOND;
+
+  /** So many may always be saved up, because a light ledger's work comes in lumps. */
+  private static final long FEW = 32 * START;
+
+  /**
+   * How many aims it takes the rate to answer in full. Quicker would swing, as trades take time.
+   */
+  private static final long LEARNING = 8;
+
+  private static final long SEARCHING = 2;
+
+  private final long aimMillis;
+  private long rate;
+  private long pace;
+  private long credit;
+  private long atMillis;
+
+  /** Until it first meets a queue, a rate that started low climbs quickly. */
+  private boolean searching;
+
+  Throttle(long aimMillis) {
+    this.aimMillis = Math.max(1, aimMillis);
+  }
+
+  void restart(long startsASecond, long nowMillis) {
+    rate = Math.clamp(startsASecond * A_SECOND, SLOWEST, FASTEST);
+    pace = rate;
+    credit = most();
+    atMillis = nowMillis;
+    searching = true;
+  }
+
+  void advance(long nowMillis, long lagMillis) {
+    long stepMillis = Math.min(nowMillis - atMillis, aimMillis);
+    boolean learns = lagMillis > aimMillis || isTight();
+    credit = creditAt(nowMillis);
+    atMillis = nowMillis;
+    searching &= 2 * lagMillis < aimMillis;
+    if (learns) {
+      long roomMillis = Math.max(aimMillis - lagMillis, -aimMillis);
+      long gain = rate * roomMillis / aimMillis / (searching ? SEARCHING : LEARNING) + EQUAL_GAIN;
+      rate = Math.clamp(rate + gain * stepMillis / aimMillis, SLOWEST, FASTEST);
+    }
+    // Four times the rate with no lag, and a quarter of it at three times the aim.
+    long spanMillis = lagMillis + aimMillis;
+    pace = Math.max(SLOWEST, 4 * rate * aimMillis / spanMillis * aimMillis / spanMillis);
+  }
+
+  /** Whether work is coming as fast as the credit. */
+  boolean isTight() {
+    return 2 * credit < most();
+  }
+
+  /** Whether there is credit for one start, after so many that have not yet been counted. */
+  boolean allows(int others, long nowMillis) {
+    return creditAt(nowMillis) >= (others + 1) * START;
+  }
+
+  void take() {
+    credit -= START;
+  }
+
+  private long creditAt(long nowMillis) {
+    return Math.min(most(), credit + pace * Math.min(nowMillis - atMillis, FEW / SLOWEST));
+  }
+
+  private long most() {
+    return FEW + rate * aimMillis;
+  }
+
+  void write(ByteWriter out) {
+    out.writeLong(rate).writeLong(pace).writeLong(credit).writeLong(atMillis);
+    out.writeBoolean(searching);
+  }
+
+  void restore(ByteReader in) {
+    rate = in.readLong();
+    pace = in.readLong();
+    credit = in.readLong();
+    atMillis = in.readLong();
+    searching = in.readBoolean();
+  }
+}

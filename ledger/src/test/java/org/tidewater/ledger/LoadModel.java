@@ -1,0 +1,342 @@
+package org.tidewater.ledger;
+
+import static org.tidewater.ledger.TestNetwork.CLIENT;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+import static org.tidewater.ledger.TestNetwork.split;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Scope;
+
+/**
+ * Bare ledgers in virtual time, with a capacity. Each commits once a beat, and those that are
+ * limited share a number of inputs a beat. Clients send a refused sale again after a second.
+ */
+final class LoadModel {
+  /** What limits the network. */
+  enum Bottleneck {
+    CASH_ROOT,
+    ALL_PROCESSORS;
+
+    boolean limits(String ledger) {
+      return this == ALL_PROCESSORS || ledger.equals("C");
+    }
+  }
+
+  /** One trade. Its times are from the model's start. */
+  static final class Trade {
+    String seller;
+    String buyer;
+    long dueMillis;
+    Order.Settle sale;
+    int putOffs;
+    int settledSides;
+    long toldMillis = Long.MAX_VALUE;
+
+    boolean isSettled() {
+      return settledSides == 2;
+    }
+
+    long waitMillis() {
+      return isSettled() ? toldMillis - dueMillis : Long.MAX_VALUE;
+    }
+  }
+
+  private record Request(long sentMillis, Runnable work) {}
+
+  private static final long SWAMPED_MILLIS = 250;
+  private static final int CHUNK = 8;
+  private static final long STALL_MILLIS = 2_000;
+
+  final List<Trade> trades = new ArrayList<>();
+  final TestNetwork net;
+
+  private final int institutions;
+  private final Bottleneck bottleneck;
+  private final long inputsABeat;
+  private final long beatMillis;
+  private final long zeroMillis;
+  private final Random random = new Random(3);
+  private final Map<String, Queue<Request>> requests = new LinkedHashMap<>();
+  private final Map<String, Long> cursors = new HashMap<>();
+  private final Map<Link, Long> visible = new HashMap<>();
+  private final Queue<Trade> putOff = new ArrayDeque<>();
+  private final Map<Trade, Long> retryMillis = new HashMap<>();
+  private final Map<Reference, Trade> byReference = new HashMap<>();
+  private final Map<String, List<Trade>> unsent = new LinkedHashMap<>();
+  private String stalled = "";
+
+  /** Institution n is "i" + n, below the custodian and the bank numbered n modulo 3. */
+  LoadModel(int institutions, Bottleneck bottleneck, int capacity, long beatMillis) {
+    this.institutions = institutions;
+    this.bottleneck = bottleneck;
+    this.beatMillis = beatMillis;
+    net =
+        new TestNetwork(
+            Limits.DEFAULT,
+            Stream.concat(
+                    Stream.of(0, 1, 2)
+                        .flatMap(n -> Stream.of("cust" + n + " M -", "bank" + n + " - C")),
+                    IntStream.range(0, institutions)
+                        .mapToObj(n -> "i%d cust%d bank%d".formatted(n, n % 3, n % 3)))
+                .toArray(String[]::new));
+    for (int n = 0; n < institutions; n++) {
+      net.fund("i" + n, SHARE, 10_000_000);
+      net.fund("i" + n, EURO, 10_000_000);
+    }
+    net.ledgers.keySet().forEach(name -> requests.put(name, new ArrayDeque<>()));
+    net.ledgers.keySet().forEach(name -> unsent.put(name, new ArrayList<>()));
+    zeroMillis = net.nowMillis;
+    inputsABeat = beatMillis * capacity * inputsATrade() / 1_000;
+  }
+
+  private long inputsATrade() {
+    net.hops.clear();
+    TestNetwork.Handle sale = net.sell("i0", 1, 1);
+    net.run();
+    net.buy("i1", sale);
+    net.run();
+    return Stream.concat(Stream.of("i0", "i1"), net.hops.stream().map(TestNetwork.Hop::to))
+        .filter(bottleneck::limits)
+        .count();
+  }
+
+  long now() {
+    return net.nowMillis - zeroMillis;
+  }
+
+  /** Offers so many trades a second among all institutions, the first of which is the busiest. */
+  void offer(int rate, long millis) {
+    for (long untilMillis = now() + millis; now() < untilMillis; ) {
+      for (long due = rate * (now() + beatMillis) / 1_000 - rate * now() / 1_000; due > 0; due--) {
+        int seller = anyInstitution();
+        int buyer = anyInstitution();
+        while (buyer == seller) {
+          buyer = anyInstitution();
+        }
+        add("i" + seller, "i" + buyer, now(), 20_000);
+      }
+      beat();
+    }
+  }
+
+  private int anyInstitution() {
+    return (int) Math.pow(institutions + 1, random.nextDouble()) - 1;
+  }
+
+  /** A trade that is instructed now, and has a settlement date if it is due later. */
+  private Trade add(String seller, String buyer, long dueMillis, long termMillis) {
+    Trade trade = new Trade();
+    trade.seller = seller;
+    trade.buyer = buyer;
+    trade.dueMillis = dueMillis;
+    trade.sale =
+        new Order.Settle(
+                Side.DELIVER,
+                split(SHARE, 1),
+                split(EURO, 1),
+                net.in(dueMillis - now() + termMillis),
+                Scope.NETWORK,
+                0,
+                null)
+            .deferred(dueMillis > now() ? zeroMillis + dueMillis : 0, false);
+    trades.add(trade);
+    unsent.get(seller).add(trade);
+    return trade;
+  }
+
+  /** Stops one ledger while trades are offered. Its neighbours notice as real ones would. */
+  void stall(String ledger, int rate, long millis) {
+    stalled = ledger;
+    offer(rate, STALL_MILLIS);
+    tellNeighbours(true);
+    offer(rate, millis - STALL_MILLIS);
+    tellNeighbours(false);
+    stalled = "";
+  }
+
+  private void tellNeighbours(boolean isStalled) {
+    for (LedgerName neighbour : net.ledgers.get(stalled).config().neighbours()) {
+      apply(neighbour.value(), new Command.LinkState(new LedgerName(stalled), isStalled));
+    }
+  }
+
+  long settledASecond(long fromMillis, long toMillis) {
+    return trades.stream()
+            .filter(
+                one -> one.isSettled() && one.toldMillis >= fromMillis && one.toldMillis < toMillis)
+            .count()
+        * 1_000
+        / (toMillis - fromMillis);
+  }
+
+  long p99(Predicate<Trade> which) {
+    long[] waits = trades.stream().filter(which).mapToLong(Trade::waitMillis).sorted().toArray();
+    return waits[waits.length * 99 / 100];
+  }
+
+  /** Trades with one date, between so many pairs of institutions, and light trade around them. */
+  List<Trade> openDate(int crowd, int pairs, int otherRate, long millis) {
+    long dateMillis = now() + 3_000;
+    List<Trade> dated =
+        IntStream.range(0, crowd)
+            .mapToObj(
+                n -> add("i" + 2 * (n % pairs), "i" + (2 * (n % pairs) + 1), dateMillis, 20_000))
+            .toList();
+    offer(0, dateMillis - now());
+    offer(otherRate, millis);
+    offer(0, 6_000);
+    return dated;
+  }
+
+  /** When the last trade that waited over a second was due. */
+  long lastSlowMillis() {
+    return trades.stream()
+        .filter(one -> one.waitMillis() > 1_000)
+        .mapToLong(one -> one.dueMillis)
+        .max()
+        .orElse(0);
+  }
+
+  long putOffs() {
+    return trades.stream().mapToLong(one -> one.putOffs).sum();
+  }
+
+  /** One batch, screened as a replica would. */
+  private void sell(String seller, List<Trade> batch) {
+    Queue<Request> waiting = requests.get(seller);
+    List<Command.Instruct> sales = batch.stream().map(one -> request(one, one.sale)).toList();
+    Ledger ledger = net.ledgers.get(seller);
+    BitSet screened =
+        !waiting.isEmpty() && now() - waiting.element().sentMillis() >= SWAMPED_MILLIS
+            ? ledger.newSales(sales)
+            : ledger.wouldPutOff(sales, net.nowMillis);
+    for (int place = 0; place < batch.size(); place++) {
+      Trade trade = batch.get(place);
+      Command.Instruct sale = sales.get(place);
+      if (screened.get(place)) {
+        putOff(trade);
+      } else {
+        waiting.add(new Request(now(), () -> log(trade, sale)));
+      }
+    }
+    batch.clear();
+  }
+
+  private void log(Trade trade, Command.Instruct sale) {
+    if (apply(trade.seller, sale) instanceof Result.Accepted accepted) {
+      Order purchase =
+          TestNetwork.answer(accepted.instruction().ticket(), Scope.NETWORK, 0)
+              .deferred(trade.sale.notBeforeMillis(), false);
+      requests
+          .get(trade.buyer)
+          .add(new Request(now(), () -> apply(trade.buyer, request(trade, purchase))));
+    } else {
+      putOff(trade);
+    }
+  }
+
+  private void putOff(Trade trade) {
+    trade.putOffs++;
+    if (net.nowMillis + 1_000 < Ladder.DEFAULT.expiryMillis(trade.sale.deadline())) {
+      retryMillis.put(trade, now() + 1_000);
+      putOff.add(trade);
+    }
+  }
+
+  private Command.Instruct request(Trade trade, Order order) {
+    Reference reference = new Reference("t" + byReference.size());
+    byReference.put(reference, trade);
+    return new Command.Instruct(CLIENT, reference, order, net.drawSecret());
+  }
+
+  private Result apply(String ledger, Command command) {
+    return net.ledgers.get(ledger).apply(net.nowMillis, command);
+  }
+
+  private void beat() {
+    net.nowMillis += beatMillis;
+    while (!putOff.isEmpty() && retryMillis.get(putOff.element()) <= now()) {
+      unsent.get(putOff.element().seller).add(putOff.remove());
+    }
+    unsent.forEach(this::sell);
+    List<String> running = new ArrayList<>(net.ledgers.keySet());
+    running.remove(stalled);
+    net.ledgers
+        .values()
+        .forEach(one -> one.links().all().forEach(link -> visible.put(link, link.sent())));
+    running.forEach(name -> apply(name, new Command.Tick()));
+    Map<String, Integer> turns = new HashMap<>();
+    Collections.shuffle(running, random);
+    Queue<String> busy = new ArrayDeque<>(running);
+    for (long left = inputsABeat; !busy.isEmpty(); ) {
+      String name = busy.remove();
+      boolean limited = bottleneck.limits(name);
+      int inputs = limited && left <= 0 ? 0 : serve(name, turns);
+      left -= limited ? inputs : 0;
+      if (inputs > 0) {
+        busy.add(name);
+      }
+    }
+    running.forEach(this::hearOutcomes);
+  }
+
+  /** Takes a few inputs, from each link in turn, or else from clients. */
+  private int serve(String name, Map<String, Integer> turns) {
+    List<Link> links = List.copyOf(net.ledgers.get(name).links().all());
+    for (int tried = 0; tried < links.size(); tried++) {
+      int turn = turns.merge(name, 1, Integer::sum) + (int) (now() / beatMillis);
+      Link near = links.get(turn % links.size());
+      Link far = net.ledgers.get(near.neighbour().value()).links().get(new LedgerName(name));
+      int count = (int) Math.min(CHUNK, visible.get(far) - near.received());
+      if (count > 0 && !near.neighbour().value().equals(stalled)) {
+        List<Message> messages = far.after(near.received(), count);
+        apply(
+            name,
+            new Command.Deliver(near.neighbour(), near.received() + 1, messages, far.received()));
+        return count;
+      }
+    }
+    int count = Math.min(CHUNK, requests.get(name).size());
+    for (int left = count; left > 0; left--) {
+      requests.get(name).remove().work().run();
+    }
+    return count;
+  }
+
+  private void hearOutcomes(String name) {
+    for (Instruction outcome :
+        net.ledgers.get(name).events(CLIENT, cursors.getOrDefault(name, 0L), 100_000).outcomes()) {
+      cursors.put(name, outcome.event());
+      Trade trade = byReference.get(outcome.reference());
+      if (trade != null) {
+        trade.settledSides += outcome.status() == Status.SETTLED ? 1 : 0;
+        trade.toldMillis = now();
+      }
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.LoadModel.Bottleneck;
+import org.tidewater.ledger.LoadModel.Trade;
+
+/** What pacing is for, on a network with a capacity, in virtual time. */
+class OverloadTest {
+  private static final int CAPACITY = 2_000;
+
+  private static LoadModel model(Bottleneck bottleneck) {
+    return new LoadModel(6, bottleneck, CAPACITY, 15);
+  }
+
+  @Test
+  void aSpikeThatSlowCommitsCanStillCarryIsNotPaced() {
+    LoadModel model = new LoadModel(6, Bottleneck.CASH_ROOT, 20_000, 35);
+    model.offer(12_000, 1_000);
+    model.offer(24_000, 1_000);
+    model.offer(0, 1_500);
+
+    assertThat(model.putOffs()).isZero();
+    assertThat(model.p99(_ -> true)).isBetween(500L, 1_000L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void threeTimesTheCapacitySettlesAtCapacity(Bottleneck bottleneck) {
+    LoadModel model = model(bottleneck);
+    model.offer(3 * CAPACITY, 16_000);
+
+    assertThat(model.settledASecond(6_000, 16_000)).isGreaterThan(CAPACITY * 9 / 10);
+    assertThat(model.net.health("C").attempts().lapsed()).isZero();
+    assertThat(share(model, "i5")).isGreaterThan(share(model, "i0"));
+    assertThat(
+            model.net.ledgers.keySet().stream()
+                .mapToInt(name -> model.net.health(name).openInstructions())
+                .sum())
+        .as("both sides of three seconds' work")
+        .isLessThan(6 * CAPACITY);
+  }
+
+  @Test
+  void aStallIsSoonForgottenAndLosesNoTrade() {
+    LoadModel model = model(Bottleneck.ALL_PROCESSORS);
+    model.offer(CAPACITY / 2, 2_000);
+    model.stall("cust0", CAPACITY / 2, 3_000);
+    long endMillis = model.now();
+    model.offer(CAPACITY / 2, 12_000);
+    model.offer(0, 1_000);
+
+    assertThat(model.lastSlowMillis()).isLessThan(endMillis + 5_000);
+    assertThat(model.trades).allMatch(Trade::isSettled);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aDateOpensNearCapacityAndOtherTradesStayQuick(int pairs) {
+    LoadModel model = model(Bottleneck.ALL_PROCESSORS);
+    List<Trade> dated = model.openDate(8 * CAPACITY, pairs, CAPACITY / 50, 10_000);
+
+    assertThat(model.trades).allMatch(Trade::isSettled);
+    assertThat(dated).allMatch(trade -> trade.waitMillis() <= 10_000);
+    assertThat(model.p99(trade -> trade.sale.notBeforeMillis() == 0)).isLessThan(1_000);
+  }
+
+  private static double share(LoadModel model, String seller) {
+    return model.trades.stream()
+        .filter(trade -> trade.seller.equals(seller))
+        .mapToInt(trade -> trade.isSettled() ? 1 : 0)
+        .average()
+        .orElseThrow();
+  }
+}

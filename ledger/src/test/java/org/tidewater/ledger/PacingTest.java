@@ -1,0 +1,246 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.CLIENT;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+import static org.tidewater.ledger.TestNetwork.split;
+import static org.tidewater.ledger.command.Status.SETTLED;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Scope;
+
+/** What a ledger does about lag. {@link OverloadTest} has what that comes to under load. */
+class PacingTest {
+  private final TestNetwork net = TestNetwork.standard();
+
+  @BeforeEach
+  void fund() {
+    for (String party : List.of("alpha", "beta", "fund1")) {
+      net.fund(party, SHARE, 100_000);
+      net.fund(party, EURO, 100_000);
+      taken(party, 64);
+      net.run();
+    }
+    net.pass(3_000);
+  }
+
+  @AfterEach
+  void everythingEnds() {
+    net.release();
+    net.pass(61_000);
+    net.assertAtRest("cust2");
+  }
+
+  @Test
+  void aShortQueuePacesNobody() {
+    lagAlpha(490);
+
+    assertThat(taken("alpha", 5_000)).isEqualTo(5_000);
+  }
+
+  @Test
+  void locksThatPileUpBehindACounterpartyPaceNobody() {
+    Stream.generate(() -> net.buy("beta", net.instruct("alpha", sale(60_000))))
+        .limit(3_000)
+        .forEach(_ -> {});
+    net.hold(hop -> hop.to().equals("cust2") && hop.message() instanceof Message.Locked);
+    net.pass(2_000);
+
+    assertThat(net.locked("alpha", SHARE)).isEqualTo(3_000);
+    assertThat(taken("alpha", 3_000)).isEqualTo(3_000);
+  }
+
+  @Test
+  void aLongQueuePacesThoseBehindItAndThenWearsOff() {
+    lagAlpha(600);
+    net.restoreTwin("alpha");
+
+    assertThat(taken("alpha", 1_000)).isBetween(32L, 100L);
+    assertThat(taken("beta", 1_000)).isEqualTo(1_000);
+    net.restoreTwin("alpha");
+    net.release();
+    for (int step = 0; step < 30; step++) {
+      net.pass(100);
+      assertThat(taken("alpha", 1)).isEqualTo(1);
+    }
+    assertThat(taken("alpha", 1_000)).isEqualTo(1_000);
+  }
+
+  @Test
+  void aQueueBetweenTheRootsIsHeardAtTheBottomOfTheTree() {
+    net.hold(hop -> hop.from().equals("M") && hop.to().equals("C"));
+    trade(64);
+    net.pass(900);
+    trade(64);
+    trade(64);
+    trade(64);
+    net.pass(1);
+    net.restoreTwin("M");
+
+    assertThat(taken("fund1", 1_000)).isLessThan(200);
+  }
+
+  @Test
+  void aParentThatIsAlwaysFarAwayPacesNobody() {
+    net.pass(300_000);
+    for (int round = 0; round < 3; round++) {
+      lagAlpha(240);
+      net.release();
+    }
+    lagAlpha(700);
+
+    assertThat(taken("alpha", 2_000)).isEqualTo(2_000);
+  }
+
+  @Test
+  void aPacedLedgerStillTakesBuyersAndInternalTrades() {
+    lagAlpha(600);
+    taken("alpha", 1_000);
+
+    Handle buyer = net.buy("alpha", net.sell("beta", 1, 1));
+    Handle seller = net.sell("alpha", 1, 1, Scope.internal(0));
+    net.instruct("fund1", TestNetwork.answer(seller.ticket(), Scope.internal(1), 0));
+    net.release();
+
+    assertThat(List.of(buyer.status(), seller.status())).containsOnly(SETTLED);
+  }
+
+  @Test
+  void aSaleThatWouldExpireOnItsWayIsPutOffOnlyWhileTheQueueLasts() {
+    lagAlpha(600);
+    assertThat(net.submit("alpha", sale(15_000))).isInstanceOf(Result.Accepted.class);
+    assertThat(net.submit("alpha", sale(10_000))).isInstanceOf(Result.Refused.class);
+
+    net.release();
+    net.pass(500);
+    Handle buyer = net.buy("beta", net.instruct("alpha", sale(10_000)));
+    net.run();
+
+    assertThat(buyer.status()).isEqualTo(SETTLED);
+  }
+
+  @Test
+  void theScreenPutsOffWhatTheLedgerWouldButNeverARepeat() {
+    Handle earlier = net.sell("alpha", 1, 1);
+    lagAlpha(600);
+    List<Command.Instruct> batch =
+        Stream.concat(
+                IntStream.range(0, 200)
+                    .mapToObj(i -> request(new Reference("s" + i), sale(60_000))),
+                Stream.of(request(earlier.first.reference(), earlier.first.order())))
+            .toList();
+
+    List<Integer> foreseen =
+        net.ledgers.get("alpha").wouldPutOff(batch, net.nowMillis).stream().boxed().toList();
+
+    assertThat(foreseen)
+        .isNotEmpty()
+        .isEqualTo(
+            IntStream.range(0, batch.size())
+                .filter(place -> net.apply("alpha", batch.get(place)) instanceof Result.Refused)
+                .boxed()
+                .toList())
+        .doesNotContain(200);
+  }
+
+  @Test
+  void aMassReleaseStartsInTurnAndLetsANewTradePass() {
+    int before = net.health("alpha").expects();
+    List<Handle> held =
+        Stream.generate(() -> net.instruct("alpha", sale(60_000).deferred(0, true)))
+            .limit(1_000)
+            .toList();
+    for (Handle one : held) {
+      net.apply(
+          "alpha",
+          new Control.Hold(
+              CLIENT, one.first.reference(), false, one.now().standing().holdRevision()));
+    }
+    held.getLast().cancel();
+    Handle bystander = net.buy("beta", net.sell("alpha", 1, 1));
+    net.run();
+    net.restoreTwin("alpha");
+
+    assertThat(bystander.status()).isEqualTo(SETTLED);
+    assertThat(net.health("alpha").expects() - before).isBetween(1, 100);
+    net.pass(1_000);
+    assertThat(net.health("alpha").expects() - before).isEqualTo(999);
+  }
+
+  @Test
+  void aChildCannotReportLagToItsParent() {
+    net.forge("beta", "cust2", new Message.Pong(60_000));
+    net.run();
+
+    assertThat(net.health("cust2").alarms()).containsOnlyKeys(Alarm.NEIGHBOUR_MISBEHAVED);
+    assertThat(taken("beta", 1_000)).isEqualTo(1_000);
+  }
+
+  @Test
+  void attemptsThatLapseTogetherAreNotRetriedTogether() {
+    List<Handle> buyers = pileUp(500);
+    net.pass(10_500);
+    net.release();
+    net.pass(1_000);
+
+    assertThat(buyers).filteredOn(buyer -> buyer.status() == SETTLED).hasSizeBetween(200, 300);
+    net.pass(2_000);
+    assertThat(buyers).allMatch(buyer -> buyer.status() == SETTLED);
+  }
+
+  /** Alpha's bank takes nothing from it for so long. */
+  private void lagAlpha(long millis) {
+    net.hold(hop -> hop.from().equals("alpha") && hop.to().equals("bank1"));
+    taken("alpha", 64);
+    net.pass(millis);
+    net.apply("alpha", new Command.Tick());
+  }
+
+  private void trade(int trades) {
+    for (int left = trades; left > 0; left--) {
+      net.buy("fund1", net.sell("beta", 1, 1));
+    }
+    net.run();
+  }
+
+  /** Alpha sells this many lots, and its locks go nowhere. Returns the buyers. */
+  private List<Handle> pileUp(int trades) {
+    net.hold(hop -> hop.from().equals("alpha") && hop.message() instanceof Message.Lock);
+    List<Handle> buyers =
+        Stream.generate(() -> net.buy("beta", net.instruct("alpha", sale(60_000))))
+            .limit(trades)
+            .toList();
+    net.run();
+    return buyers;
+  }
+
+  private long taken(String ledger, int sales) {
+    return IntStream.range(0, sales)
+        .filter(_ -> net.submit(ledger, sale(60_000)) instanceof Result.Accepted)
+        .count();
+  }
+
+  private Order.Settle sale(long termMillis) {
+    return new Order.Settle(
+        Side.DELIVER, split(SHARE, 1), split(EURO, 1), net.in(termMillis), Scope.NETWORK, 0, null);
+  }
+
+  private Command.Instruct request(Reference reference, Order order) {
+    return new Command.Instruct(CLIENT, reference, order, net.drawSecret());
+  }
+}
