@@ -2,7 +2,6 @@ package org.tidewater.cli.scenario.secrets;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -10,13 +9,14 @@ import java.util.stream.Stream;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.replica.store.LogPage;
 
 /** Looks in a replica's files for the secret that opens a hash. No API gives secrets out. */
 final class LogSearch {
-  /** An attempt, at most one byte of direction, and a secret. */
-  private static final int SPAN_BYTES = 73;
+  private static final int SECRET_BYTES = 32;
+
+  /** Files are mostly padding. One random secret in 10^14 has more zeros than this. */
+  private static final int MOST_ZEROS = 8;
 
   private LogSearch() {}
 
@@ -38,20 +38,16 @@ final class LogSearch {
     }
   }
 
+  /** Tries every place, so that it rests on no message's layout. */
   private static boolean holdsSecret(byte[] file, HashLock hash) {
-    ByteWriter needle = new ByteWriter();
-    hash.write(needle);
-    String text = new String(file, StandardCharsets.ISO_8859_1);
-    String wanted = new String(needle.toArray(), StandardCharsets.ISO_8859_1);
-    for (int at = text.indexOf(wanted);
-        at >= 0 && at + SPAN_BYTES <= file.length;
-        at = text.indexOf(wanted, at + 1)) {
-      for (int skipped = 0; skipped <= 1; skipped++) {
-        ByteReader in = new ByteReader(file, at, SPAN_BYTES);
-        in.readRaw(needle.size() + Long.BYTES + skipped);
-        if (Secret.read(in).opens(hash)) {
-          return true;
-        }
+    int zeros = 0;
+    for (int end = 1; end <= file.length; end++) {
+      int start = end - SECRET_BYTES;
+      zeros += (file[end - 1] == 0 ? 1 : 0) - (start > 0 && file[start - 1] == 0 ? 1 : 0);
+      if (start >= 0
+          && zeros <= MOST_ZEROS
+          && Secret.read(new ByteReader(file, start, SECRET_BYTES)).opens(hash)) {
+        return true;
       }
     }
     return false;
