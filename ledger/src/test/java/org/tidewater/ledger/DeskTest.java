@@ -7,6 +7,7 @@ import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -51,9 +52,12 @@ class DeskTest {
         .isTrue();
   }
 
-  /** Without the snapshot's header, whose running digest takes in every answer. */
+  /** Without the running digest in the snapshot's header, which takes in every answer. */
   private static List<byte[]> books(Ledger ledger) {
-    return ledger.snapshot().stream().skip(1).toList();
+    List<byte[]> chunks = new ArrayList<>(ledger.snapshot());
+    chunks.set(
+        0, new SnapshotHeader(SnapshotHeader.read(chunks.getFirst()).extents(), 0).toBytes());
+    return chunks;
   }
 
   private Order.Settle sale(AccountPath account, long millisLeft, Scope scope) {

@@ -132,15 +132,14 @@ class ConsensusTest {
   void aNewLeaderFindsALaggingFollowersPlaceInOneStep() {
     Rig roomy = new Rig(1, 3, new Tuning(65_536, 262_144, 8192, 200), Rig.CSD).settled();
     Machine lagging = roomy.followers(Rig.CSD).getFirst();
-    lagging.paused = true;
+    roomy.drop = frame -> frame.touches(lagging);
     Orders.write(roomy, roomy.leader(Rig.CSD), "missed", 200);
     roomy.leader(Rig.CSD).cutPower();
-    lagging.paused = false;
+    // Its own trial would say where its log ends.
+    roomy.drop = frame -> frame.from().equals(lagging) && frame.is(PeerMessage.VoteRequest.class);
 
     roomy.assertAgreed(Rig.CSD);
-    assertThat(roomy.sent)
-        .filteredOn(frame -> frame.is(PeerMessage.Mismatch.class) && frame.to().isRunning())
-        .hasSizeLessThanOrEqualTo(1);
+    assertThat(roomy.sent).filteredOn(frame -> frame.is(PeerMessage.Mismatch.class)).hasSize(1);
   }
 
   @Test

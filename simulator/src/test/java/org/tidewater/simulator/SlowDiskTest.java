@@ -66,6 +66,21 @@ class SlowDiskTest {
     sim.finish();
   }
 
+  /** Its followers take that for silence, so it may be replaced, but only once. */
+  @Test
+  void oneVerySlowSyncCostsAtMostOneElection() {
+    int term = first.replica(sim.ledger(C)).orElseThrow().status().term();
+    Fault hiccup = sim.faults().slowDisk(first, 700_000);
+    payFor(300);
+    hiccup.heal();
+    payFor(3_000);
+
+    assertThat(sim.cluster().replicas(sim.ledger(C)))
+        .allSatisfy(replica -> assertThat(replica.status().term()).isBetween(term, term + 1));
+    assertThat(millisToPay()).isLessThan(120);
+    sim.finish();
+  }
+
   private void payFor(int millis) {
     for (int elapsed = 0; elapsed < millis; elapsed += 100) {
       pay();

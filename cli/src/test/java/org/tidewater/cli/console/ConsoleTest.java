@@ -279,8 +279,8 @@ class ConsoleTest {
       browser.sees("#instructions tbody", "Overdue", Trading.REFERENCE);
       browser.click("#instructions", browser.text("#instructions tbody .link"));
       browser.sees("#detail", "Overdue", "As they stand", "Cut-off", "Rung");
-      browser.eventually(
-          () -> assertThat(browser.text("#detail")).containsAnyOf("Locked for", " leg"));
+      browser.eventually(() ->
+          assertThat(browser.text("#detail")).containsAnyOf("Locked for", "leg is still to come"));
       browser.photograph("cut-off");
     } finally {
       resume(custodian);
