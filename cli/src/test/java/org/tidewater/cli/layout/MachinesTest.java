@@ -42,6 +42,15 @@ class MachinesTest {
   }
 
   @Test
+  void aRootSharesItsMachinesOnlyWhereThereAreFew() {
+    List<Machine> alike = IntStream.range(0, 108).mapToObj(n -> machine(n, 2)).toList();
+    List<Machine> few = IntStream.range(0, 9).mapToObj(n -> machine(n, 32)).toList();
+
+    assertThat(processesBesideRoots(alike)).isZero();
+    assertThat(processesBesideRoots(few)).isPositive();
+  }
+
+  @Test
   void neighboursCanBeKeptInDifferentSites() {
     Machines machines = machines(FLEET);
     machines.keepNeighboursApart(FULL);
@@ -106,6 +115,16 @@ class MachinesTest {
   void tooLittleMemoryIsRefused() {
     assertThatThrownBy(() -> machines(FLEET.subList(6, 30)).place())
         .hasMessageContaining("no host has memory left");
+  }
+
+  private static long processesBesideRoots(List<Machine> fleet) {
+    List<ProcessPlan> all = machines(fleet).place().processes();
+    List<String> ofRoots =
+        all.stream()
+            .filter(process -> TRAFFIC.isRoot(process.ledgers().getFirst()))
+            .map(ProcessPlan::machine)
+            .toList();
+    return all.stream().filter(each -> ofRoots.contains(each.machine())).count() - ofRoots.size();
   }
 
   private static Machine machine(int number, int cores) {
