@@ -2,7 +2,10 @@ package org.tidewater.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.replica.wire.PeerMessage;
 
 /** Copies that take long, of a ledger that goes on working. */
@@ -53,6 +56,28 @@ class CatchUpTest {
     wiped.paused = false;
     rig.assertAgreed(Rig.CSD);
     assertThat(copies()).isEqualTo(2);
+  }
+
+  @Test
+  void noReplicaKeepsEntriesThatAllHave() {
+    Orders.write(rig, leader, "first", 20);
+    List<Command.Request> large =
+        IntStream.range(0, 150)
+            .mapToObj(n -> Orders.open("x".repeat(60) + "/" + "y".repeat(60) + "/a" + n))
+            .toList();
+    for (int i = 0; i < 10; i++) {
+      rig.submit(leader, large.toArray(Command.Request[]::new));
+    }
+    rig.run(3_000);
+
+    PeerMessage.Append latest =
+        (PeerMessage.Append)
+            rig.sent.reversed().stream()
+                .filter(frame -> frame.is(PeerMessage.Append.class))
+                .findFirst()
+                .orElseThrow()
+                .peerMessage();
+    assertThat(latest.committed() - latest.droppedThrough()).isLessThanOrEqualTo(2);
   }
 
   private long copies() {

@@ -321,7 +321,7 @@ class ConsensusTest {
   private static PeerMessage committing(Run run) {
     PeerMessage.Pulse pulse = new PeerMessage.Pulse(250, 150, false);
     return new PeerMessage.Append(
-        run.last().term(), run, run.last().index(), PeerMessage.Echo.NONE, pulse, true, false);
+        run.last().term(), run, run.last().index(), 0, PeerMessage.Echo.NONE, pulse, true, false);
   }
 
   @Test

@@ -60,6 +60,7 @@ class RulesTest {
             last.term(),
             run,
             last.index(),
+            0,
             PeerMessage.Echo.NONE,
             new PeerMessage.Pulse(250, 150, false),
             true,

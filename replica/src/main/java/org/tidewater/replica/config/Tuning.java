@@ -4,8 +4,8 @@ package org.tidewater.replica.config;
  * A host's sizes. Small ones make rare paths, such as compaction and copying, common.
  *
  * @param segmentBytes the size of each file of the write-ahead log
- * @param logBytes how long the write-ahead log grows before snapshots shorten it; it may also grow
- *     to the size of the snapshots themselves
+ * @param logBytes how long the write-ahead log grows before snapshots shorten it; up to four times
+ *     this if they are large, or their own size if that is more
  * @param retainedEntries how many entries a leader keeps in memory for a follower that lags, which
  *     otherwise needs a copy; a multiple of 32
  * @param backlogRequests how many of a ledger's client requests may wait to be committed

@@ -24,14 +24,9 @@ public final class RaftGroup {
   /** The time between heartbeats in a group that has nothing to do. */
   public static final int REST_MILLIS = 2_000;
 
-  /** Entries in memory are trimmed in this many steps for each {@code retainedEntries}. */
-  private static final int TRIMS = 32;
-
-  private static final long RETAINED_BYTES = 64 << 20;
-
   private final Seat seat;
   private final RaftLog log;
-  private final CopyHolds copyHolds;
+  private final Retention retention;
   private final Vigil vigil;
   private final Election election;
   private final LogClock logClock;
@@ -45,7 +40,7 @@ public final class RaftGroup {
   public RaftGroup(Seat seat, Run entries, long applied) {
     this.seat = seat;
     log = new RaftLog(entries);
-    copyHolds = new CopyHolds(log);
+    retention = new Retention(seat, log);
     vigil = new Vigil(seat);
     election = new Election(seat, log, vigil);
     logClock = new LogClock(seat.clock(), seat.size());
@@ -115,6 +110,7 @@ public final class RaftGroup {
       election.leaderKnown();
     }
     leaderCommitted = Math.max(leaderCommitted, append.committed());
+    retention.leaderDropped(append.droppedThrough());
     if (!take(run)) {
       refuse(leader, run, append.echo());
       return;
@@ -284,38 +280,17 @@ public final class RaftGroup {
 
   /** Ends a turn, and returns when {@link #runTimers} is next due. */
   public long flush(long nowMillis) {
-    trim(nowMillis);
+    retention.trim(leading, polled, nowMillis);
     if (leading != null) {
       return leading.flush(nowMillis);
     }
     return leader() == Vote.NOBODY ? election.dueMillis() : vigil.dueMillis();
   }
 
-  /** Drops old entries from memory. A follower that needs one of them fetches a copy. */
-  private void trim(long nowMillis) {
-    int stride = seat.retainedEntries() / TRIMS;
-    long start = log.start().index();
-    // A follower may be elected, and must then bring up the spare without a copy.
-    long through = polled - Math.max(stride, seat.lagEntries());
-    if (leading != null) {
-      through = Math.min(through, leading.firstNeeded(nowMillis) - 1);
-    }
-    through = Math.max(through, polled - seat.retainedEntries());
-    long held = leading == null ? polled : copyHolds.droppable(leading, polled - seat.lagEntries());
-    through = Math.min(through, held);
-    through = through - start >= stride ? through : start;
-    while (through < held && log.bytesBetween(through, polled) > RETAINED_BYTES) {
-      through++;
-    }
-    if (through > start) {
-      log.dropThrough(through);
-    }
-  }
-
   /** Keeps what follows a copy for its taker, unless that grows larger than another copy. */
   public void holdFor(int peer, long copiedIndex, long copyBytes) {
     if (leading != null) {
-      copyHolds.add(peer, copiedIndex, RETAINED_BYTES + copyBytes);
+      retention.holdFor(peer, copiedIndex, copyBytes);
     }
   }
 

@@ -294,6 +294,7 @@ final class Replication {
                 term,
                 run,
                 trimmed ? run.previous().index() : committed,
+                log.start().index(),
                 new PeerMessage.Echo(round, nowMillis),
                 pulse,
                 wantsReply,

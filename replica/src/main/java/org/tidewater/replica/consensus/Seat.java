@@ -18,6 +18,7 @@ public record Seat(
     int self,
     int size,
     int retainedEntries,
+    long retainedBytes,
     boolean sharesHost,
     Clock clock,
     Stalls stalls,

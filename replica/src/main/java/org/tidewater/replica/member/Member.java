@@ -43,6 +43,9 @@ public final class Member {
   /** After a start, the others give the preferred leader this long to stand alone. */
   private static final int HEAD_START_MILLIS = 750;
 
+  /** The most of its log that a replica keeps in memory for one that lags. */
+  private static final long RETAINED_BYTES = 64 << 20;
+
   public interface Listener extends EntryBody.Results {
     /** A copy has taken the ledger past entries whose results nobody here saw. */
     void skipped();
@@ -95,15 +98,27 @@ public final class Member {
     int size = config.members().size();
     int retained = host.tuning().retainedEntries();
     boolean shared = host.replicas().size() > 1;
+    Replay recovered = store.open(this::freeze);
+    long retainedBytes = Math.min(RETAINED_BYTES, recovered.ledger().limits().memoryBytes() / 2);
     seat =
         new Seat(
-            config.name(), self, size, retained, shared, clock, stalls, random, store, this::send);
+            config.name(),
+            self,
+            size,
+            retained,
+            retainedBytes,
+            shared,
+            clock,
+            stalls,
+            random,
+            store,
+            this::send);
     sessions = new Sessions(self, route, clock, random, new Greetings());
     rejoin = new Rejoin(size);
     copySource = new CopySource(sessions, random, store, this::copyAfter);
     pages = new PageExchange(sessions, seat, this::ledger, observer);
     crossCheck = new CrossCheck(seat, observer, this::diverge);
-    adopt(store.open(this::freeze));
+    adopt(recovered);
   }
 
   private void adopt(Replay replay) {

@@ -25,6 +25,12 @@ public final class Store implements Closeable {
   /** A log this many times its budget means that snapshots are not keeping up. */
   private static final int OVERRUN = 4;
 
+  /** A byte of snapshot costs about twice a byte of log, so at this ratio they add a sixteenth. */
+  private static final int LOG_PER_SNAPSHOT_BYTE = 32;
+
+  /** A longer log takes more disk, and longer to replay. */
+  private static final int MOST_STRETCH = 4;
+
   private final Tuning tuning;
   private final Chores chores;
   private final Snapshots snapshots;
@@ -185,13 +191,18 @@ public final class Store implements Closeable {
         holder = replica;
       }
     }
-    // A budget as large as the snapshots keeps their share of all writing to about half.
-    budgetBytes = Math.max(tuning.logBytes(), snapshotBytes);
+    budgetBytes = budgetFor(snapshotBytes);
     if (holder == null) {
       wal.releaseOldest(budgetBytes);
     } else if (snapshots.isIdle() && wal.earlierBytes() > budgetBytes * budgetShare) {
       holder.compact();
     }
+  }
+
+  /** Never less than the snapshots, which keeps their share of all writing to about half. */
+  private long budgetFor(long snapshotBytes) {
+    long mostBytes = Math.max(MOST_STRETCH * tuning.logBytes(), snapshotBytes);
+    return Math.clamp(LOG_PER_SNAPSHOT_BYTE * snapshotBytes, tuning.logBytes(), mostBytes);
   }
 
   /** Whether new work should be refused until compaction has caught up. */

@@ -72,7 +72,7 @@ final class PeerCodec {
     switch (message) {
       case PeerMessage.Append m -> {
         m.run().write(out.writeByte(1).writeInt(m.term()));
-        write(m.echo(), out.writeLong(m.committed()));
+        write(m.echo(), out.writeLong(m.committed()).writeLong(m.droppedThrough()));
         PeerMessage.Pulse pulse = m.pulse();
         out.writeInt(pulse.nextWithinMillis()).writeInt(pulse.patienceMillis());
         out.writeBoolean(pulse.stranded()).writeBoolean(m.wantsReply()).writeBoolean(m.trimmed());
@@ -110,6 +110,7 @@ final class PeerCodec {
           new PeerMessage.Append(
               in.readInt(),
               Run.read(in),
+              in.readLong(),
               in.readLong(),
               readEcho(in),
               new PeerMessage.Pulse(in.readInt(), in.readInt(), in.readBoolean()),

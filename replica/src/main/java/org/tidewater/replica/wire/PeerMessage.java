@@ -45,12 +45,14 @@ public sealed interface PeerMessage {
   /**
    * Entries, a heartbeat or news of a commit.
    *
+   * @param droppedThrough the leader keeps no entry up to here, so a successor need not either
    * @param trimmed the leader no longer has what comes before; a mismatch calls for a copy
    */
   record Append(
       int term,
       Run run,
       long committed,
+      long droppedThrough,
       Echo echo,
       Pulse pulse,
       boolean wantsReply,

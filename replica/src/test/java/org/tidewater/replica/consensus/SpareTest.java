@@ -64,7 +64,8 @@ class SpareTest {
           }
         };
     LedgerName name = new LedgerName("csd");
-    Seat seat = new Seat(name, 0, 3, 8192, sharesHost, null, new Stalls(), null, null, peers);
+    Seat seat =
+        new Seat(name, 0, 3, 8192, 64 << 20, sharesHost, null, new Stalls(), null, null, peers);
     return new Replication(seat, log, 1, 0, 1_000);
   }
 

@@ -37,7 +37,7 @@ class PacketCodecTest {
     Stream<Frame> peers =
         Stream.of(
                 new PeerMessage.Append(
-                    1, run, 2, echo, new PeerMessage.Pulse(5, 6, true), true, false),
+                    1, run, 2, 1, echo, new PeerMessage.Pulse(5, 6, true), true, false),
                 new PeerMessage.Appended(1, 2, echo, 5, true),
                 new PeerMessage.Mismatch(1, 2, 5, echo, 6),
                 new PeerMessage.Doubt(2),

@@ -1,0 +1,60 @@
+package org.tidewater.replica.consensus;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which applied entries stay in memory. A follower that needs one that has gone fetches a
+ * copy. Whatever outlives a collection or two is copied by the collector, so while all keep up,
+ * next to nothing stays.
+ */
+final class Retention {
+  /** So much stays regardless, so that a quiet ledger needs no copy after a long absence. */
+  private static final int SPARE_BYTES = 32 << 10;
+
+  private static final int SPARE_SHARE_OF_ENTRIES = 32;
+
+  private final Seat seat;
+  private final RaftLog log;
+  private final CopyHolds copyHolds;
+  private long leaderDropped;
+
+  Retention(Seat seat, RaftLog log) {
+    this.seat = seat;
+    this.log = log;
+    this.copyHolds = new CopyHolds(log);
+  }
+
+  /** A follower keeps what its leader does, since once elected it must bring up the same peers. */
+  void leaderDropped(long through) {
+    leaderDropped = through;
+  }
+
+  void holdFor(int peer, long copiedIndex, long copyBytes) {
+    copyHolds.add(peer, copiedIndex, seat.retainedBytes() + copyBytes);
+  }
+
+  void trim(@Nullable Replication leading, long applied, long nowMillis) {
+    long unneeded = leading == null ? leaderDropped : leading.firstNeeded(nowMillis) - 1;
+    long unheld =
+        leading == null ? applied : copyHolds.droppable(leading, applied - seat.lagEntries());
+    long through = log.start().index();
+    while (through < Math.min(applied, unheld) && mayGo(through + 1, applied, unneeded)) {
+      through++;
+    }
+    if (through > log.start().index()) {
+      log.dropThrough(through);
+    }
+  }
+
+  private boolean mayGo(long index, long applied, long unneeded) {
+    long entries = applied - index + 1;
+    long bytes = log.bytesBetween(index - 1, applied);
+    return index <= unneeded
+        ? bytes > SPARE_BYTES || entries > spareEntries()
+        : bytes > seat.retainedBytes() || entries > seat.retainedEntries();
+  }
+
+  private int spareEntries() {
+    return Math.max(seat.retainedEntries() / SPARE_SHARE_OF_ENTRIES, seat.lagEntries());
+  }
+}
