@@ -40,6 +40,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Whole pages](whole-pages.md) | How does a torn write spare what was synced, and how is rot told from a write that never ended? |
 | [History on disk](history-on-disk.md) | Where do outcomes and postings live, and how is a reference found without reading the disk? |
 | [First settlement](first-settlement.md) | Which commit is the baseline, and what did it do? |
+| [The client's path](client-path.md) | What does an instruction cost outside the ledger, and would a compact protocol pay? |
 | **The checks** | |
 | [The simulator](simulator.md) | Do its faults reach the dangerous states, and would its oracle notice? |
 | [Chaos runs](chaos.md) | How are real processes judged from what clients saw? |

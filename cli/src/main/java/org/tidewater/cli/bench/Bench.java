@@ -54,7 +54,7 @@ public final class Bench {
       ClientOptions.DEFAULT.withTimeout(Duration.ofMinutes(2));
 
   /** Enough for the spikes of 100,000 trades a second, and for reading the books afterwards. */
-  private static final int LOOPS_BESIDE_NODES = 6;
+  private static final int LOOPS_BESIDE_NODES = 4;
 
   static final int LOOPS_ON_OWN_MACHINE = 8;
 

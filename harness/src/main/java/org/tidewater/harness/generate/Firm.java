@@ -24,7 +24,8 @@ record Firm(LedgerName ledger, List<Account> accounts, List<Integer> portfolio) 
 
   /** A tenth of the accounts do more than half of the trading. */
   Account drawAccount(RandomGenerator random) {
-    return accounts.get((int) (accounts.size() * StrictMath.pow(random.nextDouble(), 4)));
+    double even = random.nextDouble();
+return accounts.get((int) (accounts.size() * (even * even) * (even * even)));
   }
 
   int drawInstrument(RandomGenerator random) {

@@ -1,5 +1,8 @@
 package org.tidewater.harness.replay;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,26 +26,32 @@ final class Desks {
 
   private final Topology topology;
   private final Trades trades;
-  private final Map<LedgerName, Desk> byLedger = new HashMap<>();
-  private final Desk[] byAccount;
+  private final List<Desk> desks = new ArrayList<>();
+
+/** Places in that list. Instructions that fall due together lie together here. */
+private final int[] byInstruction;
 
   Desks(Topology topology, Trades trades, Share share) {
     this.topology = topology;
     this.trades = trades;
-    byAccount = new Desk[trades.catalogue().accountCount()];
-    for (int instruction = 0; instruction < 2 * trades.size(); instruction++) {
+    byInstruction = new int[2 * trades.size()];
+    Map<LedgerName, Integer> places = new HashMap<>();
+    int[] byAccount = new int[trades.catalogue().accountCount()];
+    Arrays.fill(byAccount, -1);
+    for (int instruction = 0; instruction < byInstruction.length; instruction++) {
       int number = Catalogue.accountNumber(position(instruction));
-      if (byAccount[number] == null) {
-        byAccount[number] =
-            byLedger.computeIfAbsent(
-                account(instruction).ledger(),
-                ledger -> new Desk(new Tray(ledger), group(ledger), share.drives(ledger)));
+      if (byAccount[number] < 0) {
+        byAccount[number] = places.computeIfAbsent(account(instruction).ledger(), ledger -> {
+          desks.add(new Desk(new Tray(ledger), group(ledger), share.drives(ledger)));
+          return desks.size() - 1;
+        });
       }
+      byInstruction[instruction] = byAccount[number];
     }
   }
 
   Desk of(int instruction) {
-    return byAccount[Catalogue.accountNumber(position(instruction))];
+    return desks.get(byInstruction[instruction]);
   }
 
   Account account(int instruction) {
@@ -58,7 +67,7 @@ final class Desks {
   }
 
   Collection<LedgerName> driven() {
-    return byLedger.values().stream().filter(Desk::driven).map(desk -> desk.tray().ledger).toList();
+    return desks.stream().filter(Desk::driven).map(desk -> desk.tray().ledger).toList();
   }
 
   private long position(int instruction) {

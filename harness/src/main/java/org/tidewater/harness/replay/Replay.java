@@ -60,7 +60,7 @@ public final class Replay implements Playback {
   private static final int REQUESTS_A_SECOND = 12_000;
 
   /** A lighter load is spaced less, by a millisecond for this many instructions a second. */
-  private static final int RATE_A_MILLISECOND = 4_000;
+  private static final int RATE_A_MILLISECOND = 1_000;
 
   private record Resend(int instruction, long atMillis) {}
 
@@ -75,7 +75,10 @@ public final class Replay implements Playback {
   private final Queue<Resend> resends = new ArrayDeque<>();
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
   private final @Nullable String[] tickets;
-  private final BitSet buyersWaiting = new BitSet();
+  
+/** Not a bit set, which searches all its words whenever its last bit is cleared. */
+private final boolean[] buyersWaiting;
+
   private final long lastDeadlineMillis;
   private final BitSet sellersRefused = new BitSet();
   private final Share share;
@@ -102,6 +105,7 @@ public final class Replay implements Playback {
     answers = new Answers(trades.size());
     report = new Report(this.trades, answers);
     tickets = new String[trades.size()];
+buyersWaiting = new boolean[trades.size()];
     lastDeadlineMillis =
         trades.parallelStream()
             .mapToLong(
@@ -195,7 +199,7 @@ public final class Replay implements Playback {
       if (Party.of(instruction) == Party.SELLER) {
         enqueue(instruction);
       } else {
-        buyersWaiting.set(Party.tradeOf(instruction));
+        buyersWaiting[Party.tradeOf(instruction)] = true;
         releaseBuyer(Party.tradeOf(instruction));
       }
     }
@@ -224,14 +228,14 @@ public final class Replay implements Playback {
 
   /** A buyer goes once its time has come and its seller has a ticket or a refusal. */
   private void releaseBuyer(int trade) {
-    if (!buyersWaiting.get(trade)) {
+    if (!buyersWaiting[trade]) {
       return;
     }
     if (tickets[trade] != null) {
-      buyersWaiting.clear(trade);
+      buyersWaiting[trade] = false;
       enqueue(Party.BUYER.instruction(trade));
     } else if (sellersRefused.get(trade)) {
-      buyersWaiting.clear(trade);
+      buyersWaiting[trade] = false;
       refuse(trade, Party.BUYER, NO_TICKET, trades.get(trade).buyerAtMillis());
     }
   }
@@ -257,12 +261,15 @@ public final class Replay implements Playback {
   }
 
   private List<InstructionRequest> requests(int[] batch, @Nullable String[] held) {
-    return IntStream.range(0, batch.length)
-        .mapToObj(index -> request(batch[index], held[index]))
+// In a loop of their own, the cache misses of two million accounts overlap.
+String[] paths = new String[batch.length];
+Arrays.setAll(paths, index -> desks.account(batch[index]).path());
+return IntStream.range(0, batch.length)
+        .mapToObj(index -> request(batch[index], paths[index], held[index]))
         .toList();
   }
 
-  private InstructionRequest request(int instruction, @Nullable String ticket) {
+  private InstructionRequest request(int instruction, String account, @Nullable String ticket) {
     int trade = Party.tradeOf(instruction);
     String reference = job.reference(instruction);
     Instant deadline = Instant.ofEpochMilli(startEpochMillis + trades.deadlineMillis(trade));
@@ -276,7 +283,7 @@ public final class Replay implements Playback {
         .leg(
             catalogue.asset(trades.sellerShares(trade)),
             trades.quantity(trade),
-            desks.account(instruction).path())
+            account)
         .against(catalogue.asset(trades.buyerCash(trade)), trades.amount(trade))
         .internal(scope.isInternal() ? scope.stepsUp() : null)
         .build();
