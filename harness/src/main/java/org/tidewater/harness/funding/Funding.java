@@ -55,8 +55,9 @@ public final class Funding {
   /** Opens the accounts and adds the holdings to them. */
   public void fund(List<Holding> holdings) {
     Holdings rows = Holdings.of(holdings);
-    Plan plan = new Plan(rows);
+    CompletableFuture<Plan> planning = CompletableFuture.supplyAsync(() -> new Plan(rows));
     open(rows.accounts());
+    Plan plan = planning.join();
     plan.supply(LedgerClient::issue);
     plan.transfer(true);
   }

@@ -25,7 +25,7 @@ record Firm(LedgerName ledger, List<Account> accounts, List<Integer> portfolio) 
   /** A tenth of the accounts do more than half of the trading. */
   Account drawAccount(RandomGenerator random) {
     double even = random.nextDouble();
-return accounts.get((int) (accounts.size() * (even * even) * (even * even)));
+    return accounts.get((int) (accounts.size() * (even * even) * (even * even)));
   }
 
   int drawInstrument(RandomGenerator random) {

@@ -2,9 +2,9 @@ package org.tidewater.harness.replay;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.tidewater.harness.topology.LedgerKind;
 import org.tidewater.harness.topology.Topology;
@@ -28,8 +28,8 @@ final class Desks {
   private final Trades trades;
   private final List<Desk> desks = new ArrayList<>();
 
-/** Places in that list. Instructions that fall due together lie together here. */
-private final int[] byInstruction;
+  /** Places in that list. Instructions that fall due together lie together here. */
+  private final int[] byInstruction;
 
   Desks(Topology topology, Trades trades, Share share) {
     this.topology = topology;
@@ -41,10 +41,13 @@ private final int[] byInstruction;
     for (int instruction = 0; instruction < byInstruction.length; instruction++) {
       int number = Catalogue.accountNumber(position(instruction));
       if (byAccount[number] < 0) {
-        byAccount[number] = places.computeIfAbsent(account(instruction).ledger(), ledger -> {
-          desks.add(new Desk(new Tray(ledger), group(ledger), share.drives(ledger)));
-          return desks.size() - 1;
-        });
+        byAccount[number] =
+            places.computeIfAbsent(
+                account(instruction).ledger(),
+                ledger -> {
+                  desks.add(new Desk(new Tray(ledger), group(ledger), share.drives(ledger)));
+                  return desks.size() - 1;
+                });
       }
       byInstruction[instruction] = byAccount[number];
     }

@@ -75,9 +75,9 @@ public final class Replay implements Playback {
   private final Queue<Resend> resends = new ArrayDeque<>();
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
   private final @Nullable String[] tickets;
-  
-/** Not a bit set, which searches all its words whenever its last bit is cleared. */
-private final boolean[] buyersWaiting;
+
+  /** Not a bit set, which searches all its words whenever its last bit is cleared. */
+  private final boolean[] buyersWaiting;
 
   private final long lastDeadlineMillis;
   private final BitSet sellersRefused = new BitSet();
@@ -105,7 +105,7 @@ private final boolean[] buyersWaiting;
     answers = new Answers(trades.size());
     report = new Report(this.trades, answers);
     tickets = new String[trades.size()];
-buyersWaiting = new boolean[trades.size()];
+    buyersWaiting = new boolean[trades.size()];
     lastDeadlineMillis =
         trades.parallelStream()
             .mapToLong(
@@ -261,10 +261,10 @@ buyersWaiting = new boolean[trades.size()];
   }
 
   private List<InstructionRequest> requests(int[] batch, @Nullable String[] held) {
-// In a loop of their own, the cache misses of two million accounts overlap.
-String[] paths = new String[batch.length];
-Arrays.setAll(paths, index -> desks.account(batch[index]).path());
-return IntStream.range(0, batch.length)
+    // In a loop of their own, the cache misses of two million accounts overlap.
+    String[] paths = new String[batch.length];
+    Arrays.setAll(paths, index -> desks.account(batch[index]).path());
+    return IntStream.range(0, batch.length)
         .mapToObj(index -> request(batch[index], paths[index], held[index]))
         .toList();
   }
@@ -280,10 +280,7 @@ return IntStream.range(0, batch.length)
             : InstructionRequest.receive(reference, deadline).ticket(ticket);
     Catalogue catalogue = trades.catalogue();
     return builder
-        .leg(
-            catalogue.asset(trades.sellerShares(trade)),
-            trades.quantity(trade),
-            account)
+        .leg(catalogue.asset(trades.sellerShares(trade)), trades.quantity(trade), account)
         .against(catalogue.asset(trades.buyerCash(trade)), trades.amount(trade))
         .internal(scope.isInternal() ? scope.stepsUp() : null)
         .build();

@@ -20,7 +20,7 @@ final class Tray {
   private static final int BATCHES_IN_FLIGHT = 2;
 
   /** A long batch gains nothing by waiting, and holding it back would lighten the offered load. */
-  private static final int LONG_BATCHES_IN_FLIGHT = 32;
+  private static final int LONG_BATCHES_IN_FLIGHT = 16;
 
   private static final int LONG_BATCH = 250;
 
