@@ -33,6 +33,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Desks on one ledger](desks.md) | Where is a credential checked, and what does a desk learn from a ticket that another has used? |
 | [Answers that were false](false-answers.md) | When must a look-up ask other ledgers, and whom can a restored ledger do without? |
 | [Roll-ups](roll-ups.md) | Which totals are kept running, and what do they cost a trade? |
+| [A flat book](flat-book.md) | How are balances and postings laid out, and how is a large book read without a pause? |
 | [Files](files.md) | Who reads a file, what becomes of its good rows, and how is a long account named? |
 | [A truthful console](console-truth.md) | How does a page add up, and know that its figures are old? |
 | [Misread files](misread-files.md) | Which columns are passed over, how is a shifted cell seen, and when are two references one? |

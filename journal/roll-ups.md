@@ -1,6 +1,6 @@
 # Roll-ups
 
-*Figures that name no commit were recorded at `12d9e7f`.*
+*Figures that name no commit were recorded at `12d9e7f`. The [flat book](flat-book.md) has since changed the threshold and the layout.*
 
 A roll-up over 100,000 sub-accounts must take at most 100 ms. A read runs on the replica's loop, so every trade at that ledger waits as long as it does.
 

@@ -59,7 +59,6 @@ public class LargeBook {
     Snapshot snapshot = time("freeze", ledger::freeze);
     List<byte[]> chunks = time("  writing it", snapshot::chunks);
     System.out.println("  bytes " + chunks.stream().mapToLong(chunk -> chunk.length).sum());
-    time("  restoring it", () -> Ledger.restore(config, chunks, forgetful, new Salt(RANDOM.nextLong())));
     var export = time("export", ledger::export);
     long start = System.nanoTime();
     export.writeTo(OutputStream.nullOutputStream());
