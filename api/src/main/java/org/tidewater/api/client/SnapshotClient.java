@@ -40,13 +40,22 @@ public final class SnapshotClient {
     return all(filter.query().with("consistency", consistency), InstructionPage.class);
   }
 
+  /** {@link #balances} as JSON in a stream to be closed, for a listing too large to hold. */
+  public CompletableFuture<InputStream> balancesDocument(BalanceRequest request) {
+    return whole(request.unpaged("balances").with("levels", request.levels()));
+  }
+
   /** A semt.002, as a stream to be closed. */
   public CompletableFuture<InputStream> holdings(@Nullable String account) {
     return Download.start(session, new Query("holdings").with("account", account).toString());
   }
 
+  private CompletableFuture<InputStream> whole(Query query) {
+    return Download.start(session, query.with("all", true).toString());
+  }
+
   private <T> T all(Query query, Class<T> type) throws IOException {
-    try (InputStream body = Download.start(session, query.with("all", true).toString()).join()) {
+    try (InputStream body = whole(query).join()) {
       return Json.MAPPER.readValue(body, type);
     } catch (JacksonIOException e) {
       throw e.getCause();

@@ -81,6 +81,14 @@ public final class JvmOptions {
     }
   }
 
+  /** What {@code provision} gives a replica on a machine of its own with room for this heap. */
+  public static List<String> alone(ProcessPlan process, int heapMib) {
+    Machine here = Machine.thisOne();
+    long memoryMib = Math.ceilDiv((heapMib + OVERHEAD_MIB) * 100, MEMORY_PERCENT);
+    Machine own = new Machine(here.name(), here.cores(), memoryMib, here.site());
+    return new JvmOptions(own, List.of(process), _ -> 1).unpacked(process);
+  }
+
   static int mostProcesses(Machine machine) {
     return (int) (usableMib(machine) / (OVERHEAD_MIB + LEAST_HEAP_MIB));
   }

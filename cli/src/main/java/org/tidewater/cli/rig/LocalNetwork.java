@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
 import org.tidewater.api.json.LedgerStatus;
@@ -19,6 +20,7 @@ import org.tidewater.cli.layout.JvmOptions;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Plan;
+import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.cli.layout.Provisioner;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.harness.drive.Clients;
@@ -63,15 +65,32 @@ public final class LocalNetwork implements AutoCloseable {
   /** Writes a new network into an empty or absent folder. It starts nothing. */
   public static LocalNetwork create(
       Path directory, Topology topology, Packing packing, Settings settings) throws IOException {
+    boolean unpacked = packing.operators().size() == topology.members().size();
+    return create(
+        directory,
+        topology,
+        packing,
+        settings,
+        plan -> {
+          JvmOptions jvm = JvmOptions.local(plan);
+          return unpacked ? jvm::small : jvm::packed;
+        });
+  }
+
+  /** The same, with JVM options of the caller's choosing. */
+  public static LocalNetwork create(
+      Path directory,
+      Topology topology,
+      Packing packing,
+      Settings settings,
+      Function<Plan, Function<ProcessPlan, List<String>>> jvmOptions)
+      throws IOException {
     NetworkFolder folder = new NetworkFolder(directory);
     PortLease ports = new PortLease();
     try {
       ports.take(packing.portsNeeded());
       Plan plan = packing.plan((_, _) -> ports.next());
-      boolean unpacked = packing.operators().size() == topology.members().size();
-      JvmOptions jvm = JvmOptions.local(plan);
-      new Provisioner(folder, topology, plan, settings, null)
-          .write(unpacked ? jvm::small : jvm::packed);
+      new Provisioner(folder, topology, plan, settings, null).write(jvmOptions.apply(plan));
       return new LocalNetwork(folder, ports);
     } catch (IOException | RuntimeException e) {
       ports.close();

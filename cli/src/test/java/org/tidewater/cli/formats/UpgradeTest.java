@@ -77,6 +77,30 @@ class UpgradeTest {
   }
 
   @Test
+  void aLedgerGetsTheMemoryLimitOfItsSmallestHeap() throws Exception {
+    String first = Files.readString(Samples.file("alder/node.json"));
+    String own = Samples.config(Samples.file("alder")).id().value();
+    List<Path> alder = new ArrayList<>();
+    for (String heap : List.of("1g", "396m", "2097152k")) {
+      String host = "alder-" + alder.size();
+      Path home = scratch.resolve(host);
+      Files.createDirectories(home.resolve("data/" + host));
+      Files.writeString(home.resolve("jvm.options"), "-Xms32m\n-Xmx" + heap + "\n");
+      alder.add(
+          Files.writeString(
+              home.resolve("node.json"),
+              first.replace("\"host\" : \"" + own, "\"host\" : \"" + host)));
+    }
+
+    Upgrade.run(
+        alder, (_, out) -> Files.copy(Samples.file("alder/log-end.twb"), out.resolve("alder.twb")));
+
+    for (Path config : alder) {
+      assertThat(Samples.recover(config.getParent()).limits().memoryMib()).isEqualTo(132);
+    }
+  }
+
+  @Test
   void itKeepsTheOldDataAndDoesNothingASecondTime() throws Exception {
     Upgrade.run(configFiles, FIRST_RELEASE);
 

@@ -1,6 +1,8 @@
 package org.tidewater.ledger.trade;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
@@ -76,7 +78,7 @@ public final class Blotter {
         table.rows().slots().mapToObj(slot -> views.waitOf(table.at(slot))).toList();
     Rows<Brief> frozen = table.rows().freeze();
     return () -> {
-      List<OpenInstructions.Row> rows = new ArrayList<>();
+      List<Listed> listed = new ArrayList<>();
       Map<Stage, Integer> counts = new EnumMap<>(Stage.class);
       Iterator<PartyViews.Wait> nextWait = waits.iterator();
       for (int slot : frozen.slots().toArray()) {
@@ -84,13 +86,32 @@ public final class Blotter {
         PartyViews.Wait wait = nextWait.next();
         Stage stage = row.isFinished() ? null : count(row, wait, query, wallMillis, counts);
         if (stage != null) {
-          rows.add(
-              new OpenInstructions.Row(
-                  stage, place(row), views.of(row, row.reference(), row.order(), wait)));
+          listed.add(new Listed(stage, place(row), slot, wait));
         }
       }
-      rows.sort(OpenInstructions.Row.ORDER);
-      return new OpenInstructions(rows, counts, null);
+      listed.sort(Comparator.comparing(Listed::stage).thenComparing(Listed::place));
+      return new OpenInstructions(rowsOf(listed, frozen), counts, null);
+    };
+  }
+
+  private record Listed(
+      Stage stage, OpenInstructions.Place place, int slot, PartyViews.Wait waits) {}
+
+  /** All the rows at once would take as much heap again as the parties, so each is made in turn. */
+  private List<OpenInstructions.Row> rowsOf(List<Listed> listed, Rows<Brief> frozen) {
+    return new AbstractList<>() {
+      @Override
+      public OpenInstructions.Row get(int index) {
+        Listed one = listed.get(index);
+        PartyRow row = new PartyRow(frozen, one.slot());
+        return new OpenInstructions.Row(
+            one.stage(), one.place(), views.of(row, row.reference(), row.order(), one.waits()));
+      }
+
+      @Override
+      public int size() {
+        return listed.size();
+      }
     };
   }
 

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionPage;
 import org.tidewater.api.json.PriorityChange;
+import org.tidewater.api.json.Wire;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
@@ -108,7 +109,10 @@ public final class DeskEndpoints {
         () -> {
           OpenInstructions all = snapshot.get();
           long rows =
-              all.rows().stream().mapToLong(row -> row.instruction().order().weight()).sum();
+              all.rows().stream()
+                  .limit(Wire.MAX_PAGE_SIZE + 1)
+                  .mapToLong(row -> row.instruction().order().weight())
+                  .sum();
           return Whole.json(rows, "instructions", view.apply(all));
         };
     return () -> Optional.of(() -> Whole.send(request, reply, whole));
