@@ -45,7 +45,7 @@ public record LedgerStatus(
    * @param matching records held as the ledger that decides
    * @param unacknowledged messages in all outboxes
    * @param settledLocks locks ended by a settlement since the ledger began; likewise refunded
-   * @param attemptWindow at the cash root, how many attempts it runs at once for now
+   * @param attemptWindow at the cash root, how many attempts it may run at once
    * @param queuedTrades at the cash root, trades that wait for an attempt
    * @param lapsedAttempts at the cash root, those ever opened that reached their cut-off unclaimed
    */

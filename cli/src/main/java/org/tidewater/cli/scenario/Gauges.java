@@ -17,23 +17,10 @@ final class Gauges implements AutoCloseable {
   static final long PERIOD_MILLIS = 2_000;
 
   /** Sums over the ledgers that answered. */
-  record Reading(
-      long millis,
-      long instructions,
-      long locks,
-      long queued,
-      long window,
-      long opened,
-      long lapsed) {
+  record Reading(long millis, long instructions, long locks, long opened, long lapsed) {
     @Override
     public String toString() {
-      return String.format(
-          Locale.ROOT,
-          "%,9d open instructions %,9d locks %,8d queued %,8d window",
-          instructions,
-          locks,
-          queued,
-          window);
+      return String.format(Locale.ROOT, "%,9d open instructions %,9d locks", instructions, locks);
     }
   }
 
@@ -83,8 +70,6 @@ final class Gauges implements AutoCloseable {
             Duration.between(zero, Instant.now()).toMillis(),
             sum(work, Work::openInstructions),
             sum(work, Work::locks),
-            sum(work, Work::queuedTrades),
-            sum(work, Work::attemptWindow),
             sum(work, Work::openedAttempts),
             sum(work, Work::lapsedAttempts)));
   }

@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 final class Squeeze extends Subcommand {
   private static final int OVERLOAD = 3;
   private static final int MAX_ROUNDS = 20;
-  private static final long LOAD_MILLIS = 25_000;
+  private static final int MAX_SECONDS = 600;
   private static final long WARM_UP_MILLIS = 12_000;
   private static final long RAMP_MILLIS = 2_000;
   private static final long TERM_MILLIS = 20_000;
@@ -38,9 +38,9 @@ final class Squeeze extends Subcommand {
   private static final int MOST_SECONDS_OPEN = 15;
 
   /** What one round under stress came to. */
-  private record Stress(TradingDay.Round round, Gauges gauges, double capacity) {
+  private record Stress(TradingDay.Round round, Gauges gauges, double capacity, long millis) {
     double settledASecond() {
-      return round.settledASecond(RAMP_MILLIS, LOAD_MILLIS);
+      return round.settledASecond(RAMP_MILLIS, millis);
     }
 
     long opened() {
@@ -61,6 +61,9 @@ final class Squeeze extends Subcommand {
   @Option(names = "--rounds", paramLabel = "N", description = "Of overload. Default: 2.")
   int rounds = 2;
 
+  @Option(names = "--seconds", paramLabel = "N", description = "Of each round. Default: 25.")
+  int seconds = 25;
+
   @Option(
       names = "--stall",
       paramLabel = "TREE",
@@ -73,6 +76,7 @@ final class Squeeze extends Subcommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     requireWithin("--rounds", rounds, 1, MAX_ROUNDS);
+    requireWithin("--seconds", seconds, 5, MAX_SECONDS);
     Flood flood = new Flood(stage.seed);
     LedgerName root = flood.opening().topology().root(stalledTree);
     stage.trade(flood, List.of(root), day -> play(day, root));
@@ -86,12 +90,18 @@ final class Squeeze extends Subcommand {
     List<Double> capacities = new ArrayList<>(List.of(capacity(day)));
     List<Stress> overloads = new ArrayList<>();
     while (overloads.size() < rounds) {
-      overloads.add(stress(day, capacities.getLast(), OVERLOAD, LOAD_MILLIS, () -> {}));
+      overloads.add(stress(day, capacities.getLast(), OVERLOAD, 1_000L * seconds, () -> {}));
       say("  %,.0f settled a second", overloads.getLast().settledASecond());
       capacities.add(capacity(day));
     }
     say("%s will stall for %d s", root, STALL_MILLIS / 1_000);
-    Stress stall = stress(day, capacities.getLast(), 1, BURST_MILLIS, () -> stall(day, root));
+    Stress stall =
+        stress(
+            day,
+            capacities.getLast(),
+            1,
+            BURST_MILLIS,
+            () -> day.stall(root, STALL_AT_MILLIS, STALL_MILLIS));
 
     double capacity = capacities.stream().mapToDouble(one -> one).average().orElseThrow();
     double settled = overloads.stream().mapToDouble(Stress::settledASecond).average().orElseThrow();
@@ -133,18 +143,7 @@ final class Squeeze extends Subcommand {
         round.cpuMillisATrade(),
         new Waits(round.trades(), round.answers(), round.answers()::isSettled),
         round.answers().refusals());
-    return new Stress(round, gauges, capacity);
-  }
-
-  private static void stall(TradingDay day, LedgerName root)
-      throws IOException, InterruptedException {
-    Thread.sleep(STALL_AT_MILLIS);
-    try {
-      day.network().pause(root);
-      Thread.sleep(STALL_MILLIS);
-    } finally {
-      day.network().resume(root);
-    }
+    return new Stress(round, gauges, capacity, millis);
   }
 
   private void judge(String when, List<Stress> stresses) {
@@ -157,12 +156,12 @@ final class Squeeze extends Subcommand {
         lapsed,
         opened,
         100.0 * lapsed / opened);
-    double seconds = stresses.stream().mapToDouble(Stress::secondsOpen).max().orElseThrow();
+    double open = stresses.stream().mapToDouble(Stress::secondsOpen).max().orElseThrow();
     check(
-        seconds <= MOST_SECONDS_OPEN,
+        open <= MOST_SECONDS_OPEN,
         "%s memory was bounded: the ledgers held at most %.1f s of work (limit %d s)",
         when,
-        seconds,
+        open,
         MOST_SECONDS_OPEN);
   }
 

@@ -7,8 +7,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.tidewater.cli.rig.LocalNetwork;
 import org.tidewater.harness.audit.Audit;
 import org.tidewater.harness.audit.Books;
@@ -22,6 +25,7 @@ import org.tidewater.harness.topology.Topology;
 import org.tidewater.harness.workload.Holding;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
+import org.tidewater.protocol.value.LedgerName;
 
 /** One funded network that trades in rounds, each of which is audited as {@code bench} would. */
 final class TradingDay {
@@ -44,6 +48,14 @@ final class TradingDay {
   record Round(List<Trade> trades, Answers answers, Duration serverCpu) {
     double cpuMillisATrade() {
       return (double) serverCpu.toMillis() / answers.settledTrades();
+    }
+
+    /** The share of the capacity that settled in each second, for a reader. */
+    String profile(long fromMillis, long toMillis, double capacity) {
+      return LongStream.iterate(fromMillis, at -> at < toMillis, at -> at + 1_000)
+          .mapToObj(
+              at -> Long.toString(Math.round(100 * settledASecond(at, at + 1_000) / capacity)))
+          .collect(Collectors.joining(" ", "  settled each second, in % of capacity: ", ""));
     }
 
     double settledASecond(long fromMillis, long toMillis) {
@@ -95,18 +107,25 @@ final class TradingDay {
   void open() throws IOException, InterruptedException {
     new Funding(topology, clients, _ -> {}).fund(holdings);
     for (int round = 0; round < WARM_UP_ROUNDS; round++) {
-      saturate(WARM_UP_MILLIS);
+      saturate(_ -> true, WARM_UP_MILLIS);
     }
   }
 
   /** Trades a second with a second of work always open: the network is busy, and refuses few. */
   Capacity capacity() throws IOException, InterruptedException {
-    return saturate(MEASURE_MILLIS);
+    return capacity(_ -> true);
   }
 
-  private Capacity saturate(long millis) throws IOException, InterruptedException {
+  /** The same, on only some routes. */
+  Capacity capacity(Predicate<Trade> route) throws IOException, InterruptedException {
+    return saturate(route, MEASURE_MILLIS);
+  }
+
+  private Capacity saturate(Predicate<Trade> route, long millis)
+      throws IOException, InterruptedException {
     int open = Math.max(FEWEST_OPEN, (int) lastRate);
-    List<Trade> trades = flood.trades((int) (SPARE_FACTOR * millis * open / 1_000), 0, FAR_MILLIS);
+    List<Trade> trades =
+        flood.trades(route, (int) (SPARE_FACTOR * millis * open / 1_000), 0, FAR_MILLIS);
     Round round = play(trades, replay -> replay.keepingOpen(open, millis), () -> {});
     long lastMillis =
         IntStream.range(0, round.trades().size())
@@ -126,7 +145,19 @@ final class TradingDay {
     return play(trades, UnaryOperator.identity(), meanwhile);
   }
 
-  private Round play(List<Trade> trades, UnaryOperator<Replay> manner, Meanwhile meanwhile)
+  /** Waits, and then pauses every replica of a ledger for a time. */
+  void stall(LedgerName ledger, long afterMillis, long millis)
+      throws IOException, InterruptedException {
+    Thread.sleep(afterMillis);
+    try {
+      network.pause(ledger);
+      Thread.sleep(millis);
+    } finally {
+      network.resume(ledger);
+    }
+  }
+
+  Round play(List<Trade> trades, UnaryOperator<Replay> manner, Meanwhile meanwhile)
       throws IOException, InterruptedException {
     Replay replay = manner.apply(new Replay(topology, trades, clients));
     FutureTask<Boolean> side =

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.tidewater.harness.workload.Holding;
 import org.tidewater.harness.workload.Position;
@@ -49,9 +50,15 @@ public final class Flood {
 
   /** Trades spread evenly over a time, each with {@code termMillis} until its deadline. */
   public List<Trade> trades(int count, long overMillis, long termMillis) {
+    return trades(_ -> true, count, overMillis, termMillis);
+  }
+
+  /** The same, on only some routes. */
+  public List<Trade> trades(Predicate<Trade> route, int count, long overMillis, long termMillis) {
+    List<Trade> chosen = models.stream().filter(route).toList();
     List<Trade> trades = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
-      Trade model = models.get(random.nextInt(models.size()));
+      Trade model = chosen.get(random.nextInt(chosen.size()));
       long atMillis = index * overMillis / count;
       trades.add(
           new Trade(

@@ -85,6 +85,8 @@ public final class Replay implements Playback {
   private final Report report;
   private final long spacingMillis;
   private int mostOpen = Integer.MAX_VALUE;
+  private int datedTrades;
+  private long dateMillis;
   private long lastStartMillis = Long.MAX_VALUE;
   private volatile long startNanos;
   private long startEpochMillis;
@@ -127,6 +129,13 @@ public final class Replay implements Playback {
   public Replay keepingOpen(int trades, long millis) {
     mostOpen = 2 * trades;
     lastStartMillis = millis;
+    return this;
+  }
+
+  /** Gives so many trades, at the front of the list, a settlement date at this time. */
+  public Replay datingFirst(int trades, long dateMillis) {
+    this.datedTrades = trades;
+    this.dateMillis = dateMillis;
     return this;
   }
 
@@ -278,6 +287,9 @@ public final class Replay implements Playback {
         Party.of(instruction) == Party.SELLER
             ? InstructionRequest.deliver(reference, deadline)
             : InstructionRequest.receive(reference, deadline).ticket(ticket);
+    if (trade < datedTrades) {
+      builder.settlementDate(Instant.ofEpochMilli(startEpochMillis + dateMillis).toString());
+    }
     Catalogue catalogue = trades.catalogue();
     return builder
         .leg(catalogue.asset(trades.sellerShares(trade)), trades.quantity(trade), account)

@@ -27,6 +27,11 @@ public record Trade(
     return buyerAtMillis != ABSENT;
   }
 
+  public Trade withDeadline(long millis) {
+    return new Trade(
+        id, sellerAtMillis, buyerAtMillis, seller, buyer, isin, quantity, currency, amount, millis);
+  }
+
   /** Applies both legs to a table of balances. */
   public void book(Map<Position, Long> balances) {
     book((position, change) -> balances.merge(position, change, Long::sum));

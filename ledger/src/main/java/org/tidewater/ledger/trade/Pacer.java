@@ -81,7 +81,9 @@ final class Pacer {
   /** Whether a sale may start, after so many others that have not yet been counted. */
   boolean hasRoom(Order.Settle sale, int others, long nowMillis) {
     long leftMillis = context.ladder().expiryMillis(sale.deadline()) - nowMillis;
-    return leftMillis >= LAGS_A_TRADE * lagMillis.getAsLong() && sales.allows(others, nowMillis);
+    long neededMillis =
+        Math.min(LAGS_A_TRADE * lagMillis.getAsLong(), context.ladder().longestAttemptMillis() / 2);
+    return leftMillis >= neededMillis && sales.allows(others, nowMillis);
   }
 
   boolean admits(Order.Settle order) {

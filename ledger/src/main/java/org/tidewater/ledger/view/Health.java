@@ -31,7 +31,7 @@ public record Health(
   /**
    * The cash root's admission, and all zero elsewhere.
    *
-   * @param window how many attempts it runs at once for now
+   * @param window how many attempts it may run at once
    * @param queued trades that wait for an attempt, with nothing locked
    * @param lapsed attempts, of those ever {@code opened}, that reached their cut-off unclaimed
    */
