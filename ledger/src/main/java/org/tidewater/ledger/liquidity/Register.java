@@ -4,11 +4,14 @@ import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -56,6 +59,41 @@ final class Register {
               .collect(groupingBy(Fact::line, TreeMap::new, toList()));
       out.writeList(lines.values(), Register::writeLine);
     };
+  }
+
+  Supplier<Waiting> freezeWaiting() {
+    Rows<Fact> frozen = facts.freeze();
+    return () -> {
+      LongStream.Builder unfunded = LongStream.builder();
+      LongStream.Builder paused = LongStream.builder();
+      for (int slot : frozen.slots().toArray()) {
+        switch (frozen.attached(slot)) {
+          case Seniority.Standing standing -> unfunded.add(standing.waiter().number());
+          case Pauses.Pause pause -> paused.add(pause.waiter().number());
+          case Line.Head head -> {
+            Turn turn = head.turn();
+            if (turn != null && !turn.isWoken()) {
+              unfunded.add(turn.waiter().number());
+            }
+          }
+          case Earmarks.Earmark _ -> {}
+        }
+      }
+      return new Numbers(unfunded.build().sorted().toArray(), paused.build().sorted().toArray());
+    };
+  }
+
+  @SuppressWarnings("ArrayRecordComponent") // They are never compared or changed.
+  private record Numbers(long[] unfunded, long[] paused) implements Waiting {
+    @Override
+    public boolean isShort(long number) {
+      return Arrays.binarySearch(unfunded, number) >= 0;
+    }
+
+    @Override
+    public boolean isPaused(long number) {
+      return Arrays.binarySearch(paused, number) >= 0;
+    }
   }
 
   /** As {@link Line#restore} expects it. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
@@ -20,7 +21,7 @@ import org.tidewater.protocol.wire.ByteReader;
  * Every line of short instructions, which it knows by their numbers. An account with no line costs
  * nothing here, so instructions that are all funded behave the same under any internal split.
  */
-public final class WaitingRoom {
+public final class WaitingRoom implements Waiting {
   private record Place(Line line, Waiter waiter) {}
 
   private final Context context;
@@ -144,12 +145,12 @@ public final class WaitingRoom {
     }
   }
 
-  /** Whether it waits for a credit, or for those ahead of it. */
+  @Override
   public boolean isShort(long number) {
     return isWaiting(number) && !isPaused(number);
   }
 
-  /** Whether it is funded, and waits only so that nobody can tell by which credit. */
+  @Override
   public boolean isPaused(long number) {
     Place place = placeOf(number);
     return place != null && place.line().isPaused(place.waiter());
@@ -223,6 +224,11 @@ public final class WaitingRoom {
   public Frozen freeze() {
     return Frozen.inOrder(
         Frozen.copyOf(tempo::write), register.freeze(), Frozen.copyOf(blur::write));
+  }
+
+  /** Who waits now. It returns at once, and any one thread may take the answer. */
+  public Supplier<Waiting> freezeWaiting() {
+    return register.freezeWaiting();
   }
 
   public void restore(ByteReader in, Book book) {
