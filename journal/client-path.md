@@ -55,7 +55,15 @@ It would need a second set of endpoints, errors and documents, so **it was not b
 - A batch of 8 KB or more is parsed, validated, given its secrets and now encoded too beside the loop. The check that it decodes stays, since a logged request that did not would halt every replica, but runs there as well.
 - Secrets are drawn 4 KB at a time. Drawing them singly was 11% of the endpoints' CPU.
 - A stream that keeps up is served from the outcomes since its last write, and reads no page. Decoding pages was 12%.
-- Receipts and events are still spelled on the loop, at about 0.2 µs each. Handing them over would cost a turn's wait.
+- Receipts and events are still spelled on the loop, at 0.2 µs each with warm caches and several times that in place. They are now nearly half of the endpoints' time there. Handing them over would cost a turn's wait, and was not tried.
+
+Ten profiled seconds of `medium` at 15,000 a second on 8 cores, which is more than those cores carried either time. Microseconds for each trade offered:
+
+| | With only the driver's flat tables | With all of this |
+|---|---|---|
+| HTTP, JSON and the endpoints, without TLS and most of the kernel | 27 | 19 |
+| The part of that on the ledgers' loops | 15 | 12 |
+| The driver | 42 | 31 |
 
 ## The largest institution
 
