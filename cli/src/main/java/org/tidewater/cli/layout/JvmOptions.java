@@ -20,11 +20,23 @@ public final class JvmOptions {
           "-XX:+ExitOnOutOfMemoryError",
           // Writing these counters to a mapped file can block a collection behind the log's syncs.
           "-XX:+PerfDisableSharedMem",
-          // Otherwise loading classes sets off full collections.
+          // Otherwise loading classes and compiling them set off full collections.
           "-XX:MetaspaceSize=96m",
+          "-XX:SweeperThreshold=80",
           // Hands back what the compilers borrowed.
           "-XX:TrimNativeHeapInterval=30000",
           "-Dio.netty.leakDetection.level=disabled");
+
+  /** The optimising compiler at half of its usual cost, for nearly all of its gain. */
+  private static final List<String> LEAN_OPTIMISER =
+      List.of(
+          "-XX:CICompilerCount=2",
+          "-XX:MaxInlineLevel=6",
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=600",
+          "-XX:-DoEscapeAnalysis",
+          "-XX:LoopOptsCount=5",
+          "-XX:LoopUnrollLimit=0");
 
   /** The share of a machine's memory that its nodes together may grow to. */
   private static final int MEMORY_PERCENT = 80;
@@ -35,9 +47,16 @@ public final class JvmOptions {
   private static final long LEAST_HEAP_MIB = 128;
   private static final long LEAST_LOCAL_MIB = 640;
 
-  /** With less of a machine than this, the optimising compiler would not repay its own work. */
+  /** With less of a machine than this, a process cannot afford G1 and all of the optimiser. */
   private static final double CORES_TO_BE_BUSY = 0.5;
 
+  /** From here the lean optimiser repays its own work within minutes. */
+  private static final double STEPS_TO_BE_STEADY = 50;
+
+  /** From here so many trades wait on a process that it may hold memory before it needs it. */
+  private static final double STEPS_TO_BE_A_HUB = 1_000;
+
+  private static final long MAX_TOUCHED_MIB = 3_072;
   private static final long MAX_INITIAL_MIB = 4_096;
   private static final int MAX_COLLECTORS = 8;
   private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage");
@@ -86,38 +105,45 @@ public final class JvmOptions {
     Machine here = Machine.thisOne();
     long memoryMib = Math.ceilDiv((heapMib + OVERHEAD_MIB) * 100, MEMORY_PERCENT);
     Machine own = new Machine(here.name(), here.cores(), memoryMib, here.site());
-    return new JvmOptions(own, List.of(process), _ -> 1).unpacked(process);
+    return new JvmOptions(own, List.of(process), _ -> 1).unpacked(process, 0);
   }
 
   static int mostProcesses(Machine machine) {
     return (int) (usableMib(machine) / (OVERHEAD_MIB + LEAST_HEAP_MIB));
   }
 
-  /** For a replica on its own: as {@link #small}, unless it has half a core or more to itself. */
-  public List<String> unpacked(ProcessPlan process) {
+  /**
+   * For a replica on its own, which is expected to take {@code steps} a second, as {@link
+   * Traffic#stepsASecond} counts them. That is zero if nobody knows.
+   */
+  public List<String> unpacked(ProcessPlan process, double steps) {
     if (machine.cores() * share(process) < CORES_TO_BE_BUSY) {
-      return small(process);
+      return steps < STEPS_TO_BE_STEADY ? small(process) : serial(process, LEAN_OPTIMISER);
     }
-    // The heap starts small, grows early under load, and shrinks again when the load has gone.
-    return with(
-        "-XX:+UseG1GC",
-        collectors(),
-        "-Xms32m",
-        "-Xmx" + heapMib(process) + "m",
-        "-XX:MaxGCPauseMillis=50",
-        "-XX:GCTimeRatio=49",
-        "-XX:G1PeriodicGCInterval=60000");
+    List<String> options =
+        with(
+            "-XX:+UseG1GC",
+            collectors(),
+            "-Xmx" + heapMib(process) + "m",
+            "-XX:MaxGCPauseMillis=50",
+            "-XX:GCTimeRatio=49");
+    if (steps < STEPS_TO_BE_A_HUB) {
+      // The heap starts small, grows early under load, and shrinks again when the load has gone.
+      return join(options, List.of("-Xms32m", "-XX:G1PeriodicGCInterval=60000"));
+    }
+    // A virtual machine can take seconds over the first touch of a gigabyte, in mid-collection.
+    long initialMib = Math.min(MAX_TOUCHED_MIB, heapMib(process) * 3 / 5);
+    return onHugePages(join(options, List.of("-Xms" + initialMib + "m", "-XX:+AlwaysPreTouch")));
   }
 
   /** For one of many on a machine: one collector thread, and only the quick compiler. */
   public List<String> small(ProcessPlan process) {
-    return with(
-        "-XX:+UseSerialGC",
-        "-Xms32m",
-        "-Xmn16m",
-        "-Xmx" + heapMib(process) + "m",
-        "-XX:TieredStopAtLevel=1",
-        "-XX:CICompilerCount=1");
+    return serial(process, List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1"));
+  }
+
+  private List<String> serial(ProcessPlan process, List<String> compilers) {
+    return join(
+        with("-XX:+UseSerialGC", "-Xms32m", "-Xmn16m", "-Xmx" + heapMib(process) + "m"), compilers);
   }
 
   /**
@@ -134,8 +160,12 @@ public final class JvmOptions {
             "-Xmx" + heapMib(process) + "m",
             "-Xmn" + initialMib / 2 + "m",
             "-XX:MaxTenuringThreshold=1");
+    return onHugePages(options);
+  }
+
+  private static List<String> onHugePages(List<String> options) {
     return Files.isDirectory(HUGE_PAGES)
-        ? Stream.concat(options.stream(), Stream.of("-XX:+UseTransparentHugePages")).toList()
+        ? join(options, List.of("-XX:+UseTransparentHugePages"))
         : options;
   }
 
@@ -157,6 +187,10 @@ public final class JvmOptions {
   }
 
   private static List<String> with(String... options) {
-    return Stream.concat(ALWAYS.stream(), Stream.of(options)).toList();
+    return join(ALWAYS, List.of(options));
+  }
+
+  private static List<String> join(List<String> first, List<String> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
   }
 }

@@ -19,6 +19,7 @@ public final class Traffic {
 
   private final Topology topology;
   private final Map<LedgerName, Long> work = new HashMap<>();
+  private double seconds = Double.POSITIVE_INFINITY;
 
   private Traffic(Topology topology) {
     this.topology = topology;
@@ -33,17 +34,27 @@ public final class Traffic {
 
   public static Traffic of(Topology topology, List<Trade> trades) {
     Map<LedgerName, Long> counts = new HashMap<>();
+    long lastMillis = 1_000;
     for (Trade trade : trades) {
+      lastMillis = Math.max(lastMillis, trade.sellerAtMillis());
       counts.merge(trade.seller().ledger(), 1L, Long::sum);
       counts.merge(trade.buyer().ledger(), 1L, Long::sum);
     }
     Traffic traffic = even(topology);
     counts.forEach(traffic::add);
+    traffic.seconds = lastMillis / 1e3;
     return traffic;
   }
 
   public long at(LedgerName ledger) {
     return work.getOrDefault(ledger, 1L);
+  }
+
+  /**
+   * One for each side of a trade that passes through, or three for its own. Zero with no sample.
+   */
+  public double stepsASecond(LedgerName ledger) {
+    return at(ledger) / seconds;
   }
 
   boolean isRoot(LedgerName ledger) {

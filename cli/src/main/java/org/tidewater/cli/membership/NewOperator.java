@@ -150,7 +150,7 @@ final class NewOperator {
     List<ProcessPlan> together =
         processes.stream().filter(other -> other.machine().equals(process.machine())).toList();
     return new JvmOptions(Machine.of(process.machine(), cores, memoryGb, ""), together, _ -> 1)
-        .unpacked(process);
+        .unpacked(process, 0);
   }
 
   private JoinRequest requestTo(Introduction parent) {

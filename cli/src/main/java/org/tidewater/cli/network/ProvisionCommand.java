@@ -174,7 +174,10 @@ public final class ProvisionCommand extends Subcommand {
       if (memoryMib != null) {
         jvm.makeRoomFor(memoryMib);
       }
-      own.forEach(each -> options.put(each, cores == null ? jvm.unpacked(each) : jvm.packed(each)));
+      for (ProcessPlan each : own) {
+        double steps = traffic.stepsASecond(each.ledgers().getFirst());
+        options.put(each, cores == null ? jvm.unpacked(each, steps) : jvm.packed(each));
+      }
     }
     NetworkFolder folder = new NetworkFolder(directory);
     new Provisioner(folder, topology, plan, settings(), listen)

@@ -102,13 +102,26 @@ class MachinesTest {
       JvmOptions options = new JvmOptions(machine, own, each -> TRAFFIC.cost(each.ledgers()));
       long heapsMib =
           own.stream()
-              .flatMap(process -> options.unpacked(process).stream())
+              .flatMap(process -> options.unpacked(process, 0).stream())
               .filter(option -> option.startsWith("-Xmx"))
               .mapToLong(option -> Long.parseLong(option.replaceAll("[^0-9]", "")))
               .sum();
       assertThat(heapsMib + 100L * own.size())
           .isBetween(machine.memoryMib() / 2, machine.memoryMib() * 85 / 100);
     }
+  }
+
+  @Test
+  void onlySteadyTrafficEarnsTheOptimiserAndOnlyAHubTakesItsHeapAtOnce() {
+    List<ProcessPlan> all = machines(FLEET).place().processes();
+    ProcessPlan process = all.getFirst();
+    JvmOptions alone = new JvmOptions(machine(0, 2), List.of(process), _ -> 1);
+    JvmOptions crowded = new JvmOptions(machine(0, 2), all.subList(0, 10), _ -> 1);
+
+    assertThat(crowded.unpacked(process, 5)).contains("-XX:TieredStopAtLevel=1");
+    assertThat(crowded.unpacked(process, 500)).doesNotContain("-XX:TieredStopAtLevel=1");
+    assertThat(alone.unpacked(process, 5)).contains("-Xms32m");
+    assertThat(alone.unpacked(process, 5_000)).contains("-XX:+AlwaysPreTouch", "-Xms3072m");
   }
 
   @Test
