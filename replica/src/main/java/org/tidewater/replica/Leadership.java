@@ -41,7 +41,7 @@ final class Leadership {
   private final Uplink uplink;
 
   private final RecentPeak queueDelay = new RecentPeak();
-  private final Pace pace = new Pace();
+  private final Pace pace;
   private long proposedTimeMillis;
 
   /** The last entry of findings. What may follow it depends on it, so nothing overlaps it. */
@@ -61,6 +61,7 @@ final class Leadership {
     this.links = new LinkEnds(ledger, uplink.couriers());
     this.intake = new Intake(term, loop.config().tuning().backlogRequests());
     this.barriers = new Barriers(ledger, raft, links, uplink::noncesFor);
+    this.pace = new Pace(loop.config().replicas().size() > 1);
     this.handover = new Handover(raft);
     this.guard = new RollbackGuard(ledger, raft, member.followsOutage(), loop.nowMillis());
     uplink.couriers().keySet().forEach(this::watch);

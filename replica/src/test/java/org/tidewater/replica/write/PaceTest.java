@@ -23,7 +23,7 @@ class PaceTest {
 
   @Test
   void anEntryInFlightDelaysTheNextByOneBeatAtMost() {
-    Pace pace = new Pace();
+    Pace pace = new Pace(false);
     pace.proposed(false, false, 3_001);
 
     assertThat(pace.dueMillis(1, 0)).isEqualTo(3_015);
@@ -31,7 +31,7 @@ class PaceTest {
   }
 
   private static int entriesInThreeSeconds(int messages, boolean full) {
-    Pace pace = new Pace();
+    Pace pace = new Pace(false);
     int entries = 0;
     for (long nowMillis = 3_000; nowMillis < 6_000; nowMillis++) {
       if (nowMillis >= pace.dueMillis(0, messages)) {
