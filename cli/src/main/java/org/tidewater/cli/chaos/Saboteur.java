@@ -87,7 +87,8 @@ record Saboteur(
       LedgerName parent = topology.member(ledger).parent(tree);
       if (parent != null) {
         Set<String> above = names(network.processesOf(parent));
-        switchboard.slow((from, to) -> above.contains(from) && own.contains(to), DISTANCE);
+        switchboard.slow(
+            (from, to) -> above.contains(from) && own.contains(to), DISTANCE, DISTANCE);
       }
     }
   }

@@ -43,8 +43,8 @@ public final class Switchboard implements Routing, Closeable {
   }
 
   /** Delays what crosses the wires between the chosen pairs of processes, for good. */
-  public void slow(BiPredicate<String, String> chosen, Duration delay) {
-    wires(chosen).forEach(wire -> wire.slow(delay));
+  public void slow(BiPredicate<String, String> chosen, Duration delay, Duration jitter) {
+    wires(chosen).forEach(wire -> wire.slow(delay, jitter));
   }
 
   @Override

@@ -7,9 +7,13 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import org.tidewater.server.config.Address;
 
 /**
@@ -17,13 +21,19 @@ import org.tidewater.server.config.Address;
  * under way arrives late when it is mended, as on a real network. A reset loses that instead.
  */
 final class Wire implements Closeable {
-  private static final int BUFFER_BYTES = 16 << 10;
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final int CHUNKS_IN_FLIGHT = 128;
+
+  /** Bytes on their way. None at all mark the end. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Chunk(byte[] bytes, long dueNanos) {}
 
   private final Address target;
   private final ServerSocket listener;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private int cuts;
   private volatile Duration delay = Duration.ZERO;
+  private volatile Duration jitter = Duration.ZERO;
 
   Wire(Address target) throws IOException {
     this.target = target;
@@ -35,8 +45,9 @@ final class Wire implements Closeable {
     return new Address(target.host(), listener.getLocalPort());
   }
 
-  /** From now on, bytes take between one and two times this long to cross. */
-  void slow(Duration delay) {
+  /** From now on, bytes take this long to cross, and up to {@code jitter} more. */
+  void slow(Duration delay, Duration jitter) {
+    this.jitter = jitter;
     this.delay = delay;
   }
 
@@ -87,23 +98,48 @@ final class Wire implements Closeable {
     }
   }
 
+  /** One thread reads while another waits, so that a delay does not also limit the rate. */
   private void pump(Socket from, Socket to) {
-    byte[] buffer = new byte[BUFFER_BYTES];
+    BlockingQueue<Chunk> inFlight = new ArrayBlockingQueue<>(CHUNKS_IN_FLIGHT);
+    Thread reader = Thread.startVirtualThread(() -> read(from, inFlight));
     try {
       to.setTcpNoDelay(true);
-      for (int length = 0; length >= 0; length = from.getInputStream().read(buffer)) {
-        if (delay.isPositive()) {
-          Thread.sleep(delay);
-        }
+      Chunk chunk;
+      do {
+        chunk = inFlight.take();
+        Thread.sleep(Duration.ofNanos(chunk.dueNanos() - System.nanoTime()));
         awaitMended();
-        to.getOutputStream().write(buffer, 0, length);
-      }
-      awaitMended();
+        to.getOutputStream().write(chunk.bytes());
+      } while (chunk.bytes().length > 0);
     } catch (IOException | InterruptedException e) {
       // Either end may go at any time; the other learns of it just below.
     }
+    reader.interrupt();
     hangUp(from);
     hangUp(to);
+  }
+
+  private void read(Socket from, BlockingQueue<Chunk> inFlight) {
+    byte[] buffer = new byte[BUFFER_BYTES];
+    try {
+      int length;
+      do {
+        length = readOrEnd(from, buffer);
+        long extraNanos = ThreadLocalRandom.current().nextLong(jitter.toNanos() + 1);
+        long dueNanos = System.nanoTime() + delay.toNanos() + extraNanos;
+        inFlight.put(new Chunk(Arrays.copyOf(buffer, length), dueNanos));
+      } while (length > 0);
+    } catch (InterruptedException e) {
+      // The other end has gone.
+    }
+  }
+
+  private static int readOrEnd(Socket from, byte[] buffer) {
+    try {
+      return Math.max(0, from.getInputStream().read(buffer));
+    } catch (IOException e) {
+      return 0;
+    }
   }
 
   private synchronized void awaitMended() throws InterruptedException {

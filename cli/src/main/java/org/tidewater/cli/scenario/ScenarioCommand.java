@@ -15,6 +15,8 @@ import picocli.CommandLine.Command;
       LostSecrets.class,
       StalledCustodian.class,
       FailoversInTurn.class,
+      SilentMachine.class,
+      LostSite.class,
       TimingLeak.class,
       Unmatched.class
     })

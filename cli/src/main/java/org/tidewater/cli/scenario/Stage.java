@@ -51,6 +51,11 @@ final class Stage {
   /** The ledgers named {@code apart} get processes of their own, so they can be struck alone. */
   Summary run(Workload workload, List<LedgerName> apart, Scenario scenario)
       throws IOException, InterruptedException {
+    return run(workload, apart, Settings.DEFAULT, scenario);
+  }
+
+  Summary run(Workload workload, List<LedgerName> apart, Settings settings, Scenario scenario)
+      throws IOException, InterruptedException {
     ResultFiles results = results();
     try (var _ = FolderLock.take(results.folder())) {
       results.clear();
@@ -63,7 +68,7 @@ final class Stage {
               + results.folder());
       Summary summary =
           new Bench(workload, results, WarmUp.suitableFor(workload), this::say)
-              .runLocally(pack(workload, apart), Settings.DEFAULT, scenario, false);
+              .runLocally(pack(workload, apart), settings, scenario, false);
       summary.lines().subList(0, summary.lines().size() - 1).forEach(this::say);
       failed |= !summary.holds();
       return summary;
