@@ -3,6 +3,7 @@ package org.tidewater.replica;
 import java.util.OptionalLong;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.consensus.Handover;
@@ -61,10 +62,21 @@ final class Leadership {
     this.links = new LinkEnds(ledger, uplink.couriers());
     this.intake = new Intake(term, loop.config().tuning().backlogRequests());
     this.barriers = new Barriers(ledger, raft, links, uplink::noncesFor);
-    this.pace = new Pace(loop.config().replicas().size() > 1);
+    this.pace = new Pace(place(ledger, loop), raft::distanceMillis);
     this.handover = new Handover(raft);
     this.guard = new RollbackGuard(ledger, raft, member.followsOutage(), loop.nowMillis());
     uplink.couriers().keySet().forEach(this::watch);
+  }
+
+  private static Pace.Place place(Ledger ledger, Loop loop) {
+    if (loop.config().replicas().size() > 1) {
+      return Pace.Place.SHARED_HOST;
+    }
+    LedgerConfig config = ledger.config();
+    if (config.otherRoot() != null) {
+      return Pace.Place.ROOT;
+    }
+    return config.neighbours().stream().allMatch(config::trusts) ? Pace.Place.LEAF : Pace.Place.HUB;
   }
 
   void addLink(LedgerName child, Courier courier) {

@@ -8,6 +8,7 @@ final class Progress {
 
   final int peer;
   final RoundTrip roundTrip = new RoundTrip();
+  long quickestMillis = NEVER;
 
   /** Its disk holds the leader's log up to here. */
   long match;
@@ -67,6 +68,7 @@ final class Progress {
 
   void answered(PeerMessage.Echo echo, long nowMillis) {
     roundTrip.note(nowMillis - echo.sentMillis());
+    quickestMillis = Math.min(quickestMillis, nowMillis - echo.sentMillis());
     confirmedRound = Math.max(confirmedRound, echo.round());
     heardMillis = nowMillis;
     askedMillis = echo.sentMillis() >= lastAskedMillis ? NEVER : nowMillis;

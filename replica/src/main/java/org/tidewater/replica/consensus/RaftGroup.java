@@ -248,6 +248,11 @@ public final class RaftGroup {
     }
   }
 
+  /** The quickest round trip to a majority that this leader has seen in its term. */
+  public long distanceMillis() {
+    return Objects.requireNonNull(leading).distanceMillis();
+  }
+
   /** Whether a leader has work ahead, so that its followers should soon notice its silence. */
   public void setWatchful(boolean watchful) {
     Objects.requireNonNull(leading).setWatchful(watchful, now());

@@ -17,10 +17,12 @@ import org.tidewater.replica.wire.PeerMessage;
  * message to be late, so neither bears on safety.
  */
 final class Replication {
-  /** The longest that entries, or news of commits, are saved up. */
-  private static final int LAG_MILLIS = 100;
+  /** The longest that a follower that is counted on waits for news of a commit. */
+  private static final int NEWS_MILLIS = 100;
 
   private static final int LAG_BYTES = 128 << 10;
+
+  /** Also the longest that entries are saved up for a spare. */
   private static final int HEARTBEAT_MILLIS = 250;
 
   /** Once a commit has waited this much longer than a spare would take, none is spare. */
@@ -90,6 +92,10 @@ final class Replication {
     return committed;
   }
 
+  long distanceMillis() {
+    return -reachedByMajority(follower -> -follower.quickestMillis);
+  }
+
   /** For a while this follower gets everything at once. */
   void attend(int peer, long nowMillis) {
     follower(peer).attendedUntilMillis = nowMillis + ATTEND_MILLIS;
@@ -97,7 +103,7 @@ final class Replication {
 
   void setWatchful(boolean wanted, long nowMillis) {
     if (wanted && !watchful) {
-      long beatMillis = nextBeat(nowMillis, LAG_MILLIS);
+      long beatMillis = nextBeat(nowMillis, NEWS_MILLIS);
       followers.forEach(follower -> follower.dueMillis = Math.min(follower.dueMillis, beatMillis));
     }
     watchful = wanted;
@@ -248,7 +254,7 @@ final class Replication {
         || log.bytesBetween(sent, log.lastIndex()) >= LAG_BYTES) {
       return nowMillis;
     }
-    follower.dueMillis = Math.min(follower.dueMillis, nextBeat(nowMillis, LAG_MILLIS));
+    follower.dueMillis = Math.min(follower.dueMillis, nextBeat(nowMillis, HEARTBEAT_MILLIS));
     return waitingSinceMillis == NEVER
         ? follower.dueMillis
         : Math.min(
@@ -309,7 +315,7 @@ final class Replication {
       int periodMillis = rests ? RaftGroup.REST_MILLIS : HEARTBEAT_MILLIS;
       return nextBeat(nowMillis + periodMillis / 5, periodMillis);
     }
-    return follower.spare ? nextBeat(nowMillis, LAG_MILLIS) : nowMillis + LAG_MILLIS;
+    return follower.spare ? nextBeat(nowMillis, HEARTBEAT_MILLIS) : nowMillis + NEWS_MILLIS;
   }
 
   private static long nextBeat(long afterMillis, int periodMillis) {

@@ -148,6 +148,8 @@ public final class LinkEnd {
             MessageRun.of(messages.subList(from, (int) Math.min(known + count, from + BATCH))));
       }
       held += count;
+      // Counted from here, the wait for an entry does not make the acknowledgement later.
+      ackAt = Math.min(ackAt, nowMillis + ACK_DELAY_MILLIS);
     } else if (known < 0 && gapReportedAfter != held) {
       gapReportedAfter = held;
       sendResume();
@@ -192,7 +194,7 @@ public final class LinkEnd {
       }
     }
     watch(nowMillis);
-    long due = Math.min(ackAt, retryAt);
+    long due = link.received() > toldReceived ? Math.min(ackAt, retryAt) : retryAt;
     due = stalled || awaitedSince == NEVER ? due : Math.min(due, awaitedSince + STALL_MILLIS);
     due = Math.min(due, paths.step(nowMillis));
     return logAckAt > nowMillis ? Math.min(due, logAckAt) : due;

@@ -1,5 +1,7 @@
 package org.tidewater.replica.write;
 
+import java.util.function.LongSupplier;
+
 /**
  * When a leader may propose its next entry. A commit costs packets, syncs and wake-ups however
  * little it holds, so a leader that proposed whenever it could would fill every core at any load.
@@ -9,27 +11,52 @@ package org.tidewater.replica.write;
  * time would only be slowed. Ledgers on one host share the beat, and so its sync and its packets.
  */
 public final class Pace {
-  private static final int BEAT_MILLIS = 15;
+  /**
+   * Every trade passes the two roots several times, and leaves are many and each sees few trades.
+   * So a millisecond of waiting buys the least at a root, and the most at a leaf.
+   */
+  public enum Place {
+    ROOT(5, 2_048),
+    HUB(12, 2_048),
+    LEAF(40, 256),
+    /** Ledgers on one host split a turn's fixed cost, and a busy host's turns are long anyway. */
+    SHARED_HOST(3, 2_048);
 
-  /** Ledgers on one host split a turn's fixed cost, so waiting gains them less. */
-  private static final int SHARED_BEAT_MILLIS = 5;
+    private final int beatMillis;
 
-  private static final int BURST = 3;
+    /** With this many messages an entry's fixed cost no longer matters, and it need not wait. */
+    private final int plenty;
+
+    Place(int beatMillis, int plenty) {
+      this.beatMillis = beatMillis;
+      this.plenty = plenty;
+    }
+  }
+
+  /** Where a commit's round trip is this long, it has used up most of the wait that is allowed. */
+  private static final int DISTANT_MILLIS = 8;
+
+  private static final int DISTANT_SPEED_UP = 3;
+
+  /** More entries than one trade needs at any ledger. */
+  private static final int BURST = 8;
+
   private static final int MOST_IN_FLIGHT = 8;
 
-  /** With this many messages an entry's fixed cost no longer matters, and it need not wait. */
-  private static final int PLENTY = 2_048;
-
-  private final int beatMillis;
+  private final Place place;
+  private final LongSupplier distanceMillis;
 
   /** The first beat that no entry has used. It is ahead of the clock after a burst. */
-  private long freeBeat;
+  private long freeMillis;
 
-  private long proposedBeat;
+  private long nextBeatMillis;
+  private long dueMillis;
   private boolean leftSomeOut;
 
-  public Pace(boolean sharesHost) {
-    beatMillis = sharesHost ? SHARED_BEAT_MILLIS : BEAT_MILLIS;
+  /** {@code distanceMillis} gives the least time that a commit can take. */
+  public Pace(Place place, LongSupplier distanceMillis) {
+    this.place = place;
+    this.distanceMillis = distanceMillis;
   }
 
   /** When work that is waiting may be proposed, if no commit comes first. */
@@ -37,19 +64,25 @@ public final class Pace {
     if (entriesInFlight >= MOST_IN_FLIGHT) {
       return Long.MAX_VALUE;
     }
-    if (leftSomeOut || messagesWaiting >= PLENTY) {
+    if (leftSomeOut || messagesWaiting >= place.plenty) {
       return 0;
     }
     // Near its followers, a leader hears of the commit within the beat, and packs more meanwhile.
-    long beat = Math.max(freeBeat - BURST + 1, entriesInFlight > 0 ? proposedBeat + 1 : 0);
-    return beat * beatMillis;
+    return entriesInFlight > 0 ? nextBeatMillis : dueMillis;
   }
 
   public void proposed(boolean hasMessages, boolean full, long nowMillis) {
-    proposedBeat = nowMillis / beatMillis;
+    long beat = beatMillis();
+    nextBeatMillis = nowMillis + beat - nowMillis % beat;
     leftSomeOut = full;
     if (hasMessages) {
-      freeBeat = Math.clamp(freeBeat + 1, proposedBeat + 1, proposedBeat + BURST);
+      long aheadMillis = (BURST - 1) * beat;
+      freeMillis = Math.clamp(freeMillis + beat, nextBeatMillis, nextBeatMillis + aheadMillis);
+      dueMillis = freeMillis - aheadMillis;
     }
+  }
+
+  private int beatMillis() {
+    return place.beatMillis / (distanceMillis.getAsLong() < DISTANT_MILLIS ? 1 : DISTANT_SPEED_UP);
   }
 }
