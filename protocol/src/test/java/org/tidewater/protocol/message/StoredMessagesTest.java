@@ -5,19 +5,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 
 /** Link messages as an earlier release sent and logged them. */
 class StoredMessagesTest {
   static final Path FILE = Path.of("src/test/samples/messages.bin");
+  static final Path TODAYS_FILE = Path.of("src/test/samples/messages-2.bin");
   static final List<Message> MESSAGES = MessageCodecTest.oneOfEach(new Random(1));
 
   @Test
   void everyMessageStillMeansTheSame() throws IOException {
     assertThat(new ByteReader(Files.readAllBytes(FILE)).ofVersion(1).readList(MessageCodec::read))
         .isEqualTo(MESSAGES);
+  }
+
+  /** If this fails after a release, raise the links' version. See docs/formats.md. */
+  @Test
+  void todaysLayoutHasNotChanged() throws IOException {
+    assertThat(new ByteReader(Files.readAllBytes(TODAYS_FILE)).readList(MessageCodec::read))
+        .isEqualTo(todays());
+  }
+
+  static List<Message> todays() {
+    List<Message> messages = new ArrayList<>(MESSAGES);
+    messages.add(new Message.Allowance(Tree.CASH, 1_000));
+    messages.add(new Message.Ping());
+    messages.add(new Message.Pong(250));
+    return messages;
   }
 }
