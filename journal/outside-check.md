@@ -110,6 +110,20 @@ The same seed then passed at a load average of about 40, and so did a fresh one 
 Ending TLS in the relays would show every byte of every message, where memory shows only recent ones. We did not build it, since the relays would have to follow
 each change of certificate, and separate machines have no relays.
 
+## Look-ups, legs to come and quick failovers
+
+Eleven checks and two staged faults were added for the promises of 0.2.0.
+
+| What we tried | What happened |
+|---|---|
+| Seven leaders paused in turn, on eight quiet cores | 265 to 373 ms each, and 2.2 s in all |
+| The same on crowded cores, at load averages of 50 to 120 | 2.8, 3.2 and 3.5 s, and 7.8 s in groups of five, against the ladder's 3 s. We think that stalls had raised the followers' patience, as they are meant to. The limit stays |
+| Demanding that no look-up as it stands ever fails as not fresh | The check was wrong: such a look-up needs its own ledger's majority, which stalled relays had taken away. It is now demanded while only the links are cut |
+| Mending every link at once | The relays stalled for 4 s, and were delivering every dial that had been given up during the cut. They now drop those |
+| Cutting off a custodian, or first the buyers' bank, to leave trades with one leg | 0 to 3 cases in a run. Cutting the roots' link downwards gave 48, since the cash root goes on deciding |
+
+The lost-secrets scenario failed at its first trial. It looked for a secret just after its hash, and messages no longer carry both. It now hashes every place in the log.
+
 ## What power loss shows
 
 `acknowledge-before-sync` survived six power losses on whole ledgers, all three disks slowed beforehand. We guessed that the leader's synced disk had mended

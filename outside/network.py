@@ -67,6 +67,10 @@ class Network:
         """The ledgers that must be up for this one to learn an outcome."""
         return {hop for tree in TREES for hop in [*self.path(ledger, tree), self.root(tree)]}
 
+    def longest_descent(self) -> list[str]:
+        """The ledgers that a decision passes, from the cash root to the deepest holder of securities."""
+        return [self.root("cash"), *max((self.path(ledger, "securities") for ledger in self.ledgers), key=len)[::-1]]
+
     def neighbours(self, ledger: str) -> set[str]:
         links = [{child, parent} for (child, _), parent in self.parents.items()]
         links.append({self.root(tree) for tree in TREES})

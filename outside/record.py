@@ -41,6 +41,9 @@ class Call:
     done: float
     status: int
     reply: Any
+    asked: str = ""
+    """Which of the two headers that ask for heartbeats it had: `both`, `one` or none."""
+    heartbeats: int = 0
 
     @property
     def ok(self) -> bool:

@@ -6,6 +6,7 @@ from pathlib import Path
 
 FILE = "timeline.csv"
 COLUMNS = "start,end,what,ledger,replicas,result,clock_error"
+PAUSE_IN_TURN, FAILOVER, EVERY_LINK_CUT = "pause-in-turn", "failover", "every-link-cut"
 
 
 @dataclass

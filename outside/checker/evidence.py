@@ -52,6 +52,11 @@ class Evidence:
     def answered(self, path: str) -> list[Call]:
         return [call for call in self.calls if call.path == path and call.ok]
 
+    def while_alone(self, call: Call) -> bool:
+        """Whether all of the call fell within the cut of every link, when no replica is struck."""
+        cuts = (step for step in self.steps if step.what == timeline.EVERY_LINK_CUT and step.ledger == call.ledger)
+        return any(cut.start < call.sent and call.done < cut.end for cut in cuts)
+
     def closing(self, path: str) -> dict[tuple[str, int], Call]:
         return {(call.ledger, call.replica): call for call in self.answered(path) if call.purpose == "closing"}
 

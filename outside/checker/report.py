@@ -7,8 +7,11 @@ from . import (
     conservation,
     desk,
     durability,
+    failover,
     freshness,
+    heartbeats,
     late,
+    lookups,
     periods,
     privacy,
     procedures,
@@ -19,10 +22,13 @@ from . import (
 from .evidence import Check, Evidence
 
 CHECKS: dict[str, list[Check]] = {
-    "1 one leg": [settlement.both_or_neither, settlement.outcomes_stand],
+    "1 one leg": [settlement.both_or_neither, settlement.outcomes_stand, lookups.a_leg_to_come_comes],
     "2 deadline": [
         settlement.told_by_deadline,
+        settlement.told_while_leaders_fail_in_turn,
+        failover.failovers_fit_the_ladder,
         settlement.told_after_an_outage,
+        settlement.a_shared_deadline_is_kept,
         settlement.one_clock_moves_nothing,
         settlement.funded_trades_settle,
         settlement.near_deadlines_refused,
@@ -41,7 +47,15 @@ CHECKS: dict[str, list[Check]] = {
         conservation.reads_add_up,
         conservation.omnibus_matches_parent,
     ],
-    "5 fresh": [freshness.reads_are_fresh, freshness.other_reads_are_marked],
+    "5 fresh": [
+        freshness.reads_are_fresh,
+        freshness.other_reads_are_marked,
+        lookups.look_ups_are_fresh,
+        lookups.listings_are_fresh,
+        lookups.look_ups_are_marked,
+        lookups.as_it_stands_needs_no_parent,
+        lookups.a_booked_leg_is_told,
+    ],
     "6 private": [
         privacy.files_keep_secrets,
         privacy.memory_keeps_secrets,
@@ -49,6 +63,7 @@ CHECKS: dict[str, list[Check]] = {
         privacy.reasons_stay_inside,
     ],
     "api": [desk.sound_requests_are_served, desk.mistakes_are_refused, desk.malformed_files_are_refused],
+    "heartbeats": [heartbeats.only_on_request, heartbeats.a_waiting_replica_is_heard],
     "controls": [desk.holds_hold, desk.cancels_hold, desk.dates_hold, late.late_copies_undo_nothing],
     "events": [reporting.streams_have_no_gaps, reporting.events_agree],
     "statements": [reporting.statements_add_up, reporting.statements_stand, periods.final_means_over],

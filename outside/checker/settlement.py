@@ -1,15 +1,18 @@
 """Promises 1 and 2: both legs or neither, and in time."""
 
 import math
+from collections import Counter
 
 from ..record import from_rfc3339
 from .evidence import Cases, Evidence
+from .failover import rounds_of_failovers
 from .history import FINAL, Instruction
 
 _RECONNECTING = 3.0
 """What the recorder may need to leave a silent replica, and resume its stream at another."""
 _ENOUGH_TIME = 15.0
 _NEXT_TRY = 4.0
+_CROWD = 50
 _DESCENT = 5.75
 _AHEAD, _BEHIND = 1.0, 4.0
 """The ladder's skew, and its allowance, since a follower's reading of its clock can reach the leader late."""
@@ -35,7 +38,25 @@ def outcomes_stand(evidence: Evidence) -> Cases:
 
 def told_by_deadline(evidence: Evidence) -> Cases:
     """Each party has its outcome by the deadline, unless a ledger above it was out"""
-    for side in evidence.accepted:
+    return _in_time(evidence, evidence.accepted)
+
+
+def told_while_leaders_fail_in_turn(evidence: Evidence) -> Cases:
+    """So has a party whose trade was open while each leader above it was paused in turn"""
+    rounds = [(steps[0].start, steps[-1].end) for steps in rounds_of_failovers(evidence)]
+    deepest = evidence.network.longest_descent()[-1]
+    below = (side for side in evidence.accepted if side.ledger == deepest)
+    return _in_time(evidence, [s for s in below if any(s.first_sent < end and start < s.told for start, end in rounds)])
+
+
+def a_shared_deadline_is_kept(evidence: Evidence) -> Cases:
+    """So has each of a crowd of sales that expire in one moment"""
+    sharing = Counter(side.deadline for side in evidence.accepted)
+    return _in_time(evidence, [side for side in evidence.accepted if sharing[side.deadline] >= _CROWD])
+
+
+def _in_time(evidence: Evidence, sides: list[Instruction]) -> Cases:
+    for side in sides:
         if not evidence.outages.touch(
             evidence.network.relied_on(side.ledger), side.first_sent, side.deadline + _RECONNECTING
         ):

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from ..network import TREES
 from ..timeline import Step
 from .evidence import Evidence
+from .failover import rounds_of_failovers
 
 
 def lines(evidence: Evidence) -> Iterator[str]:
@@ -17,6 +18,8 @@ def lines(evidence: Evidence) -> Iterator[str]:
         newest = max(before, key=lambda call: call.reply["term"], default=None)
         return newest is not None and newest.replica in step.replicas
 
+    for steps in rounds_of_failovers(evidence):
+        yield "Failovers in turn, ms: " + " ".join(f"{1000 * (step.end - step.start):.0f}" for step in steps)
     yield f"{'Timeline':24} times  under load  at a root  at the leader"
     for what in sorted({step.what for step in evidence.steps}):
         steps = [step for step in evidence.steps if step.what == what]

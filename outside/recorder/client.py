@@ -12,7 +12,7 @@ from typing import Any
 from urllib.parse import urlencode
 
 from ..record import Call, Event, Writer, now
-from .wire import BROKEN, Replica
+from .wire import ASKING, BROKEN, Replica
 
 Query = dict[str, str]
 _SILENCE = 1.2
@@ -46,13 +46,15 @@ class Client:
     ) -> Call:
         content = None if body is None else (body if isinstance(body, str) else json.dumps(body)).encode()
         sent, status, reply = now(), 0, None
+        asked, heartbeats = random.choice(list(ASKING)), 0
         with suppress(*BROKEN):
             async with asyncio.timeout(timeout):
-                status, headers, text = await self._connections[replica].exchange(
-                    self._target(path, query), self.token, content
+                status, headers, text, heartbeats = await self._connections[replica].exchange(
+                    self._target(path, query), self.token, content, asked
                 )
             reply = json.loads(text) if "json" in headers["content-type"] else text.decode()
         call = Call(purpose, self.ledger, replica, self.name, path, query or {}, body, sent, now(), status, reply)
+        call.asked, call.heartbeats = asked, heartbeats
         self._writer.add(call)
         return call
 

@@ -1,6 +1,7 @@
 """Two parties' instructions for one trade or transfer, and the steps that stories are made of."""
 
 import asyncio
+import random
 from dataclasses import dataclass
 
 from ..network import tree_of
@@ -24,6 +25,25 @@ class Side:
 
     async def look_up(self, query: Query | None = None) -> Call:
         return await self.client.insist("look-up", f"instructions/{self.request['reference']}", None, query, timeout=5)
+
+    async def glance(self, query: Query | None = None) -> Call:
+        """One look-up at any replica, however sick."""
+        path, replica = f"instructions/{self.request['reference']}", random.choice(self.client.replicas)
+        return await self.client.once("look-up", replica, path, query=query, timeout=15)
+
+    @property
+    def outcome(self) -> asyncio.Future[str]:
+        return self.client.outcomes[self.request["reference"]]
+
+    async def watch(self) -> None:
+        """Looks at a slow trade while it is locked, and once its lock is overdue."""
+        for seconds in (1, 5, 9):
+            await asyncio.wait([self.outcome], timeout=seconds)
+            if self.outcome.done():
+                return
+            seen = await self.glance({"consistency": "as_it_stands"})
+            if seen.ok and "leg_to_come" in seen.reply.get("waiting", {}):
+                await self.glance()
 
     def use(self, account: str) -> None:
         self.request |= {field: account for field in self.request if field.endswith("_account")}
@@ -68,10 +88,22 @@ class Deal:
 
     async def finish(self) -> None:
         """Waits for either party's outcome. The moment after it is when a read is most likely to be stale."""
-        market, sides = self.market, (self.first, self.second)
-        outcomes = [side.client.outcomes[side.request["reference"]] for side in sides]
+        sides = self.first, self.second
         patience = from_rfc3339(self.first.request["deadline"]) + 10 - now()
-        await asyncio.wait(outcomes, timeout=patience, return_when=asyncio.FIRST_COMPLETED)
+        await asyncio.wait([side.outcome for side in sides], timeout=patience, return_when=asyncio.FIRST_COMPLETED)
+        await asyncio.gather(self._read(), *(self._ask_the_untold(side) for side in sides))
+
+    async def _ask_the_untold(self, side: Side) -> None:
+        if side.outcome.done():
+            return
+        if self.market.random.random() < 0.9:
+            await side.glance()
+        else:
+            replica = self.market.random.choice(side.client.replicas)
+            await side.client.once("listing", replica, "instructions", query={"status": "locked"})
+
+    async def _read(self) -> None:
+        market = self.market
         if market.random.random() < 0.4:
             asset = market.random.choice(self.assets)
             route = market.network.path(self.either().client.ledger, tree_of(asset))

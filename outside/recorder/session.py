@@ -21,6 +21,7 @@ _WEIGHTS: dict[Story, float] = {
     trading.short: 2,
     trading.funded_late: 2,
     trading.absent: 2,
+    trading.until_the_close: 3,
     trading.starts_held: 3,
     trading.controlled: 6,
     trading.dated: 2,

@@ -8,10 +8,20 @@ from .deal import Deal
 from .market import ASSETS, Market
 
 _NEVER_HELD, _HELD_ONCE = {"hold_revision": "0"}, {"hold_revision": "1"}
+_CLOSE_EVERY = 30
 
 
 async def funded(market: Market) -> None:
     await _play(Deal(market), "funded")
+
+
+async def until_the_close(market: Market) -> None:
+    """Sales that nobody buys share a deadline, as at the end of a day, and so all expire in one moment."""
+    close = to_rfc3339((now() + 15) // _CLOSE_EVERY * _CLOSE_EVERY + _CLOSE_EVERY)
+    sellers = [Deal(market).first for _ in range(5)]
+    for seller in sellers:
+        seller.request["deadline"] = close
+    await asyncio.gather(*(seller.instruct("absent") for seller in sellers))
 
 
 async def transfer(market: Market) -> None:
@@ -144,4 +154,5 @@ async def supply(market: Market) -> None:
 
 async def _play(deal: Deal, purpose: str) -> None:
     if await deal.instruct(purpose):
-        await deal.finish()
+        watched = (deal.first, deal.second) if purpose == "funded" else ()
+        await asyncio.gather(deal.finish(), *(side.watch() for side in watched))

@@ -7,6 +7,12 @@ from collections.abc import AsyncGenerator, Callable
 BROKEN = (OSError, EOFError)
 """What a connection raises when its peer dies. A timeout is an OSError too."""
 _MOST_CONNECTIONS = 24
+ASKING = {
+    "": "",
+    "one": "Tidewater-Heartbeat: on\r\n",
+    "both": "Tidewater-Heartbeat: on\r\nConnection: Tidewater-Heartbeat\r\n",
+}
+"""Ways to ask for heartbeats. `one` is what a proxy passes on."""
 
 
 class Replica:
@@ -16,13 +22,17 @@ class Replica:
         self._idle: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
         self._places = asyncio.Semaphore(_MOST_CONNECTIONS)
 
-    async def exchange(self, target: str, token: str, body: bytes | None) -> tuple[int, dict[str, str], bytes]:
-        """A POST if there is a body, and otherwise a GET."""
+    async def exchange(
+        self, target: str, token: str, body: bytes | None, asked: str
+    ) -> tuple[int, dict[str, str], bytes, int]:
+        """A POST if there is a body, and otherwise a GET. The last figure counts the heartbeats."""
         async with self._places:
             reader, writer = await self._connection()
             try:
-                writer.write(self._request(target, token, body))
-                status, headers = await _head(reader)
+                writer.write(self._request(target, token, body, asked))
+                heartbeats, (status, headers) = 0, await _head(reader)
+                while status == 102:
+                    heartbeats, (status, headers) = heartbeats + 1, await _head(reader)
                 content = await _content(reader, headers)
             except BaseException:
                 # Not an abort: a request that was written may still arrive late, as on a real network.
@@ -32,7 +42,7 @@ class Replica:
                 writer.close()
             else:
                 self._idle.append((reader, writer))
-            return status, headers, content
+            return status, headers, content, heartbeats
 
     async def lines(self, target: str, token: str, silence: float) -> AsyncGenerator[bytes, None]:
         """An event stream's whole lines, until it ends or is silent."""
@@ -58,10 +68,10 @@ class Replica:
         host, _, port = self._address().rpartition(":")
         return await asyncio.open_connection(host, port, ssl=self._tls)
 
-    def _request(self, target: str, token: str, body: bytes | None) -> bytes:
+    def _request(self, target: str, token: str, body: bytes | None, asked: str = "") -> bytes:
         method, length = ("GET", "") if body is None else ("POST", f"Content-Length: {len(body)}\r\n")
-        head = f"{method} {target} HTTP/1.1\r\nHost: tidewater\r\nAuthorization: Bearer {token}\r\n{length}\r\n"
-        return head.encode() + (body or b"")
+        head = f"{method} {target} HTTP/1.1\r\nHost: tidewater\r\nAuthorization: Bearer {token}\r\n{length}"
+        return f"{head}{ASKING[asked]}\r\n".encode() + (body or b"")
 
 
 async def _head(reader: asyncio.StreamReader) -> tuple[int, dict[str, str]]:

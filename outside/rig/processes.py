@@ -1,5 +1,6 @@
 """The replicas' processes, one for each, which this rig starts and ends itself."""
 
+import http.client
 import json
 import os
 import random
@@ -9,7 +10,8 @@ import signal
 import socket
 import ssl
 import subprocess
-import urllib.request
+from collections.abc import Callable
+from contextlib import closing
 from pathlib import Path
 
 from ..launcher import Launcher
@@ -57,16 +59,30 @@ class Process:
         shutil.rmtree(self.folder / "data")
 
     def role(self, address: str | None = None) -> str | None:
-        clients, profile = self._launcher.network_folder / "clients", self._profile()
-        url = f"https://{address or self.address}/v1/ledgers/{self.ledger}/status"
-        direct = urllib.request.ProxyHandler({})
-        tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=clients / profile["ca_file"]))
-        request = urllib.request.Request(url, headers={"Authorization": f"Bearer {profile['token']}"})
         try:
-            with urllib.request.build_opener(direct, tls).open(request, timeout=2) as reply:
-                return str(json.load(reply)["role"])
-        except OSError:
+            return str(self._connect(address or self.address, 2)("status", None)["role"])
+        except (OSError, http.client.HTTPException, KeyError):
             return None
+
+    def prepare_a_write(self, account: str) -> Callable[[], Json]:
+        """Connects now, so that the write's time holds no handshake."""
+        call = self._connect(self.address, 15)
+        return lambda: call("accounts", json.dumps({"account": account}))
+
+    def _connect(self, address: str, timeout: float) -> Callable[[str, str | None], Json]:
+        """A connection for one call."""
+        profile = self._profile()
+        tls = ssl.create_default_context(cafile=self._launcher.network_folder / "clients" / profile["ca_file"])
+        connection = http.client.HTTPSConnection(address, timeout=timeout, context=tls)
+        connection.connect()
+
+        def call(path: str, body: str | None) -> Json:
+            with closing(connection):
+                headers = {"Authorization": f"Bearer {profile['token']}"}
+                connection.request("POST" if body else "GET", f"/v1/ledgers/{self.ledger}/{path}", body, headers)
+                return dict(json.load(connection.getresponse()))
+
+        return call
 
     def _profile(self) -> Json:
         return dict(json.loads((self._launcher.network_folder / "clients" / f"{self.ledger}.json").read_text()))

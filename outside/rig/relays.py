@@ -59,13 +59,26 @@ class Relays:
     async def _join(
         self, dialler: str, peer: str, address: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        with suppress(OSError):
+        with suppress(OSError, EOFError):
+            early = await self._outwait(self._place(dialler, peer), reader)
             far_reader, far_writer = await asyncio.open_connection(*address.split(":"))
+            far_writer.write(early)
             await asyncio.gather(
                 self._pump(self._place(dialler, peer), reader, far_writer),
                 self._pump(self._place(peer, dialler), far_reader, writer),
             )
         writer.close()
+
+    async def _outwait(self, place: int, reader: asyncio.StreamReader) -> bytes:
+        """What a dial sends during a cut. One that is given up never arrives, as on a real network."""
+        early = b""
+        while self._cut[place]:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(0.2):
+                    if not (data := await reader.read(1 << 16)):
+                        raise EOFError
+                    early += data
+        return early
 
     async def _pump(self, place: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         """Bytes wait during a cut and arrive after it, as TCP's would."""

@@ -13,6 +13,7 @@ from ..recorder.session import record
 from .faults import Group, Striker
 from .processes import provision, start_ledger
 from .relays import Relays
+from .staged import Stage
 
 
 def run(launcher: Launcher, ledgers: Path, replicas: int, seed: int, rate: float, seconds: float) -> None:
@@ -22,14 +23,18 @@ def run(launcher: Launcher, ledgers: Path, replicas: int, seed: int, rate: float
     relays = Relays(launcher.network_folder, launcher.out)
     try:
         groups.extend(start_ledger(launcher, ledger, replicas) for ledger in network.ledgers)
-        with ThreadPoolExecutor(2) as pool:
+        with ThreadPoolExecutor(3) as pool:
 
-            def strike() -> None:
+            def strike(until: float) -> None:
+                Stage(launcher.out, network, relays, groups).play()
                 for half in (0, 1):
                     striker = Striker(launcher, relays, groups[half::2], seed + half)
-                    strikes.append(pool.submit(striker.strike_until, now() + seconds))
+                    strikes.append(pool.submit(striker.strike_until, until))
 
-            asyncio.run(record(launcher.network_folder, launcher.out, seed, rate, seconds, strike))
+            def begin() -> None:
+                strikes.append(pool.submit(strike, now() + seconds))
+
+            asyncio.run(record(launcher.network_folder, launcher.out, seed, rate, seconds, begin))
         for finished in strikes:
             finished.result()
         audit_all(launcher, network)

@@ -25,9 +25,9 @@ Doctor = Callable[[Evidence], None]
 DOCTORS: list[tuple[Check, Doctor]] = []
 
 
-def caught_by(*checks: Check) -> Callable[[Doctor], Doctor]:
+def caught_by(*checks: Check, into: list[tuple[Check, Doctor]] = DOCTORS) -> Callable[[Doctor], Doctor]:
     def register(doctor: Doctor) -> Doctor:
-        DOCTORS.extend((check, doctor) for check in checks)
+        into.extend((check, doctor) for check in checks)
         return doctor
 
     return register
@@ -41,7 +41,7 @@ def _settled(record: Evidence) -> list[Instruction]:
     return [side for side in record.accepted if side.outcome == "settled"]
 
 
-def _retell(record: Evidence, instruction: Instruction, **changes: str) -> None:
+def retell(record: Evidence, instruction: Instruction, **changes: str) -> None:
     for event in outcomes(record.calls, record.events):
         if (event.ledger, event.client, event.outcome["reference"]) == instruction.key:
             event.outcome.update(changes)
@@ -57,7 +57,7 @@ def _succeed(call: Call) -> None:
 
 @caught_by(settlement.both_or_neither, conservation.postings_match_outcomes, conservation.final_balances)
 def one_side_expires(record: Evidence) -> None:
-    _retell(record, _settled(record)[-1], status="expired")
+    retell(record, _settled(record)[-1], status="expired")
 
 
 @caught_by(settlement.outcomes_stand, reporting.events_agree)
@@ -76,7 +76,7 @@ def a_settled_trade_reopens(record: Evidence) -> None:
 def booked_late(record: Evidence) -> None:
     record.steps.clear()
     side = _settled(record)[0]
-    _retell(record, side, finished_at=to_rfc3339(side.deadline + 0.01))
+    retell(record, side, finished_at=to_rfc3339(side.deadline + 0.01))
 
 
 @caught_by(settlement.told_after_an_outage)
@@ -93,19 +93,19 @@ def told_long_after_an_outage(record: Evidence) -> None:
 @caught_by(settlement.one_clock_moves_nothing)
 def dated_by_a_fast_clock(record: Evidence) -> None:
     side = _settled(record)[0]
-    _retell(record, side, finished_at=to_rfc3339(side.told + 1.1))
+    retell(record, side, finished_at=to_rfc3339(side.told + 1.1))
 
 
 @caught_by(settlement.one_clock_moves_nothing)
 def dated_by_a_slow_clock(record: Evidence) -> None:
     side = _settled(record)[0]
-    _retell(record, side, finished_at=to_rfc3339(side.first_sent - 4.1))
+    retell(record, side, finished_at=to_rfc3339(side.first_sent - 4.1))
 
 
 @caught_by(settlement.funded_trades_settle)
 def a_funded_trade_expires_while_only_minorities_fail(record: Evidence) -> None:
     for side in next(s for s in _settled(record) if s.copies[0].call.purpose == "funded" and _is_calm(record, s)).sides:
-        _retell(record, side, status="expired")
+        retell(record, side, status="expired")
 
 
 def _is_calm(record: Evidence, side: Instruction) -> bool:

@@ -15,31 +15,42 @@ from ..checker.report import CHECKS, verdict
 from ..network import marker
 from ..record import Call, to_rfc3339
 from ..scan import Scan, scan
-from ..timeline import Step
-from .doctoring import DOCTORS
+from ..timeline import FAILOVER, Step
+from . import doctoring, doctoring_staged
 
 SAMPLE = Evidence.read(Path(__file__).parent / "sample")
+STAGED = Evidence.read(Path(__file__).parent / "staged")
+"""A few trades of another run, with the calls and postings that the checks of the staged faults need."""
+QUICK = [Step(n, n + 0.4, FAILOVER, ledger, []) for n, ledger in enumerate(SAMPLE.network.longest_descent())]
+"""Made up, because that run was on a crowded machine, and its own failovers were too slow."""
+SAMPLES = [
+    (SAMPLE, doctoring.DOCTORS),
+    (STAGED, doctoring_staged.DOCTORS),
+    (Evidence(SAMPLE.network, [], [], QUICK, []), doctoring_staged.FAILOVER_DOCTORS),
+]
 ALL = [check for checks in CHECKS.values() for check in checks]
 
 
 class CheckTest(unittest.TestCase):
-    def test_the_sample_passes(self) -> None:
-        sound = replace(SAMPLE)
-        for check in ALL:
-            with self.subTest(check.__name__):
-                self.assertEqual("pass", verdict(list(check(sound))))
+    def test_the_samples_pass(self) -> None:
+        for sample, doctors in SAMPLES:
+            sound = replace(sample)
+            for check in {check for check, _ in doctors}:
+                with self.subTest(check.__name__):
+                    self.assertEqual("pass", verdict(list(check(sound))))
 
     def test_each_doctored_record_fails(self) -> None:
-        pristine = pickle.dumps(SAMPLE)
-        for check, doctor in DOCTORS:
-            with self.subTest(f"{check.__name__} when {doctor.__name__}"):
-                record = pickle.loads(pristine)
-                doctor(record)
-                # A new Evidence, without the views that the doctor worked out.
-                self.assertEqual("FAIL", verdict(list(check(replace(record)))))
+        for sample, doctors in SAMPLES:
+            pristine = pickle.dumps(sample)
+            for check, doctor in doctors:
+                with self.subTest(f"{check.__name__} when {doctor.__name__}"):
+                    record = pickle.loads(pristine)
+                    doctor(record)
+                    # A new Evidence, without the views that the doctor worked out.
+                    self.assertEqual("FAIL", verdict(list(check(replace(record)))))
 
     def test_every_check_has_a_doctor(self) -> None:
-        self.assertEqual(set(ALL), {check for check, _ in DOCTORS})
+        self.assertEqual(set(ALL), {check for _, doctors in SAMPLES for check, _ in doctors})
 
     def test_an_empty_record_passes_nothing(self) -> None:
         empty = Evidence(SAMPLE.network, [], [], [], [])

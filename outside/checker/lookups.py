@@ -1,0 +1,105 @@
+"""What a look-up says of a trade that the other party has been told of, or that has one leg booked."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from ..network import tree_of
+from ..record import Call, Json, from_rfc3339
+from .evidence import Cases, Evidence
+from .history import FINAL, Instruction, Key
+
+_BEHIND = 4.0
+"""How much earlier than its commit a posting may be dated: the ladder's allowance."""
+
+
+def look_ups_are_fresh(evidence: Evidence) -> Cases:
+    """Once one party is told settled, the other's look-up says so, or names the overdue leg, or fails"""
+    for side, call in _look_ups(evidence):
+        if _is_fresh(call) and _other_was_told(side, call) and call.sent < side.told:
+            if call.ok:
+                yield None if _shows_settled(call.reply) else f"{call} says {call.reply['status']}"
+            elif call.error == "not_fresh":
+                yield None
+
+
+def listings_are_fresh(evidence: Evidence) -> Cases:
+    """A listing of open instructions has none that either party had been told was settled"""
+    for call in evidence.answered("instructions"):
+        if call.body is None and _is_fresh(call):
+            rows = [(row, evidence.by_key.get(_key(call, row))) for row in call.reply["instructions"]]
+            stale = [
+                str(side)
+                for row, side in rows
+                if side and (side.told < call.sent or _other_was_told(side, call)) and not _shows_settled(row)
+            ]
+            yield f"{call} lists {stale}" if stale else None
+
+
+def look_ups_are_marked(evidence: Evidence) -> Cases:
+    """A look-up is marked as it stands just when it was asked for so"""
+    for _, call in _look_ups(evidence):
+        if call.ok:
+            marked = call.reply.get("consistency") == "as_it_stands"
+            yield None if marked != _is_fresh(call) else f"{call} is marked {call.reply.get('consistency')}"
+
+
+def as_it_stands_needs_no_parent(evidence: Evidence) -> Cases:
+    """A ledger that has its majority and no neighbour answers a look-up as it stands"""
+    for _, call in _look_ups(evidence):
+        if not _is_fresh(call) and evidence.while_alone(call):
+            yield None if call.ok else f"{call}: {call.reply}"
+
+
+def a_leg_to_come_comes(evidence: Evidence) -> Cases:
+    """A trade that is said to have a leg to come settles for both parties, and that leg is booked last"""
+    legs = _legs(evidence)
+    for side in evidence.accepted:
+        named = {leg for call in side.controls if call.ok and (leg := _leg_to_come(call.reply))}
+        if named:
+            outcomes, order = {each.outcome for each in side.sides}, list(legs[side.key])
+            came = outcomes == {"settled"} and len(order) == 2 and named == {order[1]}
+            yield None if came else f"{side} awaited {named}, booked {order} and ended {outcomes}"
+
+
+def a_booked_leg_is_told(evidence: Evidence) -> Cases:
+    """An open trade that has had one leg booked for 4 s names the other"""
+    legs = _legs(evidence)
+    for side, call in _look_ups(evidence):
+        booked = min(legs[side.key].values(), default=call.sent)
+        if call.ok and call.reply["status"] not in FINAL and booked + _BEHIND < call.sent:
+            yield None if _leg_to_come(call.reply) else f"{call} says {call.reply.get('waiting')}"
+
+
+def _look_ups(evidence: Evidence) -> Iterator[tuple[Instruction, Call]]:
+    return ((side, call) for side in evidence.accepted for call in side.calls("look-up"))
+
+
+def _legs(evidence: Evidence) -> dict[Key, dict[str, float]]:
+    """When each side's legs were booked at its own ledger, in that order."""
+    legs: dict[Key, dict[str, float]] = defaultdict(dict)
+    for ledger, postings in evidence.postings.items():
+        for posting in postings:
+            if "reference" in (movement := posting.movement):
+                key = ledger, movement["client"], movement["reference"]
+                legs[key].setdefault(tree_of(movement["asset"]), from_rfc3339(movement["time"]))
+    return legs
+
+
+def _key(call: Call, row: Json) -> Key:
+    return call.ledger, row["client"], row["reference"]
+
+
+def _is_fresh(call: Call) -> bool:
+    return call.query.get("consistency", "fresh") == "fresh"
+
+
+def _other_was_told(side: Instruction, call: Call) -> bool:
+    return side.other is not None and side.other.outcome == "settled" and side.other.told < call.sent
+
+
+def _shows_settled(state: Json) -> bool:
+    return state["status"] == "settled" or (state["status"] == "overdue" and _leg_to_come(state) is not None)
+
+
+def _leg_to_come(state: Json) -> str | None:
+    return state.get("waiting", {}).get("leg_to_come")

@@ -1,0 +1,84 @@
+"""Faults that take the whole network, and so are played before the strikers begin."""
+
+import time
+from pathlib import Path
+
+from .. import timeline
+from ..network import Network, marker
+from ..record import now
+from ..timeline import EVERY_LINK_CUT, FAILOVER, PAUSE_IN_TURN, Step
+from .faults import Group
+from .processes import Process
+from .relays import Relays
+
+_WARM_UP = 20
+_CALM = 12
+"""Between the two, so that the cut excuses no trade whose attempt the failovers delayed."""
+_DECIDE, _CUT = 2, 14
+"""Together long enough for a lock to become overdue."""
+
+
+class Stage:
+    def __init__(self, out: Path, network: Network, relays: Relays, groups: list[Group]) -> None:
+        self._out, self._network, self._relays = out, network, relays
+        self._groups = {group[0].ledger: group for group in groups}
+
+    def play(self) -> None:
+        time.sleep(_WARM_UP)
+        self._pause_leaders_in_turn()
+        time.sleep(_CALM)
+        self._cut_every_link()
+
+    def _pause_leaders_in_turn(self) -> None:
+        """Each is paused when the ledger before it has committed again, and none resumes until the last has."""
+        turns, paused = [], []
+        for ledger in self._network.longest_descent():
+            leader = self._leader(ledger)
+            follower = next(process for process in self._groups[ledger] if process is not leader)
+            turns.append((leader, follower.prepare_a_write(f"{marker(ledger)}-failover")))
+        for leader, write in turns:
+            start = now()
+            leader.pause()
+            paused.append((leader, start))
+            reply = write()
+            result = str(reply["error"]) if "error" in reply else ""
+            timeline.append(self._out, Step(start, now(), FAILOVER, leader.ledger, [], result))
+        time.sleep(2)
+        for leader, start in paused:
+            leader.resume()
+            timeline.append(self._out, Step(start, now(), PAUSE_IN_TURN, leader.ledger, [leader.replica]))
+
+    def _leader(self, ledger: str) -> Process:
+        for _ in range(100):
+            for process in self._groups[ledger]:
+                if process.role() == "leader":
+                    return process
+            time.sleep(0.1)
+        raise RuntimeError(f"{ledger} has no leader, though nothing has struck it")
+
+    def _cut_every_link(self) -> None:
+        """Two links of the descent go first, downwards only, so that trades are decided and only their cash booked."""
+        descent = self._network.longest_descent()
+        links = [(descent[2], descent[3]), (descent[0], descent[1])]
+        starts = {}
+        for upper, lower in links:
+            starts[lower] = now()
+            self._relays.set_cut(self._names(upper), self._names(lower), True)
+            time.sleep(_DECIDE)
+        starts = dict.fromkeys(self._groups, now()) | starts
+        self._set_every_cut(True)
+        for upper, lower in links:
+            self._relays.set_cut(self._names(upper), self._names(lower), False)
+        time.sleep(_CUT)
+        self._set_every_cut(False)
+        for ledger, start in starts.items():
+            replicas = [process.replica for process in self._groups[ledger]]
+            timeline.append(self._out, Step(start, now(), EVERY_LINK_CUT, ledger, replicas))
+
+    def _set_every_cut(self, cut: bool) -> None:
+        for ledger in self._groups:
+            inside = self._names(ledger)
+            self._relays.set_cut(inside, [name for name in self._relays.names if name not in inside], cut)
+
+    def _names(self, ledger: str) -> list[str]:
+        return [process.name for process in self._groups[ledger]]
