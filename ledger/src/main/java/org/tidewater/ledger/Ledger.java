@@ -73,7 +73,8 @@ import org.tidewater.protocol.wire.ByteWriter;
  * {@code match}.
  */
 public final class Ledger {
-  private static final int CHUNK_BYTES = 1 << 20;
+  /** With its header an array of a whole MiB would take two of the collector's regions. */
+  private static final int CHUNK_BYTES = (1 << 20) - 1_024;
 
   private final RunningDigest digest = new RunningDigest();
   private final Context context;
@@ -417,7 +418,7 @@ public final class Ledger {
             Frozen.copyOf(context::write),
             Frozen.copyOf(recovery::write),
             Frozen.copyOf(roster::write),
-            Frozen.copyOf(links::write),
+            links.freeze(),
             Frozen.copyOf(lag::write),
             book.freeze(),
             open.state(),

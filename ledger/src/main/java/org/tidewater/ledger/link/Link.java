@@ -5,12 +5,12 @@ import java.util.function.IntConsumer;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.digest.RunningDigest;
+import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageCodec;
 import org.tidewater.protocol.message.MessageRun;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * One neighbour's FIFO, exactly-once link. A message enters the outbox in the same log entry as the
@@ -112,9 +112,14 @@ public final class Link {
     acknowledged = position;
   }
 
-  void write(ByteWriter out) {
-    out.writeLong(acknowledged).writeLong(received).writeBoolean(stalled);
-    outbox.copy(0, backlog()).write(out);
+  /** A full outbox is tens of megabytes, so the loop copies it only once. */
+  Frozen freeze() {
+    return Frozen.inOrder(
+        Frozen.copyOf(out -> {
+          neighbour.write(out);
+          out.writeLong(acknowledged).writeLong(received).writeBoolean(stalled);
+        }),
+        outbox.copy(0, backlog())::write);
   }
 
   void restore(ByteReader in) {

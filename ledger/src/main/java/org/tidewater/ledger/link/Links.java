@@ -5,13 +5,14 @@ import static java.util.Objects.requireNonNull;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.digest.RunningDigest;
+import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
 
 /** All of a ledger's links, by neighbour. */
@@ -48,12 +49,9 @@ public final class Links {
     return MESSAGE_BYTES * backlog;
   }
 
-  public void write(ByteWriter out) {
-    out.writeInt(links.size());
-    for (Link link : links.values()) {
-      link.neighbour().write(out);
-      link.write(out);
-    }
+  public Frozen freeze() {
+    List<Frozen> frozen = links.values().stream().map(Link::freeze).toList();
+    return out -> out.writeList(frozen, Frozen::writeTo);
   }
 
   public void restore(ByteReader in) {

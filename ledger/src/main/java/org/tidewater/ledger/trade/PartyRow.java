@@ -205,7 +205,7 @@ final class PartyRow extends Row {
    * Its row, its objects and indexes, and a place in a line. A block has objects for each share.
    */
   int heapBytes() {
-    return 1_300 + 600 * (weight() - 1) + brief().stored().length;
+    return 1_300 + 600 * (weight() - 1) + 2 * brief().stored().length;
   }
 
   int weight() {

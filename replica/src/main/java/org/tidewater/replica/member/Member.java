@@ -204,6 +204,7 @@ public final class Member {
     copySource.expire(nowMillis);
     pages.repair(nowMillis);
     if (fetch != null && fetch.hasFailed(nowMillis)) {
+      observer.notice(config.name() + ": gave up a copy, since its source fell silent");
       fetch = null;
     }
     reviewRejoin();

@@ -15,6 +15,11 @@ public final class CopyFetch {
   private static final int RETRY_MILLIS = 300;
   private static final int GIVE_UP_MILLIS = 2_000;
 
+  /** The more that would have to be fetched again, the longer a pause is sat out. */
+  private static final int PATIENCE_MILLIS_A_PART = 100;
+
+  private static final int MOST_PATIENCE_MILLIS = 10_000;
+
   private final Peers peers;
   private final PageExchange pages;
   private final int peer;
@@ -23,6 +28,7 @@ public final class CopyFetch {
   private final List<byte[]> parts = new ArrayList<>();
   private @Nullable Copy copy;
   private long edition;
+  private int expectedParts;
   private long retryMillis;
   private long giveUpMillis;
 
@@ -48,6 +54,7 @@ public final class CopyFetch {
       return null;
     }
     edition = part.edition();
+    expectedParts = part.parts();
     parts.add(part.bytes());
     if (parts.size() == part.parts()) {
       copy = Copy.fromParts(parts);
@@ -58,12 +65,16 @@ public final class CopyFetch {
   /** Notes that something has arrived, and returns the copy if nothing more is needed. */
   public @Nullable Copy progressed(long nowMillis) {
     retryMillis = nowMillis;
-    giveUpMillis = nowMillis + GIVE_UP_MILLIS;
+    giveUpMillis = nowMillis + patienceMillis(expectedParts);
     return missingPages() == null ? copy : null;
   }
 
   private @Nullable Extent missingPages() {
     return copy == null ? null : pages.firstMissing(copy.image().state().extents());
+  }
+
+  static int patienceMillis(int parts) {
+    return Math.clamp((long) PATIENCE_MILLIS_A_PART * parts, GIVE_UP_MILLIS, MOST_PATIENCE_MILLIS);
   }
 
   public boolean hasFailed(long nowMillis) {

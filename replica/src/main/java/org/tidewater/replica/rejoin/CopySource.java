@@ -15,7 +15,9 @@ import org.tidewater.replica.wire.Peers;
  * a peer has one at a time.
  */
 public final class CopySource {
-  private static final int IDLE_MILLIS = 3_000;
+  /** An offer outlasts the patience of its taker by this much. */
+  private static final int GRACE_MILLIS = 1_000;
+
   private static final byte[] NOT_YET = {};
 
   private static final class Offer {
@@ -25,7 +27,7 @@ public final class CopySource {
     /** None until they are made. */
     List<byte[]> parts = List.of();
 
-    long expiresMillis;
+    long askedMillis;
 
     Offer(long id, long edition) {
       this.id = id;
@@ -34,6 +36,11 @@ public final class CopySource {
 
     boolean isMade() {
       return !parts.isEmpty();
+    }
+
+    boolean hasExpired(long nowMillis) {
+      return isMade()
+          && nowMillis - askedMillis >= CopyFetch.patienceMillis(parts.size()) + GRACE_MILLIS;
     }
   }
 
@@ -62,7 +69,7 @@ public final class CopySource {
       }
       offer = begin(peer, request);
     }
-    offer.expiresMillis = nowMillis + IDLE_MILLIS;
+    offer.askedMillis = nowMillis;
     if (offer.isMade()) {
       send(peer, offer, request.part());
     } else {
@@ -94,7 +101,7 @@ public final class CopySource {
 
   public void expire(long nowMillis) {
     if (!offers.isEmpty()) {
-      offers.values().removeIf(offer -> offer.isMade() && nowMillis >= offer.expiresMillis);
+      offers.values().removeIf(offer -> offer.hasExpired(nowMillis));
     }
   }
 }

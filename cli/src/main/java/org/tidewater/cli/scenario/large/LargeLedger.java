@@ -118,7 +118,7 @@ public final class LargeLedger extends Subcommand {
     NodeProcess leader = giant.leader();
     LedgerClient client = giant.clientOf(leader);
     int term = client.status(false).join().term();
-    try (Writers writers = new Writers(client, accounts, rate)) {
+    try (Writers writers = new Writers(giant.client, accounts, rate)) {
       Thread.sleep(Duration.ofSeconds(10)); // Compiles the writes' path.
       time(giant, "the writes alone", () -> Thread.sleep(Duration.ofSeconds(5)));
       time(giant, "a state hash", () -> client.status(true).join());
