@@ -53,6 +53,13 @@ groups:
         annotations:
           summary: "{{ $labels.ledger }} is still draining, or has a suspended child"
 
+      - alert: TidewaterMemoryNearLimit
+        expr: tidewater_memory_used_bytes > 0.75 * (tidewater_memory_limit_bytes > 0)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.ledger }} has used three quarters of its memory limit"
+
       - alert: TidewaterQueueDelay
         expr: tidewater_queue_delay_seconds > 0.25
         for: 3m

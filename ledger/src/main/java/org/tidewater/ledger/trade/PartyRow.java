@@ -202,7 +202,8 @@ final class PartyRow extends Row {
   }
 
   /**
-   * Its row, its objects and indexes, and a place in a line. A block has objects for each share.
+   * Its row, its objects and indexes, and a place in a line. A block has objects for each share,
+   * and terms so long that the collector may round them up to twice their size.
    */
   int heapBytes() {
     return 1_300 + 600 * (weight() - 1) + 2 * brief().stored().length;
