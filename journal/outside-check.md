@@ -119,6 +119,7 @@ Eleven checks and two staged faults were added for the promises of 0.2.0.
 | Seven leaders paused in turn, on eight quiet cores | 265 to 373 ms each, and 2.2 s in all |
 | The same on crowded cores, at load averages of 50 to 120 | 2.8, 3.2 and 3.5 s, and 7.8 s in groups of five, against the ladder's 3 s. We think that stalls had raised the followers' patience, as they are meant to. The limit stays |
 | Demanding that no look-up as it stands ever fails as not fresh | The check was wrong: such a look-up needs its own ledger's majority, which stalled relays had taken away. It is now demanded while only the links are cut |
+| Demanding that every late copy is refused | On starved cores one was overtaken by a control that asked for the same, and succeeded with no change, as the API says. The check now demands that in such a case |
 | Mending every link at once | The relays stalled for 4 s, and were delivering every dial that had been given up during the cut. They now drop those |
 | Cutting off a custodian, or first the buyers' bank, to leave trades with one leg | 0 to 3 cases in a run. Cutting the roots' link downwards gave 48, since the cash root goes on deciding |
 

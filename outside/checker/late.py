@@ -21,7 +21,9 @@ def late_copies_undo_nothing(evidence: Evidence) -> Cases:
             if look and look.reply.get("status") not in FINAL:
                 last = [call for call in related if call.purpose in _CONTROLS and call.sent < look.done][-1]
                 if last.ok and last.done < late.sent:
-                    right = late.error == "revision_conflict" and _stands(last, look)
+                    # A copy that was held up can meet a later control that asked for the same.
+                    agrees = (late.path, late.body) == (last.path, last.body)
+                    right = (late.ok if agrees else late.error == "revision_conflict") and _stands(last, look)
                     yield None if right else f"{late} got {late.reply} after {last}, and left {look.reply}"
 
 

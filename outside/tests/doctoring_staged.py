@@ -10,7 +10,6 @@ from . import doctoring
 from .doctoring import Doctor, retell
 
 DOCTORS: list[tuple[Check, Doctor]] = []
-FAILOVER_DOCTORS: list[tuple[Check, Doctor]] = []
 caught_by = partial(doctoring.caught_by, into=DOCTORS)
 
 
@@ -30,19 +29,19 @@ def _before_its_own_event(record: Evidence) -> tuple[Instruction, Call]:
     )
 
 
-@doctoring.caught_by(failover.failovers_fit_the_ladder, into=FAILOVER_DOCTORS)
+@caught_by(failover.failovers_fit_the_ladder)
 def one_failover_is_slow(record: Evidence) -> None:
     for place, step in enumerate(failover.rounds_of_failovers(record)[0]):
         step.end = step.start + (0.1 if place else 1.6)
 
 
-@doctoring.caught_by(failover.failovers_fit_the_ladder, into=FAILOVER_DOCTORS)
+@caught_by(failover.failovers_fit_the_ladder)
 def every_failover_takes_half_a_second(record: Evidence) -> None:
     for step in failover.rounds_of_failovers(record)[0]:
         step.end = step.start + 0.5
 
 
-@doctoring.caught_by(failover.failovers_fit_the_ladder, into=FAILOVER_DOCTORS)
+@caught_by(failover.failovers_fit_the_ladder)
 def a_failover_fails_a_write(record: Evidence) -> None:
     failover.rounds_of_failovers(record)[0][0].result = "unavailable"
 

@@ -15,19 +15,13 @@ from ..checker.report import CHECKS, verdict
 from ..network import marker
 from ..record import Call, to_rfc3339
 from ..scan import Scan, scan
-from ..timeline import FAILOVER, Step
+from ..timeline import Step
 from . import doctoring, doctoring_staged
 
 SAMPLE = Evidence.read(Path(__file__).parent / "sample")
 STAGED = Evidence.read(Path(__file__).parent / "staged")
 """A few trades of another run, with the calls and postings that the checks of the staged faults need."""
-QUICK = [Step(n, n + 0.4, FAILOVER, ledger, []) for n, ledger in enumerate(SAMPLE.network.longest_descent())]
-"""Made up, because that run was on a crowded machine, and its own failovers were too slow."""
-SAMPLES = [
-    (SAMPLE, doctoring.DOCTORS),
-    (STAGED, doctoring_staged.DOCTORS),
-    (Evidence(SAMPLE.network, [], [], QUICK, []), doctoring_staged.FAILOVER_DOCTORS),
-]
+SAMPLES = [(SAMPLE, doctoring.DOCTORS), (STAGED, doctoring_staged.DOCTORS)]
 ALL = [check for checks in CHECKS.values() for check in checks]
 
 
