@@ -11,6 +11,8 @@ import picocli.CommandLine.Command;
     synopsisSubcommandLabel = "NAME",
     subcommands = {
       Squeeze.class,
+      BriefStall.class,
+      DueAtOnce.class,
       Margins.class,
       LostSecrets.class,
       StalledCustodian.class,
