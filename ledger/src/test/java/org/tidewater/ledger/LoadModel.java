@@ -40,10 +40,12 @@ final class LoadModel {
   /** What limits the network. */
   enum Bottleneck {
     CASH_ROOT,
-    ALL_PROCESSORS;
+    ALL_PROCESSORS,
+    /** As on one busy machine: each commit takes all that is waiting, and lasts as long as that. */
+    LONG_TURNS;
 
     boolean limits(String ledger) {
-      return this == ALL_PROCESSORS || ledger.equals("C");
+      return this != CASH_ROOT || ledger.equals("C");
     }
   }
 
@@ -88,6 +90,7 @@ final class LoadModel {
   private final Map<Trade, Long> retryMillis = new HashMap<>();
   private final Map<Reference, Trade> byReference = new HashMap<>();
   private final Map<String, List<Trade>> unsent = new LinkedHashMap<>();
+  private long nextBeatMillis;
   private String stalled = "";
 
   /** Institution n is "i" + n, below the custodian and the bank numbered n modulo 3. */
@@ -95,6 +98,7 @@ final class LoadModel {
     this.institutions = institutions;
     this.bottleneck = bottleneck;
     this.beatMillis = beatMillis;
+    this.nextBeatMillis = beatMillis;
     net =
         new TestNetwork(
             Limits.DEFAULT,
@@ -132,7 +136,9 @@ final class LoadModel {
   /** Offers so many trades a second among all institutions, the first of which is the busiest. */
   void offer(int rate, long millis) {
     for (long untilMillis = now() + millis; now() < untilMillis; ) {
-      for (long due = rate * (now() + beatMillis) / 1_000 - rate * now() / 1_000; due > 0; due--) {
+      for (long due = rate * (now() + nextBeatMillis) / 1_000 - rate * now() / 1_000;
+          due > 0;
+          due--) {
         int seller = anyInstitution();
         int buyer = anyInstitution();
         while (buyer == seller) {
@@ -279,7 +285,7 @@ final class LoadModel {
   }
 
   private void beat() {
-    net.nowMillis += beatMillis;
+    net.nowMillis += nextBeatMillis;
     while (!putOff.isEmpty() && retryMillis.get(putOff.element()) <= now()) {
       unsent.get(putOff.element().seller).add(putOff.remove());
     }
@@ -293,14 +299,19 @@ final class LoadModel {
     Map<String, Integer> turns = new HashMap<>();
     Collections.shuffle(running, random);
     Queue<String> busy = new ArrayDeque<>(running);
-    for (long left = inputsABeat; !busy.isEmpty(); ) {
+    long left = inputsABeat;
+    while (!busy.isEmpty()) {
       String name = busy.remove();
       boolean limited = bottleneck.limits(name);
-      int inputs = limited && left <= 0 ? 0 : serve(name, turns);
+      int inputs =
+          limited && left <= 0 && bottleneck != Bottleneck.LONG_TURNS ? 0 : serve(name, turns);
       left -= limited ? inputs : 0;
       if (inputs > 0) {
         busy.add(name);
       }
+    }
+    if (bottleneck == Bottleneck.LONG_TURNS) {
+      nextBeatMillis = beatMillis + Math.max(0, -left) * beatMillis / inputsABeat;
     }
     running.forEach(this::hearOutcomes);
   }

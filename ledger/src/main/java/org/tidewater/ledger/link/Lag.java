@@ -111,7 +111,7 @@ public final class Lag {
     void pingIfDue() {
       long oftenMillis = marginMillis / 4;
       boolean queueing =
-          heardMillis >= oftenMillis && context.nowMillis() - heardAtMillis >= oftenMillis;
+          heardMillis >= marginMillis / 2 && context.nowMillis() - heardAtMillis >= oftenMillis;
       if (link.sent() - pingedPosition >= (queueing ? 1 : MESSAGES_A_PING) && !isAwaited()) {
         link.send(new Message.Ping());
         pingedPosition = link.sent();

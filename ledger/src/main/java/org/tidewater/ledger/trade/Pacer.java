@@ -27,6 +27,9 @@ final class Pacer {
   /** A sale with less time than this would only expire on its way. */
   private static final long LAGS_A_TRADE = 8;
 
+  /** A trade makes about ten round trips, so a sixth of a margin on each is under half a second. */
+  private static final long DEFERRED_AIMS_A_MARGIN = 6;
+
   private static final int VERSION_ONE_BYTES = 64;
 
   private final Context context;
@@ -43,10 +46,11 @@ final class Pacer {
     this.context = context;
     this.lagMillis = lagMillis;
     this.sales = new Throttle(context.ladder().hopMillis());
-    this.deferred = new Throttle(context.ladder().hopMillis() / 3);
+    this.deferred = new Throttle(context.ladder().hopMillis() / DEFERRED_AIMS_A_MARGIN);
   }
 
-  void runTimers() {
+  /** {@code neededASecond} is the least rate at which the deferred instructions should start. */
+  void runTimers(LongSupplier neededASecond) {
     long nowMillis = context.nowMillis();
     if (nowMillis == advancedMillis) {
       return;
@@ -69,7 +73,9 @@ final class Pacer {
       sales.advance(nowMillis, lag);
     }
     if (nowMillis < deferredUntilMillis) {
-      deferred.advance(nowMillis, lag);
+      // On a network that others keep busy, a crowd that always gave way would never start.
+      boolean behind = deferred.isSlowerThan(neededASecond.getAsLong());
+      deferred.advance(nowMillis, behind ? lag / DEFERRED_AIMS_A_MARGIN : lag);
     }
   }
 

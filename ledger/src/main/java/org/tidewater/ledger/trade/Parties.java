@@ -76,6 +76,7 @@ public final class Parties {
 
   private final ByteWriter scratch = new ByteWriter();
   private final LongConsumer advance = this::advance;
+  private final LongSupplier neededASecond = this::neededASecond;
   private long lastNumber;
   private long weight;
   private long heapBytes;
@@ -187,6 +188,18 @@ public final class Parties {
     inTurn.add(row.number());
     room.leave(row.number());
     return false;
+  }
+
+  /** To start those in turn within half of the first one's time, but never in a rush. */
+  private long neededASecond() {
+    if (inTurn.isEmpty()) {
+      return 0;
+    }
+    long leftMillis =
+        context.ladder().expiryMillis(rowOf(inTurn.first()).deadline()) - context.nowMillis();
+    return 1_000L
+        * inTurn.size()
+        / Math.max(leftMillis / 2, 3 * context.ladder().longestAttemptMillis());
   }
 
   boolean isStranded(long number) {
@@ -316,7 +329,7 @@ public final class Parties {
 
   public void runTimers() {
     long nowMillis = context.nowMillis();
-    pacer.runTimers();
+    pacer.runTimers(neededASecond);
     while (!inTurn.isEmpty() && pacer.hasRoomForDeferred()) {
       advance(inTurn.removeFirst());
     }

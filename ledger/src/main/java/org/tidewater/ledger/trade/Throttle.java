@@ -28,16 +28,14 @@ final class Throttle {
    */
   private static final long LEARNING = 8;
 
-  private static final long SEARCHING = 2;
-
   private final long aimMillis;
   private long rate;
   private long pace;
   private long credit;
   private long atMillis;
 
-  /** Until it first meets a queue, a rate that started low climbs quickly. */
-  private boolean searching;
+  /** A client that is refused rests for a while, and still wants more. */
+  private long tightMillis;
 
   Throttle(long aimMillis) {
     this.aimMillis = Math.max(1, aimMillis);
@@ -48,23 +46,27 @@ final class Throttle {
     pace = rate;
     credit = most();
     atMillis = nowMillis;
-    searching = true;
   }
 
   void advance(long nowMillis, long lagMillis) {
     long stepMillis = Math.min(nowMillis - atMillis, aimMillis);
-    boolean learns = lagMillis > aimMillis || isTight();
+    tightMillis = isTight() ? nowMillis : tightMillis;
     credit = creditAt(nowMillis);
     atMillis = nowMillis;
-    searching &= 2 * lagMillis < aimMillis;
-    if (learns) {
+    if (lagMillis > aimMillis || nowMillis - tightMillis < 4 * aimMillis) {
       long roomMillis = Math.max(aimMillis - lagMillis, -aimMillis);
-      long gain = rate * roomMillis / aimMillis / (searching ? SEARCHING : LEARNING) + EQUAL_GAIN;
+      long gain =
+          rate * roomMillis / aimMillis / (2 * lagMillis < aimMillis ? LEARNING / 2 : LEARNING)
+              + EQUAL_GAIN;
       rate = Math.clamp(rate + gain * stepMillis / aimMillis, SLOWEST, FASTEST);
     }
     // Four times the rate with no lag, and a quarter of it at three times the aim.
     long spanMillis = lagMillis + aimMillis;
     pace = Math.max(SLOWEST, 4 * rate * aimMillis / spanMillis * aimMillis / spanMillis);
+  }
+
+  boolean isSlowerThan(long startsASecond) {
+    return pace < startsASecond * A_SECOND;
   }
 
   /** Whether work is coming as fast as the credit. */
@@ -91,7 +93,7 @@ final class Throttle {
 
   void write(ByteWriter out) {
     out.writeLong(rate).writeLong(pace).writeLong(credit).writeLong(atMillis);
-    out.writeBoolean(searching);
+    out.writeLong(tightMillis);
   }
 
   void restore(ByteReader in) {
@@ -99,6 +101,6 @@ final class Throttle {
     pace = in.readLong();
     credit = in.readLong();
     atMillis = in.readLong();
-    searching = in.readBoolean();
+    tightMillis = in.readLong();
   }
 }
