@@ -95,7 +95,7 @@ class ListingTest {
     return net.ledgers.get("alpha").openInstructions(query(after, limit), net.nowMillis).finish();
   }
 
-  private static OpenInstructions.Query query(Cursor after, int limit) {
+  static OpenInstructions.Query query(Cursor after, int limit) {
     return new OpenInstructions.Query(
         Subtree.WHOLE, EnumSet.allOf(Stage.class), null, null, null, null, after, limit);
   }

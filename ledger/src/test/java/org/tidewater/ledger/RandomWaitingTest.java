@@ -16,10 +16,12 @@ import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
@@ -60,6 +62,9 @@ class RandomWaitingTest {
         String then = net.ledgers.get("alpha").freeze().hash();
         checks.add(() -> assertThat(frozen.hash()).isEqualTo(then));
       }
+      if (step % 10 == 0) {
+        checks.add(listingAsOfNow(net));
+      }
       int dice = random.nextInt(100);
       if (dice < 25) {
         Sale sale = offer(net, random);
@@ -82,6 +87,19 @@ class RandomWaitingTest {
     }
     checks.forEach(Runnable::run);
     return sales;
+  }
+
+  /** Checks, later, that a whole listing taken now says what look-ups do now. */
+  private static Runnable listingAsOfNow(TestNetwork net) {
+    Ledger alpha = net.ledgers.get("alpha");
+    OpenInstructions.Query all = ListingTest.query(null, 1);
+    List<Instruction> lookedUp =
+        alpha.allOpenInstructions(all, net.nowMillis).get().rows().stream()
+            .map(row -> alpha.lookUp(row.client(), row.place().reference()))
+            .toList();
+    var frozen = alpha.allOpenInstructions(all, net.nowMillis);
+    return () ->
+        assertThat(frozen.get().rows()).map(OpenInstructions.Row::instruction).isEqualTo(lookedUp);
   }
 
   private static Sale offer(TestNetwork net, Random random) {

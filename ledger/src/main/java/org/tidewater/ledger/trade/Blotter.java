@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
@@ -74,16 +75,15 @@ public final class Blotter {
   /** All that the query matches, as they are now. Any thread may take the answer, once. */
   public Supplier<OpenInstructions> allOpen(OpenInstructions.Query query, long wallMillis) {
     PartyTable table = parties.table();
-    List<PartyViews.Wait> waits =
-        table.rows().slots().mapToObj(slot -> views.waitOf(table.at(slot))).toList();
+    Supplier<Function<PartyRow, PartyViews.Wait>> frozenWaits = views.freezeWaits();
     Rows<Brief> frozen = table.rows().freeze();
     return () -> {
       List<Listed> listed = new ArrayList<>();
       Map<Stage, Integer> counts = new EnumMap<>(Stage.class);
-      Iterator<PartyViews.Wait> nextWait = waits.iterator();
+      Function<PartyRow, PartyViews.Wait> waits = frozenWaits.get();
       for (int slot : frozen.slots().toArray()) {
         PartyRow row = new PartyRow(frozen, slot);
-        PartyViews.Wait wait = nextWait.next();
+        PartyViews.Wait wait = waits.apply(row);
         Stage stage = row.isFinished() ? null : count(row, wait, query, wallMillis, counts);
         if (stage != null) {
           listed.add(new Listed(stage, place(row), slot, wait));

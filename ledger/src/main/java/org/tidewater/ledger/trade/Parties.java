@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.Ending;
@@ -204,6 +205,14 @@ public final class Parties {
 
   boolean isStranded(long number) {
     return stranded.contains(number) || crowdedOut.contains(number) || inTurn.contains(number);
+  }
+
+  /** All for which {@link #isStranded} holds. */
+  long[] strandedNumbers() {
+    return Stream.of(stranded.numbers(), crowdedOut.numbers(), inTurn.stream())
+        .flatMap(Function.identity())
+        .mapToLong(Long::longValue)
+        .toArray();
   }
 
   boolean hasRoomToExpect(Order.Settle order) {

@@ -3,6 +3,10 @@ package org.tidewater.ledger.trade;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
+import java.util.Arrays;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
@@ -10,6 +14,7 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.liquidity.Waiting;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Tree;
 
@@ -29,25 +34,44 @@ final class PartyViews {
 
   private final Parties parties;
   private final Context context;
+  private final LongPredicate isStranded;
 
   PartyViews(Parties parties, Context context) {
     this.parties = parties;
     this.context = context;
+    this.isStranded = parties::isStranded;
   }
 
   Wait waitOf(PartyRow row) {
+    return waitOf(row, context.nowMillis(), parties.room(), isStranded);
+  }
+
+  /** What each frozen row waits for now. Any one thread may take the answer. */
+  Supplier<Function<PartyRow, Wait>> freezeWaits() {
+    long nowMillis = context.nowMillis();
+    Supplier<Waiting> frozenRoom = parties.room().freezeWaiting();
+    long[] stranded = parties.strandedNumbers();
+    return () -> {
+      Waiting room = frozenRoom.get();
+      Arrays.sort(stranded);
+      return row ->
+          waitOf(row, nowMillis, room, number -> Arrays.binarySearch(stranded, number) >= 0);
+    };
+  }
+
+  private static Wait waitOf(PartyRow row, long nowMillis, Waiting room, LongPredicate isStranded) {
     if (row.hasLock()) {
       return LOCKED;
     } else if (row.isHeld()) {
       return HELD;
-    } else if (context.nowMillis() < row.notBeforeMillis()) {
+    } else if (nowMillis < row.notBeforeMillis()) {
       return SCHEDULED;
-    } else if (parties.room().isShort(row.number())) {
+    } else if (room.isShort(row.number())) {
       return row.tree(OUT) == Tree.CASH ? NO_CASH : NO_SHARES;
-    } else if (parties.room().isPaused(row.number())) {
+    } else if (room.isPaused(row.number())) {
       return PAUSED;
     }
-    return parties.isStranded(row.number()) ? STRANDED : READY;
+    return isStranded.test(row.number()) ? STRANDED : READY;
   }
 
   Instruction of(PartyRow row) {

@@ -4,6 +4,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -42,6 +43,10 @@ final class Stranded {
 
   boolean contains(long number) {
     return !isEmpty() && (inSecurities.contains(number) || inCash.contains(number));
+  }
+
+  Stream<Long> numbers() {
+    return Stream.concat(inSecurities.stream(), inCash.stream());
   }
 
   boolean canResume() {
