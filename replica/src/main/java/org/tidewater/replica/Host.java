@@ -182,6 +182,14 @@ public final class Host implements AutoCloseable {
     }
   }
 
+  /**
+   * After a turn: until when input would only wait for a leader's next beat. A driver may leave it
+   * unread until then, and take it all at one waking. The next turn may be due sooner.
+   */
+  public long napUntilMillis() {
+    return replicas.size() == 1 ? replicas.getFirst().napUntilMillis() : 0;
+  }
+
   private long step(HostedReplica replica, long nowMillis) {
     long due = replica.step(nowMillis);
     if (replica.hasUnapplied()) {

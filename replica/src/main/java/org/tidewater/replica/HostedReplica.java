@@ -40,6 +40,9 @@ import org.tidewater.replica.write.Submissions;
 
 /** Joins one replica's parts: routes its frames and calls to them, and steps them in order. */
 final class HostedReplica implements Replica {
+  /** Reads and copies take several round trips, so after one a leader stays awake. */
+  private static final int AWAKE_MILLIS = 1_000;
+
   private final Loop loop;
   private final int number;
   private final ReplicaConfig config;
@@ -51,6 +54,7 @@ final class HostedReplica implements Replica {
   private final List<Runnable> eventListeners = new ArrayList<>();
   private @Nullable Leadership leadership;
   private long notifiedOutcomes;
+  private long awakeUntilMillis;
 
   /** {@code number} is its place among the host's replicas. */
   HostedReplica(Loop loop, int number) {
@@ -128,6 +132,9 @@ final class HostedReplica implements Replica {
   }
 
   private void receive(LedgerName neighbour, Path path, int speaker, LinkFrame frame) {
+    if (frame instanceof LinkFrame.Sync) {
+      stayAwake();
+    }
     Leadership leading = leadership();
     if (leading != null && uplink.hostsOf(neighbour) != null) {
       leading.receive(neighbour, path, speaker, frame, loop.nowMillis());
@@ -145,7 +152,22 @@ final class HostedReplica implements Replica {
     }
   }
 
+  private void stayAwake() {
+    awakeUntilMillis = loop.nowMillis() + AWAKE_MILLIS;
+  }
+
+  long napUntilMillis() {
+    return leadership == null || loop.nowMillis() < awakeUntilMillis
+        ? 0
+        : leadership.napUntilMillis();
+  }
+
   private void receive(int peer, PeerMessage message) {
+    if (message instanceof PeerMessage.BarrierRequest
+        || message instanceof PeerMessage.CopyRequest
+        || message instanceof PeerMessage.Pages) {
+      stayAwake();
+    }
     switch (message) {
       case PeerMessage.Raft raft -> member.receive(peer, raft);
       case PeerMessage.CopyRequest request -> member.receive(peer, request);

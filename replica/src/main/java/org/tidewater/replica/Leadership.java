@@ -156,6 +156,11 @@ final class Leadership {
     return Math.min(due, barriers.step(nowMillis));
   }
 
+  /** Until when this leader could do nothing with more messages or batches. */
+  long napUntilMillis() {
+    return isIdle() ? pace.napUntilMillis() : 0;
+  }
+
   long queueDelayMillis(long nowMillis) {
     return queueDelay.atLeast(queuedMillis < nowMillis ? nowMillis - queuedMillis : 0, nowMillis);
   }
@@ -202,7 +207,7 @@ final class Leadership {
     boolean full = body.isFull();
     queueDelay.note(nowMillis - queuedMillis, nowMillis);
     queuedMillis = full ? queuedMillis : Long.MAX_VALUE;
-    pace.proposed(messages > 0, full, nowMillis);
+    pace.proposed(messages, full, nowMillis);
     raft.propose(body.finish());
     return full ? nowMillis : Long.MAX_VALUE;
   }

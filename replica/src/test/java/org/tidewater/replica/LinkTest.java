@@ -3,6 +3,7 @@ package org.tidewater.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +44,32 @@ class LinkTest {
     assertThat(link(rig, Rig.CSD, Rig.SELLER).received())
         .isEqualTo(link(rig, Rig.SELLER, Rig.CSD).sent());
     ALL.forEach(rig::assertAgreed);
+  }
+
+  @Test
+  void onlyABusyLeaderWithNoReaderNaps() {
+    Rig rig = Orders.funded(Rig.network(1));
+    Machine buyer = rig.leader(Rig.BUYER);
+    rig.run(2_000);
+    Orders.trade(rig, "alone");
+    assertThat(napsWithin(rig, buyer, 500)).isFalse();
+
+    for (int i = 0; i < 20; i++) {
+      Orders.trade(rig, "busy" + i);
+    }
+    assertThat(napsWithin(rig, buyer, 80)).isTrue();
+
+    buyer.replica().readFresh(Set.of(), _ -> 0, _ -> {});
+    assertThat(napsWithin(rig, buyer, 500)).isFalse();
+  }
+
+  private static boolean napsWithin(Rig rig, Machine machine, int millis) {
+    boolean naps = false;
+    for (int i = 0; i < millis && !naps; i++) {
+      rig.run(1);
+      naps = machine.host.napUntilMillis() > rig.nowMillis;
+    }
+    return naps;
   }
 
   @Test

@@ -52,6 +52,7 @@ public final class Pace {
   private long nextBeatMillis;
   private long dueMillis;
   private boolean leftSomeOut;
+  private boolean hadPlenty;
 
   /** {@code distanceMillis} gives the least time that a commit can take. */
   public Pace(Place place, LongSupplier distanceMillis) {
@@ -71,11 +72,17 @@ public final class Pace {
     return entriesInFlight > 0 ? nextBeatMillis : dueMillis;
   }
 
-  public void proposed(boolean hasMessages, boolean full, long nowMillis) {
+  /** Until when more input is unlikely to bring the next entry forward, with none in flight. */
+  public long napUntilMillis() {
+    return leftSomeOut || hadPlenty ? 0 : dueMillis;
+  }
+
+  public void proposed(long messages, boolean full, long nowMillis) {
     long beat = beatMillis();
     nextBeatMillis = nowMillis + beat - nowMillis % beat;
     leftSomeOut = full;
-    if (hasMessages) {
+    hadPlenty = messages >= place.plenty;
+    if (messages > 0) {
       long aheadMillis = (BURST - 1) * beat;
       freeMillis = Math.clamp(freeMillis + beat, nextBeatMillis, nextBeatMillis + aheadMillis);
       dueMillis = freeMillis - aheadMillis;

@@ -24,7 +24,7 @@ class PaceTest {
   @Test
   void anEntryInFlightDelaysTheNextByOneBeatAtMost() {
     Pace pace = near();
-    pace.proposed(false, false, 3_001);
+    pace.proposed(0, false, 3_001);
 
     assertThat(pace.dueMillis(1, 0)).isEqualTo(3_012);
     assertThat(pace.dueMillis(8, 5_000)).isEqualTo(Long.MAX_VALUE);
@@ -44,7 +44,7 @@ class PaceTest {
     int entries = 0;
     for (long nowMillis = 3_000; nowMillis < 6_000; nowMillis++) {
       if (nowMillis >= pace.dueMillis(0, messages)) {
-        pace.proposed(messages > 0, full, nowMillis);
+        pace.proposed(messages, full, nowMillis);
         entries++;
       }
     }

@@ -20,6 +20,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import jdk.net.ExtendedSocketOptions;
@@ -44,6 +45,7 @@ public final class EventLoop implements AutoCloseable {
   private final Thread thread;
   private final ManualIoEventLoop netty;
   private LongSupplier turn = () -> Long.MAX_VALUE;
+  private LongSupplier napUntil = () -> 0;
 
   /** Starts the thread. An exception that ends it goes to {@code onFailure}. */
   public EventLoop(String name, Clock clock, Consumer<Throwable> onFailure) {
@@ -57,10 +59,16 @@ public final class EventLoop implements AutoCloseable {
   }
 
   /**
-   * Sets what runs after each round of input. It returns the monotonic time when it is next due.
+   * Sets what runs after each round of input.
+   *
+   * @param turn returns the monotonic time when it is next due
+   * @param napUntil gives the time until which input is not worth waking for
    */
-  public void drive(LongSupplier turn) {
-    netty.execute(() -> this.turn = turn);
+  public void drive(LongSupplier turn, LongSupplier napUntil) {
+    netty.execute(() -> {
+      this.turn = turn;
+      this.napUntil = napUntil;
+    });
   }
 
   public long nowMillis() {
@@ -123,14 +131,30 @@ public final class EventLoop implements AutoCloseable {
   private void run() {
     long dueMillis = 0;
     while (!netty.isTerminated()) {
-      long waitMillis = Math.min(dueMillis - clock.monotonicMillis(), LONGEST_WAIT_MILLIS);
-      int taken =
-          netty.run(waitMillis <= 0 ? DO_NOT_WAIT : TimeUnit.MILLISECONDS.toNanos(waitMillis));
-      // Followers' replies tend to land while that input is handled, and would just miss the turn.
-      if (taken > 0) {
-        netty.run(DO_NOT_WAIT);
+      long napMillis = Math.min(napUntil.getAsLong(), dueMillis) - clock.monotonicMillis();
+      if (napMillis > 0) {
+        nap(napMillis);
+      } else {
+        awaitInput(Math.min(dueMillis - clock.monotonicMillis(), LONGEST_WAIT_MILLIS));
       }
       dueMillis = netty.isShuttingDown() ? 0 : turn.getAsLong();
+    }
+  }
+
+  private void awaitInput(long waitMillis) {
+    int taken =
+        netty.run(waitMillis <= 0 ? DO_NOT_WAIT : TimeUnit.MILLISECONDS.toNanos(waitMillis));
+    // Followers' replies tend to land while that input is handled, and would just miss the turn.
+    if (taken > 0) {
+      netty.run(DO_NOT_WAIT);
+    }
+  }
+
+  /** The turn may have left replies to flush, so it sleeps only once there is nothing to do. */
+  private void nap(long millis) {
+    if (netty.run(DO_NOT_WAIT) == 0) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
+      netty.run(DO_NOT_WAIT);
     }
   }
 

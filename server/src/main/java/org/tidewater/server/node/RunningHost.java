@@ -101,11 +101,13 @@ final class RunningHost implements AutoCloseable {
         channel -> api.configure(channel.pipeline().addLast(tls.api().newHandler(channel.alloc())));
     open("apiListen", () -> loop.listen(config.apiListen(), serveClient));
     AlarmLog alarms = new AlarmLog(host.replicas(), clock);
-    loop.drive(() -> {
-      long dueMillis = host.turn();
-      alarms.checkIfDue();
-      return dueMillis;
-    });
+    loop.drive(
+        () -> {
+          long dueMillis = host.turn();
+          alarms.checkIfDue();
+          return dueMillis;
+        },
+        host::napUntilMillis);
     LOG.info(
         "{} serves peers on {} and clients on {}",
         config.host(),

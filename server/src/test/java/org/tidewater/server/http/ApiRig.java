@@ -186,10 +186,12 @@ final class ApiRig implements AutoCloseable {
     SystemClock clock = new SystemClock();
     EventLoop loop = new EventLoop("api-test", clock, escaped::add);
     HttpApi api = api(hosted, Long.MAX_VALUE);
-    loop.drive(() -> {
-      hosted.forEach(ScriptedReplica::turn);
-      return clock.monotonicMillis() + 5;
-    });
+    loop.drive(
+        () -> {
+          hosted.forEach(ScriptedReplica::turn);
+          return clock.monotonicMillis() + 5;
+        },
+        () -> 0);
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       addresses.add(Address.loopback(free.getLocalPort()));
     }
