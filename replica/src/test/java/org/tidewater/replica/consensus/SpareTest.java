@@ -44,15 +44,15 @@ class SpareTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1_001, 1_037, 1_099})
+  @ValueSource(longs = {1_001, 1_137, 1_249})
   void entriesThatWereHeldAtDifferentTimesGoToTheSpareOnOneBeat(long heldMillis) {
     Replication leader = leader(true);
     race(leader, FIRST, 1_000, 0);
     assertThat(countedOn(leader, heldMillis)).isEqualTo(FIRST);
 
-    leader.flush(1_099);
+    leader.flush(1_249);
     assertThat(sentEntries).containsExactly(FIRST);
-    leader.flush(1_100);
+    leader.flush(1_250);
     assertThat(sentEntries).containsExactly(FIRST, SECOND);
   }
 
