@@ -28,7 +28,8 @@ old ground. Against it stand the module's tests, the simulator's judges of elect
 | Step down as soon as a majority is late | A follower's hiccup would cost an election. The leader marks its appends instead, and the followers decide |
 | Widen the ladder | It costs every trade its last seconds, and changes what running networks have agreed. Not needed |
 
-In the simulator, seven pauses in turn now take 1.7 s of the 5.75 s descent; 2.7 s with replicas 20 ms apart, and 4.6 s at 60 ms.
+In the simulator, seven pauses in turn then took 1.7 s of the 5.75 s descent; 2.7 s with replicas 20 ms apart, and 4.6 s at 60 ms. On 36 real processes each took 285 to 357 ms.
+On badly crowded cores seven took 2.8 to 3.5 s, and still no deadline was missed. The core passed 1,900 fresh seeds, and the simulator caught the six planted bugs in replication that we ran and four new ones.
 
 The wait follows each host's own stalls. At first each stall could only double it, and replicas that stalled for 350 ms every three seconds held seven elections before they
 had learnt. It may now grow fivefold, and a stall of over a second teaches nothing, or a run of real pauses would slow every later failover.
