@@ -5,5 +5,7 @@ package org.tidewater.api.json;
  *
  * @param term of the replica that was asked; it rises with each election
  * @param cpuMilliseconds of the whole process, since it started
+ * @param heapMaxBytes its {@code -Xmx}
  */
-public record ProcessFigures(int term, long cpuMilliseconds, long heapAfterGcBytes) {}
+public record ProcessFigures(
+    int term, long cpuMilliseconds, long heapAfterGcBytes, long heapMaxBytes) {}

@@ -1,10 +1,17 @@
 package org.tidewater.cli.operate;
 
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.tidewater.api.client.ClientOptions;
+import org.tidewater.api.client.ClientProfile;
+import org.tidewater.api.client.Connector;
 import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.Json;
 import org.tidewater.cli.client.LedgerCommand;
+import org.tidewater.ledger.config.Limit;
+import org.tidewater.server.config.Heap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -12,7 +19,7 @@ import picocli.CommandLine.Option;
     name = "limits",
     description = {
       "Shows a ledger's limits, or raises them while it runs.",
-      "A limit is never lowered, so see that every replica's heap has room first. Needs an operator's credential."
+      "A limit is never lowered. For memory_mib, every replica's heap must have room first. Needs an operator's credential."
     })
 public final class LimitsCommand extends LedgerCommand {
   @Option(
@@ -22,7 +29,11 @@ public final class LimitsCommand extends LedgerCommand {
   private Map<String, Integer> raises = new LinkedHashMap<>();
 
   @Override
-  protected boolean run(LedgerClient client) {
+  protected boolean run(LedgerClient client) throws IOException {
+    Integer memoryMib = raises.get(Json.name(Limit.MEMORY_MIB));
+    if (memoryMib != null) {
+      requireHeaps(Heap.neededMib(memoryMib));
+    }
     raises.forEach((limit, value) -> client.operator().raiseLimit(limit, value).join());
     Map<String, Integer> limits = client.operator().freshCondition().join().limits();
     print(
@@ -31,5 +42,30 @@ public final class LimitsCommand extends LedgerCommand {
             .map(limit -> "%-18s %d".formatted(limit.getKey(), limit.getValue()))
             .collect(Collectors.joining("\n")));
     return true;
+  }
+
+  /**
+   * The ledger knows only the heap of the replica that is asked. One that is down checks at its
+   * start.
+   */
+  private void requireHeaps(long neededMib) throws IOException {
+    ClientProfile profile = readProfile();
+    ClientOptions once = ClientOptions.DEFAULT.withTimeout(timeout()).withoutRetries();
+    try (Connector connector = new Connector(1)) {
+      for (int replica = 0; replica < profile.addresses().size(); replica++) {
+        long heapMib =
+            connector
+                .client(profile, once.pinnedTo(replica))
+                .processFigures()
+                .thenApply(figures -> figures.heapMaxBytes() >> 20)
+                .exceptionally(_ -> neededMib)
+                .join();
+        if (heapMib < neededMib) {
+          throw new IOException(
+              "replica %d has a heap of %d MiB; put -Xmx%dm in its %s and restart it first"
+                  .formatted(replica, heapMib, neededMib, Heap.JVM_OPTIONS));
+        }
+      }
+    }
   }
 }

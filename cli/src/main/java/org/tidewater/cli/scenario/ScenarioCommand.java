@@ -1,5 +1,6 @@
 package org.tidewater.cli.scenario;
 
+import org.tidewater.cli.scenario.large.LargeLedger;
 import org.tidewater.cli.scenario.secrets.LostSecrets;
 import org.tidewater.cli.scenario.timing.TimingLeak;
 import picocli.CommandLine.Command;
@@ -20,6 +21,7 @@ import picocli.CommandLine.Command;
       SilentMachine.class,
       LostSite.class,
       TimingLeak.class,
+      LargeLedger.class,
       Unmatched.class
     })
 public final class ScenarioCommand {}

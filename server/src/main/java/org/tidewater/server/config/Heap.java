@@ -68,7 +68,7 @@ public final class Heap {
   }
 
   /** {@link Runtime#maxMemory} leaves out a survivor space, and so differs from {@code -Xmx}. */
-  private static long ownMib() {
+  public static long ownMib() {
     var vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     return Long.parseLong(vm.getVMOption("MaxHeapSize").getValue()) >> 20;
   }

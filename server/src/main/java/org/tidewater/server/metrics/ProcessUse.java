@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.Objects;
 import java.util.Set;
 import org.tidewater.api.json.ProcessFigures;
+import org.tidewater.server.config.Heap;
 
 /** What this process takes of its machine. */
 public final class ProcessUse {
@@ -24,7 +25,7 @@ public final class ProcessUse {
   private ProcessUse() {}
 
   public static ProcessFigures figures(int term) {
-    return new ProcessFigures(term, cpuTime().toMillis(), heapAfterGcBytes());
+    return new ProcessFigures(term, cpuTime().toMillis(), heapAfterGcBytes(), Heap.ownMib() << 20);
   }
 
   /** After the last collection of any kind, so it counts old garbage until that is collected. */
