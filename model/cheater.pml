@@ -17,7 +17,13 @@
   forge(k, t, AGREED, matters) \
   forge(k, t, CHEAP, WRONG_TERMS && matters) \
   forge(k, t, (TRANSFER == NO -> ONE_LEG : TRADE), WRONG_TERMS && matters)
+/* A tag is only for a trade's cash lock and its EXPECT of shares. No other message can hold one. */
+#define forgeTags(k, t, matters) \
+  forge(k, t, tagged(TRADE, FORGED_TAG), BIDS && matters) \
+  forge(k, t, tagged(CHEAP, FORGED_TAG), BIDS && WRONG_TERMS && matters) \
+  forge(k, t, tagged(TRADE, 1), without(TAG_STAYS_UP) && matters)
 #define forgeAt(t) \
+  forgeTags(LOCK, t, tree == CASH) \
   forgeTerms(LOCK, t, (above(tree).expect || parent(tree, CHEATER) == RELAY)) \
   forge(DECLINE, t, 0, above(tree).in[t - 1]) \
   forge(CLAIM, t, 0, LEAKED && above(tree).in[t - 1])
@@ -25,6 +31,7 @@
 inline cheat(tree) {
   if
   forgeTerms(EXPECT, 0, (!above(tree).expect || without(FIRST_RECORD_WINS)))
+  forgeTags(EXPECT, 0, tree == SECURITIES && !above(tree).expect)
   forge(WITHDRAW, 0, 0, above(tree).expect)
   eachCutoff(forgeAt)
   fi;
@@ -38,7 +45,7 @@ inline cheat(tree) {
 }
 
 active proctype Cheater() {
-  byte forged;
+  Packed forged;
   do
   :: atomic { mayCheat(SECURITIES) -> cheat(SECURITIES) }
   :: atomic { mayCheat(CASH) -> cheat(CASH) }

@@ -15,7 +15,7 @@
 mtype = {
   EXPECT, WITHDRAW, LOCK, DECLINE, CLAIM,         /* up */
   READY, LOCKED, GONE, SETTLED, REFUNDED, SYNCED, /* down */
-  WANTED, UNWANTED, DECIDED, WATERMARK            /* between the roots */
+  WANTED, UNWANTED, DECIDED, WATERMARK, MATCHED   /* between the roots */
 }
 
 /* The terms of an EXPECT, LOCK or LOCKED. */
@@ -60,37 +60,49 @@ Root roots[2];
 #define passed(tree, t) (root(tree).clock >= t)
 #define pastDeadline    passed(SECURITIES, CUTOFFS)
 
-/* A message is packed into one byte, which halves the size of a state. */
+/* An honest buyer's tags are 1 and 2. Nobody can guess them, so the cheater has one of its own. */
+#define FORGED_TAG 3
+
+/* A message is packed into one number, which halves the size of a state. */
+#if BIDS
+#define Packed short
+#else
+#define Packed byte
+#endif
 #if WITHOUT
 #define CAPACITY 14
+#elif BIDS
+#define CAPACITY 8
 #else
 #define CAPACITY 6
 #endif
-chan ups[6]   = [CAPACITY] of { byte };
-chan downs[6] = [CAPACITY] of { byte };
-chan toC      = [CAPACITY] of { byte };
-chan toM      = [CAPACITY] of { byte };
+chan ups[6]   = [CAPACITY] of { Packed };
+chan downs[6] = [CAPACITY] of { Packed };
+chan toC      = [CAPACITY] of { Packed };
+chan toM      = [CAPACITY] of { Packed };
 
 #define up(tree, who)          ups[(tree - 1) * 3 + who - 1]
 #define down(tree, who)        downs[(tree - 1) * 3 + who - 1]
-#define pack(kind, t, detail)  ((kind) * 16 + (t) * 4 + (detail))
+#define pack(kind, t, detail)  (((kind) - 1) * 16 + (t) * 4 + (detail))
+#define tagged(terms, tag)     ((terms) + (tag) * 256)
 
 /* The message in hand. It lives for one d_step, so it is no part of the state. */
-hidden byte packed, kind, cutoff, detail;
+hidden short packed;
+hidden byte kind, cutoff, detail, tag;
 
 /* The ledger in hand is shedding load: it refuses an EXPECT or a LOCK that it could have taken. */
 hidden byte busy;
 
 inline unpack() {
-  kind = packed / 16; cutoff = packed / 4 % 4; detail = packed % 4;
-  printf("> takes %e T=%d detail=%d\n", kind, cutoff, detail)
+  tag = packed / 256; kind = packed / 16 % 16 + 1; cutoff = packed / 4 % 4; detail = packed % 4;
+  printf("> takes %e T=%d detail=%d tag=%d\n", kind, cutoff, detail, tag)
 }
 
 inline receive(link) { link ? packed; unpack() }
 
 inline send(link, k, t, d) {
   require(len(link) < CAPACITY, link_full);
-  printf("> sends %e T=%d detail=%d\n", k, t, d);
+  printf("> sends %e T=%d detail=%d tag=%d\n", k, t, (d) % 4, (d) / 256);
   link ! pack(k, t, d)
 }
 

@@ -4,7 +4,7 @@
 
 bool keptSecret; /* only when that rule is removed: the secret of an earlier attempt */
 
-inline passUp(tree) { send(up(tree, RELAY), kind, cutoff, detail) }
+inline passUp(tree) { send(up(tree, RELAY), kind, cutoff, tagged(detail, tag)) }
 
 inline withdrawUp(tree) {
   send(up(tree, RELAY), WITHDRAW, 0, 0);
@@ -89,6 +89,9 @@ inline relay(tree) {
 #if without(PARENT_ENDS_LOCK)
   :: d_step { lockOut(tree, RELAY, 1) ->
        tell(tree, lockOut(tree, RELAY, 1), REFUNDED, 1, OUT); lockOut(tree, RELAY, 1) = NOBODY }
+#elif without(NO_HOP_REFUSES_LOCKED)
+  :: d_step { lockIn(tree, RELAY, 1) && len(up(tree, RELAY)) == 0 ->
+       send(up(tree, RELAY), DECLINE, 1, 0) }
 #elif without(SECRET_STAYS_WITH_LOCK)
   :: d_step { keptSecret && lockIn(tree, RELAY, CUTOFFS) ->
        keptSecret = false; send(up(tree, RELAY), CLAIM, CUTOFFS, 0) }

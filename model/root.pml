@@ -1,7 +1,20 @@
-/* The roots M and C: steps 2, 3, 5, 7 and 9, and rules 1, 2, 3, 5 and 10. */
+/* The roots M and C: rules 1, 2, 3, 5, 10, 13, 14 and 15. */
 
 bool wanted; /* at C: M holds a buyer's EXPECT */
 byte bound;  /* at C: the cut-off that READY bound the EXPECT to */
+byte expectTag; /* at M: the tag of the EXPECT, if it came with a bid */
+
+/* At C: the one bid that it holds for this hash. */
+typedef Bid {
+  byte until;     /* its cut-off */
+  byte mark;      /* its tag */
+  bool waits;     /* for a seller's EXPECT */
+  bool claimed;
+  bool delivered  /* M has matched the shares */
+}
+Bid held;
+
+#define isBid(tree, when) (tree == CASH && held.until == when)
 
 #define expectsTrade(tree) (at(tree, ROOT).expect && root(tree).expectTerms != ONE_LEG)
 
@@ -14,7 +27,9 @@ inline tellC(news) {
 
 inline endExpect(tree) {
   if
-  :: tree == SECURITIES && expectsTrade(tree) && rule(UNWANTED_FOLLOWS) -> tellC(UNWANTED)
+  :: tree == SECURITIES && expectsTrade(tree) && !expectTag && rule(UNWANTED_FOLLOWS) ->
+       tellC(UNWANTED)
+  :: tree == SECURITIES && expectTag -> expectTag = 0
   :: tree == CASH -> bound = 0
   :: else
   fi;
@@ -24,9 +39,20 @@ inline endExpect(tree) {
 
 inline dropExpect(tree) { tell(tree, at(tree, ROOT).expect, GONE, 0, 0); endExpect(tree) }
 
+inline forgetBid() {
+  held.until = 0; held.mark = 0; held.waits = false; held.claimed = false; held.delivered = false
+}
+
 inline endLock(tree, outcome, t) {
   tell(tree, lockOut(tree, ROOT, t), outcome, t, OUT);
-  tell(tree, lockIn(tree, ROOT, t), outcome, t, IN);
+  if
+  :: lockIn(tree, ROOT, t) -> tell(tree, lockIn(tree, ROOT, t), outcome, t, IN)
+  :: else
+  fi;
+  if
+  :: isBid(tree, t) -> forgetBid()
+  :: else
+  fi;
   lockOut(tree, ROOT, t) = NOBODY;
   lockIn(tree, ROOT, t) = NOBODY;
   root(tree).lockTerms[t - 1] = 0
@@ -41,7 +67,8 @@ inline onExpect(tree, child) {
        at(tree, ROOT).expect = child;
        root(tree).expectTerms = detail;
        if
-       :: tree == SECURITIES && detail != ONE_LEG -> tellC(WANTED)
+       :: tree == SECURITIES && detail != ONE_LEG && !tag -> tellC(WANTED)
+       :: tree == SECURITIES && tag -> expectTag = tag
        :: else
        fi
   :: else -> tell(tree, child, GONE, 0, 0)
@@ -58,15 +85,30 @@ inline onExpect(tree, child) {
    && (root(tree).expectTerms == detail || without(MATCH_TERMS)) \
    && (!passed(tree, cutoff) || without(REFUSE_PAST_CUTOFF)))
 
+/* A bid uses up its cut-off as it arrives, and then waits for a seller. */
+#define takesBid \
+  (!held.until && !lockOut(CASH, ROOT, cutoff) && !passed(CASH, cutoff) \
+   && (!root(CASH).used[cutoff - 1] || without(BID_USES_CUTOFF)))
+#define answersReady (!tag || without(NO_BID_WHILE_BOUND) && bound == cutoff)
+
 inline onLock(tree, child) {
   if
   :: lockOut(tree, ROOT, cutoff) == child
-  :: matches(tree) && !busy ->
+  :: !answersReady && takesBid && !busy ->
+       lockOut(CASH, ROOT, cutoff) = child;
+       root(CASH).lockTerms[cutoff - 1] = detail;
+       root(CASH).used[cutoff - 1] = true;
+       held.until = cutoff; held.mark = tag; held.waits = true
+  :: answersReady && matches(tree) && !busy ->
        lockOut(tree, ROOT, cutoff) = child;
        lockIn(tree, ROOT, cutoff) = at(tree, ROOT).expect;
        root(tree).lockTerms[cutoff - 1] = root(tree).expectTerms;
        root(tree).used[cutoff - 1] = true;
        tell(tree, at(tree, ROOT).expect, LOCKED, cutoff, detail);
+       if
+       :: tree == SECURITIES && expectTag -> send(toC, MATCHED, cutoff, tagged(0, expectTag))
+       :: else
+       fi;
        if
        :: rule(MATCH_CONSUMES) -> endExpect(tree)
        :: else
@@ -79,6 +121,37 @@ inline onLock(tree, child) {
   fi
 }
 
+inline decide(t) { send(toM, DECIDED, t, 0); settle(CASH, t) }
+
+inline decideBid() {
+  if
+  :: held.claimed && (held.delivered || without(WAIT_FOR_MATCHED)) && !passed(CASH, held.until) ->
+       cutoff = held.until; decide(cutoff)
+  :: else
+  fi
+}
+
+#define vouches \
+  ((held.until == cutoff || without(SAME_CUTOFF)) && (held.mark == tag || without(SAME_TAG)))
+
+inline onMatched() {
+  if
+  :: held.until && lockIn(CASH, ROOT, held.until) && vouches -> held.delivered = true; decideBid()
+  :: else
+  fi
+}
+
+/* The bidder is refunded later, by a step of its own, just as if no seller had come. */
+inline onDecline(tree) {
+  if
+  :: isBid(tree, cutoff) ->
+       tell(CASH, lockIn(CASH, ROOT, cutoff), REFUNDED, cutoff, IN);
+       lockIn(CASH, ROOT, cutoff) = NOBODY;
+       held.mark = 0; held.claimed = false; held.delivered = false
+  :: else -> endLock(tree, REFUNDED, cutoff)
+  fi
+}
+
 /* C decides every trade. M decides only its own one-leg transfers. */
 inline onClaim(tree) {
   if
@@ -87,7 +160,10 @@ inline onClaim(tree) {
        if
        :: root(tree).lockTerms[cutoff - 1] == ONE_LEG -> settle(tree, cutoff)
        :: root(tree).lockTerms[cutoff - 1] != ONE_LEG && tree == CASH ->
-            send(toM, DECIDED, cutoff, 0); settle(tree, cutoff)
+            if
+            :: isBid(tree, cutoff) -> held.claimed = true; decideBid()
+            :: else -> decide(cutoff)
+            fi
        :: else
        fi
   fi
@@ -102,7 +178,7 @@ inline rootHearsChild(tree, child) {
   :: kind == EXPECT -> onExpect(tree, child)
   :: kind == LOCK -> onLock(tree, child)
   :: kind == WITHDRAW && owns(child, at(tree, ROOT).expect) -> dropExpect(tree)
-  :: kind == DECLINE && mayDecline(tree, child) -> endLock(tree, REFUNDED, cutoff)
+  :: kind == DECLINE && mayDecline(tree, child) -> onDecline(tree)
   :: kind == CLAIM && owns(child, lockIn(tree, ROOT, cutoff)) -> onClaim(tree)
   :: else
   fi
@@ -145,13 +221,17 @@ active proctype M() {
 /* The quick retry: any unused cut-off, earlier or later, once the last attempt has ended here. */
 #define mayOpen(t) \
   ((wanted || SKIP_WANTED) && expectsTrade(CASH) && !bound && !passed(CASH, t) \
-   && (!hasLock(CASH, ROOT) || without(ONE_ATTEMPT_AT_C)) \
+   && (!any(at(CASH, ROOT).in) || without(ONE_ATTEMPT_AT_C)) \
    && (!root(CASH).used[t - 1] || without(FRESH_CUTOFF)) \
    && !(SLOW_RETRY && any(root(CASH).used)))
 #define openAttempt(t) \
   :: d_step { mayOpen(t) -> \
        bound = t; root(CASH).used[t - 1] = true; wanted = wanted && rule(ONLY_UNWANTED_CLEARS); \
        tell(CASH, at(CASH, ROOT).expect, READY, t, 0) }
+
+#define sellerFitsBid \
+  (at(CASH, ROOT).expect && !bound && !passed(CASH, held.until) \
+   && root(CASH).expectTerms == root(CASH).lockTerms[held.until - 1])
 
 active proctype C() {
   do
@@ -161,7 +241,21 @@ active proctype C() {
   eachCutoff(openAttempt)
   eachCutoff(refundAtC)
   :: d_step { at(CASH, ROOT).expect && passed(CASH, (bound -> bound : CUTOFFS)) -> dropExpect(CASH) }
-  :: d_step { nempty(toC) -> receive(toC); wanted = (kind == WANTED) }
+  :: d_step { nempty(toC) ->
+       receive(toC);
+       if
+       :: kind == MATCHED -> onMatched()
+       :: else -> wanted = (kind == WANTED)
+       fi }
+#if BIDS
+  :: d_step { held.waits && sellerFitsBid ->
+       held.waits = false;
+       lockIn(CASH, ROOT, held.until) = at(CASH, ROOT).expect;
+       tell(CASH, at(CASH, ROOT).expect, LOCKED, held.until, root(CASH).expectTerms);
+       endExpect(CASH) }
+  :: d_step { held.until && !lockIn(CASH, ROOT, held.until) ->
+       cutoff = held.until; endLock(CASH, REFUNDED, cutoff) }
+#endif
   :: d_step { !PROMPT && !passed(CASH, CUTOFFS) ->
        advanceClock(CASH); send(toM, WATERMARK, root(CASH).clock, 0) }
   od

@@ -31,6 +31,17 @@
 #define SYNC_REACHES_C          112
 #define SYNC_IS_FRESH           113
 #define SYNC_ON_EXPECT          114
+#define WAIT_FOR_MATCHED        131 /* rule 13 */
+#define SAME_CUTOFF             132
+#define SAME_TAG                141 /* rule 14 */
+#define TAG_STAYS_UP            142
+#define FRESH_TAG               143
+#define NO_BID_WHILE_BOUND      151 /* rule 15 */
+#define BID_USES_CUTOFF         152
+#define NO_DECLINE_WHILE_BIDDING 161 /* rule 16 */
+#define NO_DECLINE_ONCE_PAID    162
+#define NO_HOP_REFUSES_LOCKED   163
+#define DECLINE_AFTER_CLAIM     164
 
 #ifndef WITHOUT
 #define WITHOUT 0

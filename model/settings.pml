@@ -32,6 +32,11 @@
 #define TRANSFER NO
 #endif
 
+/* How many bids an honest buyer may make, each under a new tag (two at most). With 0 nobody bids. */
+#ifndef BIDS
+#define BIDS 0
+#endif
+
 /* The cheater knows the secret. */
 #ifndef LEAKED
 #define LEAKED (TRANSFER == NO)

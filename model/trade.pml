@@ -1,6 +1,8 @@
-/* An honest seller and buyer: steps 1, 4, 6 and 8, and rules 4 and 8. */
+/* An honest seller and buyer: rules 4, 8 and 16, and the tags of rule 14. */
 
 #if among(CAST, SELLER)
+#define maySell (!party(SELLER).expired && booked(SELLER) == 0 && !hasLock(SECURITIES, SELLER))
+
 inline sellerHearsBank(funded) {
   hearParent(CASH, SELLER);
   if
@@ -13,7 +15,13 @@ inline sellerHearsBank(funded) {
        if
        :: lockOut(SECURITIES, SELLER, cutoff) || without(CLAIM_WITH_LIVE_LOCK) ->
             send(up(CASH, SELLER), CLAIM, cutoff, 0)
-       :: else -> send(up(CASH, SELLER), DECLINE, cutoff, 0)
+       :: else ->
+            /* Nothing tells a seller which locks are bids, so it takes any other for one. */
+            if
+            :: BIDS && funded && maySell ->
+                 sendLock(SECURITIES, SELLER, cutoff); send(up(CASH, SELLER), CLAIM, cutoff, 0)
+            :: else -> send(up(CASH, SELLER), DECLINE, cutoff, 0)
+            fi
        fi
   :: else
   fi
@@ -22,7 +30,13 @@ inline sellerHearsBank(funded) {
 inline sellerHearsCustodian() {
   hearParent(SECURITIES, SELLER);
   if
-  :: kind == REFUNDED && rule(SELLER_WITHDRAWS) -> withdraw(CASH, SELLER)
+  :: kind == REFUNDED && rule(SELLER_WITHDRAWS) ->
+       withdraw(CASH, SELLER);
+       if
+       :: BIDS && lockIn(CASH, SELLER, cutoff) && rule(DECLINE_AFTER_CLAIM) ->
+            send(up(CASH, SELLER), DECLINE, cutoff, 0)
+       :: else
+       fi
   :: else
   fi
 }
@@ -42,23 +56,49 @@ active proctype Seller() {
 #endif
 
 #if among(CAST, BUYER)
+byte bids; /* made so far */
+
+#define newTag (1 + (bids - 1) * rule(FRESH_TAG))
+#define bid(t) \
+  :: d_step { bids < BIDS && mayExpect(SECURITIES, BUYER) -> \
+       bids++; at(SECURITIES, BUYER).expect = BUYER; lockOut(CASH, BUYER, t) = BUYER; \
+       send(up(SECURITIES, BUYER), EXPECT, 0, tagged(TRADE, newTag)); \
+       send(up(CASH, BUYER), LOCK, t, tagged(TRADE, newTag)) }
+
+#define committed (hasLock(CASH, BUYER) || party(BUYER).gave)
+#define keepsLock \
+  (hasLock(CASH, BUYER) && rule(NO_DECLINE_WHILE_BIDDING) \
+   || party(BUYER).gave && rule(NO_DECLINE_ONCE_PAID))
+
 inline buyerHearsCustodian(funded) {
   hearParent(SECURITIES, BUYER);
   if
-  :: kind == LOCKED ->
+  :: kind == LOCKED && !(BIDS && keepsLock) ->
        if
-       :: funded && detail == TRADE && !party(BUYER).expired -> sendLock(CASH, BUYER, cutoff)
+       :: funded && detail == TRADE && !party(BUYER).expired && !(BIDS && committed) ->
+            sendLock(CASH, BUYER, cutoff)
        :: else -> send(up(SECURITIES, BUYER), DECLINE, cutoff, 0)
        fi
   :: else
   fi
 }
 
+/* A bidder may have been sent LOCKED under another cut-off than its own. */
+#define declineAt(t) \
+  :: lockIn(SECURITIES, BUYER, t) && (BIDS || cutoff == t) -> send(up(SECURITIES, BUYER), DECLINE, t, 0)
+
 inline buyerHearsBank() {
   hearParent(CASH, BUYER);
   if
-  :: kind == REFUNDED && lockIn(SECURITIES, BUYER, cutoff) ->
-       send(up(SECURITIES, BUYER), DECLINE, cutoff, 0)
+  :: kind == REFUNDED ->
+       if
+       :: BIDS -> withdraw(SECURITIES, BUYER)
+       :: else
+       fi;
+       if
+       eachCutoff(declineAt)
+       :: else
+       fi
   :: else
   fi
 }
@@ -66,6 +106,9 @@ inline buyerHearsBank() {
 active proctype Buyer() {
   do
   :: d_step { mayExpect(SECURITIES, BUYER) -> sendExpect(SECURITIES, BUYER) }
+#if BIDS
+  eachCutoff(bid)
+#endif
   :: d_step { nempty(down(SECURITIES, BUYER)) -> buyerHearsCustodian(true) }
   :: d_step { nempty(down(SECURITIES, BUYER)) -> buyerHearsCustodian(false) }
   :: d_step { nempty(down(CASH, BUYER)) -> buyerHearsBank() }
