@@ -11,17 +11,20 @@ import org.tidewater.ledger.config.*;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.view.*;
 import org.tidewater.protocol.ladder.Ladder;
-import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.*;
 import org.tidewater.protocol.value.*;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Replays workloads over bare ledgers on a virtual clock, with a delay on every hop and no
  * replication, to compare liquidity policies on equal terms.
  *
- * <p>Arguments: the mean delay of a hop in ms, the first and last seed, and workloads by name.
+ * <p>Arguments: the mean delay of a hop in ms, the first and last seed, and workloads by name. With
+ * {@code -DnoBids=true} every trade waits for READY.
  */
 public final class BareReplay {
   private static final long ZERO = 1_800_000_000_000L;
+  private static final boolean BIDS = !Boolean.getBoolean("noBids");
   private static final long SAMPLE_MILLIS = 10;
   private static final ClientId CLIENT = new ClientId("replay");
   private static final AccountPath ISSUER = new AccountPath("issuer");
@@ -39,7 +42,8 @@ public final class BareReplay {
   private final int hopMillis;
   private long nowMillis = ZERO - 60_000;
   private long scheduled;
-  private long attempts;
+  private long inputs;
+  private long bytes;
   private double centSeconds;
 
   private final class Node {
@@ -79,8 +83,13 @@ public final class BareReplay {
       if (messages.isEmpty()) {
         return;
       }
-      if (ledger.config().role() == Role.CENTRAL_BANK) {
-        attempts += messages.stream().filter(Message.Ready.class::isInstance).count();
+      if (nowMillis >= ZERO) {
+        inputs += messages.stream().filter(m -> !(m instanceof Message.Watermark)).count();
+        var out = new ByteWriter();
+        messages.stream()
+            .filter(m -> !(m instanceof Message.Watermark))
+            .forEach(m -> MessageCodec.write(m, out));
+        bytes += out.toArray().length;
       }
       var delivery =
           new Command.Deliver(ledger.config().name(), state[0] + 1, messages, link.received());
@@ -151,7 +160,8 @@ public final class BareReplay {
 
   private Ticket instruct(LedgerName ledger, String reference, Order order) {
     var secret = new Secret(random.nextLong(), random.nextLong(), 0, 0);
-    var command = new Command.Instruct(CLIENT, new Reference(reference), order, secret);
+    Tag tag = BIDS ? new Tag(secret.word0()) : Tag.NONE;
+    var command = new Command.Instruct(CLIENT, new Reference(reference), order, secret, 0, tag);
     return ((Result.Accepted) nodes.get(ledger).apply(command)).instruction().ticket();
   }
 
@@ -236,6 +246,7 @@ public final class BareReplay {
 
   /** Internal trades never reach the cash root, so they are left out. */
   private double attemptsPerSettlement() {
+    long attempts = nodes.get(topology.root(Tree.CASH)).ledger.health(nowMillis).attempts().opened();
     return 1.0 * attempts / settled().filter(t -> !scope(t).isInternal()).count();
   }
 
@@ -265,7 +276,7 @@ public final class BareReplay {
 
   public static void main(String[] args) {
     System.out.println(
-        "workload      worst %  mean %  p95 ms  p99 ms  largest ms  attempts  locked/settled s");
+        "workload      worst %  mean %  p50 ms  p95 ms  p99 ms  largest ms  attempts  locked/settled s  messages  bytes");
     for (String name : List.of(args).subList(3, args.length)) {
       Recipe recipe = Recipe.named(name);
       List<BareReplay> runs =
@@ -275,15 +286,18 @@ public final class BareReplay {
               .map(workload -> new BareReplay(workload, Integer.parseInt(args[0])).run())
               .toList();
       System.out.printf(
-          "%-13s %7.2f %7.2f %7s %7s %11s %9.2f %17.3f%n",
+          "%-13s %7.2f %7.2f %7s %7s %7s %11s %9.2f %17.3f %9.1f %6.0f%n",
           name,
           runs.stream().mapToDouble(run -> run.figures().percentOfIdeal()).min().orElseThrow(),
           mean(runs, run -> run.figures().percentOfIdeal()),
+          worst(runs, run -> run.figures().waits().percentileMillis(50)),
           worst(runs, run -> run.figures().waits().percentileMillis(95)),
           worst(runs, run -> run.figures().waits().percentileMillis(99)),
           worst(runs, BareReplay::largestWaitMillis),
           mean(runs, BareReplay::attemptsPerSettlement),
-          mean(runs, run -> run.centSeconds / run.settled().mapToLong(Trade::amount).sum()));
+          mean(runs, run -> run.centSeconds / run.settled().mapToLong(Trade::amount).sum()),
+          mean(runs, run -> 1.0 * run.inputs / run.settled().count()),
+          mean(runs, run -> 1.0 * run.bytes / run.settled().count()));
     }
   }
 }

@@ -95,6 +95,11 @@ final class LoadModel {
 
   /** Institution n is "i" + n, below the custodian and the bank numbered n modulo 3. */
   LoadModel(int institutions, Bottleneck bottleneck, int capacity, long beatMillis) {
+    this(institutions, bottleneck, capacity, beatMillis, true);
+  }
+
+  /** Without bids every trade waits for READY, as a date's crowd does, and takes more inputs. */
+  LoadModel(int institutions, Bottleneck bottleneck, int capacity, long beatMillis, boolean bids) {
     this.institutions = institutions;
     this.bottleneck = bottleneck;
     this.beatMillis = beatMillis;
@@ -115,6 +120,7 @@ final class LoadModel {
     net.ledgers.keySet().forEach(name -> requests.put(name, new ArrayDeque<>()));
     net.ledgers.keySet().forEach(name -> unsent.put(name, new ArrayList<>()));
     zeroMillis = net.nowMillis;
+    net.bids = bids;
     inputsABeat = beatMillis * capacity * inputsATrade() / 1_000;
   }
 
@@ -277,7 +283,7 @@ final class LoadModel {
   private Command.Instruct request(Trade trade, Order order) {
     Reference reference = new Reference("t" + byReference.size());
     byReference.put(reference, trade);
-    return new Command.Instruct(CLIENT, reference, order, net.drawSecret());
+    return new Command.Instruct(CLIENT, reference, order, net.drawSecret(), 0, net.drawTag(order));
   }
 
   private Result apply(String ledger, Command command) {

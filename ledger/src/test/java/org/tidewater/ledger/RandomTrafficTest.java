@@ -20,6 +20,7 @@ import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 
@@ -136,6 +137,7 @@ class RandomTrafficTest {
         name -> internal ? Scope.internal(name.equals("alpha") ? 0 : 1) : Scope.NETWORK;
     long shares = random.nextLong(1, 81);
     long cents = random.nextLong(1, 81);
+    net.bids = random.nextInt(4) > 0;
     Handle sale = net.sell(seller, shares, cents, scope.apply(seller));
     trades.add(
         new Trade(
@@ -165,11 +167,16 @@ class RandomTrafficTest {
     Message.Claim claim = recent(net, random, Message.Claim.class);
     Tree tree = pick(random, List.of(Tree.values()));
     Direction direction = pick(random, List.of(Direction.values()));
+    boolean tagged =
+        terms.kind() == Kind.TRADE && !terms.scope().isInternal() && random.nextBoolean();
+    Tag own = new Tag(1);
     return pick(
         random,
         List.of(
-            new Message.Expect(attempt.hash(), terms),
-            new Message.Lock(attempt, terms),
+            new Message.Expect(
+                attempt.hash(), terms, tagged && terms.tree() == Tree.SECURITIES ? own : Tag.NONE),
+            new Message.Lock(attempt, terms, tagged && terms.tree() == Tree.CASH ? own : Tag.NONE),
+            new Message.Matched(attempt, own),
             new Message.Withdraw(tree, attempt.hash()),
             new Message.Decline(tree, attempt),
             new Message.Claim(tree, attempt, claim.secret()),

@@ -37,6 +37,7 @@ class RandomWaitingTest {
   @Property(tries = 40)
   void onceAllIsQuietNoSaleThatCouldSettleIsStillWaiting(@ForAll long seed) {
     TestNetwork net = TestNetwork.standard();
+    net.bids = seed % 2 == 0;
     net.fund("alpha", SHARE, 1_000_000);
     net.fund("beta", EURO, 1_000_000);
     DESKS.forEach(desk -> net.apply("alpha", new Command.Open(desk)));

@@ -38,6 +38,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
@@ -67,6 +68,13 @@ final class TestNetwork {
 
   private final Random secrets = new Random(1);
   Random entropy = new Random(2);
+
+  /**
+   * Whether buyers get a tag, as a server's do. Without one they go straight to the retry's path.
+   */
+  boolean bids;
+
+  private final Random tags = new Random(3);
   private Predicate<Hop> held = _ -> false;
   private int references;
 
@@ -258,11 +266,22 @@ final class TestNetwork {
         secrets.nextLong(), secrets.nextLong(), secrets.nextLong(), secrets.nextLong());
   }
 
+  Tag drawTag(Order order) {
+    return bids && order instanceof Order.Settle settle && settle.mayBid()
+        ? new Tag(tags.nextLong())
+        : Tag.NONE;
+  }
+
   Result submit(String ledger, Order order) {
     return apply(
         ledger,
         new Command.Instruct(
-            CLIENT, new Reference("r" + references++), order, drawSecret(), entropy.nextLong()));
+            CLIENT,
+            new Reference("r" + references++),
+            order,
+            drawSecret(),
+            entropy.nextLong(),
+            drawTag(order)));
   }
 
   /** An accepted instruction. */

@@ -44,6 +44,7 @@ class FailoversInTurnTest {
   @CsvSource({"PAUSE, 0", "POWER_CUT, 0", "ISOLATION, 0", "PAUSE, 20", "PAUSE, 60"})
   void aRefundIsBookedByTheDeadline(Failure failure, int roundTripMillis) {
     Simulation sim = deepest(roundTripMillis);
+    sim.clients().makeNoBids();
     Deal trade = sell(sim);
     Attempt attempt = Scripts.awaitAttempt(sim);
     Fault unpaid = Scripts.clog(sim, "bob", "bob-bank");

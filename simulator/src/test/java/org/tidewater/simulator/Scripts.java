@@ -51,8 +51,15 @@ final class Scripts {
 
   /** Runs until the cash root opens an attempt. */
   static Attempt awaitAttempt(Simulation sim) {
-    return ((Message.Ready) sim.runUntilSent(Sketch.CENTRAL_BANK, Message.Ready.class).message())
-        .attempt();
+    Message first =
+        sim.runUntilSent(sent ->
+                sent.from().equals(sim.ledger(Sketch.CENTRAL_BANK))
+                    && (sent.message() instanceof Message.Ready
+                        || sent.message() instanceof Message.Locked))
+            .message();
+    return first instanceof Message.Ready ready
+        ? ready.attempt()
+        : ((Message.Locked) first).attempt();
   }
 
   static void runTo(Simulation sim, long epochMillis) {

@@ -64,7 +64,8 @@ class ShippedFaultsTest {
 
     sim.runUntil("Bob has his outcome", () -> trade.receiver().outcome().isPresent());
     assertThat(trade.receiver().isSettled()).isTrue();
-    assertThat(sent(sim, C, Message.Ready.class, trade)).hasSize(1);
+    assertThat(sent(sim, C, Message.Locked.class, trade)).hasSize(1);
+    assertThat(sent(sim, C, Message.Ready.class, trade)).isEmpty();
     sim.finish();
   }
 
@@ -99,6 +100,7 @@ class ShippedFaultsTest {
 
   @Test
   void lightning4649_healthyBranchesAreReleasedOnTimeWhenOneIsDead() {
+    sim.clients().makeNoBids();
     Deal trade = sellInOneAttempt(sim);
     Attempt attempt = awaitAttempt(sim);
     sim.runUntilSent("bob", Message.Lock.class);
@@ -114,11 +116,28 @@ class ShippedFaultsTest {
   }
 
   @Test
+  void lightning4649_andSoAreTheyWhenABidWaitsForShares() {
+    Deal trade = sellInOneAttempt(sim);
+    Attempt attempt = awaitAttempt(sim);
+    faults.cutPower(sim.ledger("alice-custodian"));
+    runTo(sim, attempt.cutoff().epochMillis() - 1);
+    assertThat(sent(sim, "alice-bank", Message.Claim.class, trade)).hasSize(1);
+    assertThat(List.of(C, "alice", "bob")).allMatch(name -> sim.health(name).locks() > 0);
+
+    runTo(sim, Ladder.DEFAULT.rungMillis(attempt.cutoff(), 1));
+    assertThat(List.of(M, C, "alice-bank", "bob-custodian", "bob-bank", "bob"))
+        .allMatch(name -> sim.health(name).locks() == 0);
+    assertThat(trade.receiver().outcome()).contains(Status.EXPIRED);
+    sim.finish();
+  }
+
+  @Test
   void eclair3357_unrelatedLocksUnderALiveHashAreNeverTakenForTheTrade() {
     Simulation net = new Simulation(Layout.of(Sketch.ofInstitutions("alice", "bob", "mallory")), 1);
     Cheater mallory = new Cheater(net, net.ledger("mallory"));
     funded(net).fund("mallory", SHARES, QUANTITY);
     net.fund("mallory", CASH, PRICE);
+    net.clients().makeNoBids();
     Deal trade = sell(net);
     Attempt attempt = awaitAttempt(net);
     Fault slowSeller = clog(net, "alice", "alice-custodian");
@@ -145,6 +164,7 @@ class ShippedFaultsTest {
 
   @Test
   void lnd7683_aRefundDelayedPastItsRungStopsNothingElse() {
+    sim.clients().makeNoBids();
     sim.fund("bob-custodian", SHARES, 7);
     Deal trade = sellInOneAttempt(sim);
     Attempt attempt = awaitAttempt(sim);
@@ -164,6 +184,7 @@ class ShippedFaultsTest {
 
   @Test
   void lnd7683_nothingIsRefundedPastItsRungWhileAClaimCanSucceed() {
+    sim.clients().makeNoBids();
     Deal trade = sellInOneAttempt(sim);
     sim.runUntilSent("alice-bank", Message.Claim.class);
     faults.cut(sim.ledger(M), sim.ledger(C));

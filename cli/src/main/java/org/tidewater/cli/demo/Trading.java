@@ -8,10 +8,10 @@ import static org.tidewater.cli.demo.Cast.BIRCH;
 import static org.tidewater.cli.demo.Cast.CALDERA;
 import static org.tidewater.cli.demo.Cast.CASH;
 import static org.tidewater.cli.demo.Cast.DIVIDENDS;
+import static org.tidewater.cli.demo.Cast.HARBOR;
 import static org.tidewater.cli.demo.Cast.MOMENTUM;
 import static org.tidewater.cli.demo.Cast.PENSIONS;
 import static org.tidewater.cli.demo.Cast.SHARES;
-import static org.tidewater.cli.demo.Cast.SLATE;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -68,8 +68,8 @@ final class Trading {
   private void killMidTrade() throws IOException {
     NodeProcess leader =
         Patience.KEEN.poll(() -> network.leader(CALDERA), found -> found.isPresent()).orElseThrow();
-    narrator.say("Pausing " + SLATE + ", birch's bank, which holds the next trade half-way.");
-    network.pause(SLATE);
+    narrator.say("Pausing " + HARBOR + ", a custodian, which holds the next trade half-way.");
+    network.pause(HARBOR);
     instruct("second-trade", DIVIDENDS, 200, AMPLE);
     checkBoth(
         "alder's shares and birch's cash are locked, and neither has moved",
@@ -78,7 +78,7 @@ final class Trading {
         status -> status == LOCKED);
     narrator.say("kill -9 " + leader + ", the leader of the ledger that decides the trade.");
     leader.kill();
-    network.resume(SLATE);
+    network.resume(HARBOR);
     checkBoth("both legs settled", "second-trade", SETTLED, InstructionStatus::isFinal);
     network.leader(CALDERA).ifPresent(next -> narrator.say(next + " leads now."));
     leader.start();

@@ -47,9 +47,10 @@ final class StalledCustodian extends Subcommand {
   /**
    * One look at the stalled branch. Any attempt into it would change one of these.
    *
-   * @param refunds at the clients and at the depository
+   * @param refunds at the clients
+   * @param lapses at the cash root. The roots' refunds would not do: other trades' bids can fail.
    */
-  private record Sample(long locks, long expects, long refunds) {}
+  private record Sample(long locks, long expects, long refunds, long lapses) {}
 
   /** What became of the other trades in one part of the run, in trades a second. */
   private record Phase(String name, double offered, double settled, Waits waits) {
@@ -78,14 +79,14 @@ final class StalledCustodian extends Subcommand {
   public Integer call() throws IOException, InterruptedException {
     requireWithin("--locks", locks, MIN_LOCKS, MAX_LOCKS);
     Workload workload = StalledBranch.generate(stage.seed, locks, rate);
-    LedgerName depository = workload.topology().root(Tree.SECURITIES);
+    LedgerName cashRoot = workload.topology().root(Tree.CASH);
     Summary summary =
-        stage.run(workload, List.of(CUSTODIAN), (network, _, _) -> stall(network, depository));
+        stage.run(workload, List.of(CUSTODIAN), (network, _, _) -> stall(network, cashRoot));
     judge(workload.trades(), summary.answers());
     return stage.verdict();
   }
 
-  private String stall(LocalNetwork network, LedgerName depository)
+  private String stall(LocalNetwork network, LedgerName cashRoot)
       throws IOException, InterruptedException {
     Instant zero = Instant.now();
     sleepUntil(zero.plusMillis(STALL_MILLIS));
@@ -94,7 +95,7 @@ final class StalledCustodian extends Subcommand {
       network.pause(CUSTODIAN);
       for (long millis = QUIET_MILLIS; millis < RESUME_MILLIS; millis += 1_000) {
         sleepUntil(zero.plusMillis(millis));
-        samples.add(sample(network, depository));
+        samples.add(sample(network, cashRoot));
       }
       sleepUntil(zero.plusMillis(RESUME_MILLIS));
     } finally {
@@ -108,13 +109,13 @@ final class StalledCustodian extends Subcommand {
     Thread.sleep(Duration.between(Instant.now(), instant));
   }
 
-  private static Sample sample(LocalNetwork network, LedgerName depository) {
+  private static Sample sample(LocalNetwork network, LedgerName cashRoot) {
     List<Work> clients = work(network, CLIENTS);
     return new Sample(
         sum(clients, Work::locks),
         sum(clients, Work::expects),
-        sum(clients, Work::refundedLocks)
-            + sum(work(network, List.of(depository)), Work::refundedLocks));
+        sum(clients, Work::refundedLocks),
+        sum(work(network, List.of(cashRoot)), Work::lapsedAttempts));
   }
 
   private static List<Work> work(LocalNetwork network, List<LedgerName> ledgers) {

@@ -7,6 +7,7 @@ import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -31,10 +32,23 @@ public sealed interface Command {
    *
    * @param secret freshly drawn; needed only if the order {@link Order.Settle#holdsSecret}
    * @param entropy freshly drawn for a trade or a transfer, and unlike the secret never revealed
+   * @param tag freshly drawn for an order that {@link Order.Settle#mayBid}, which otherwise waits
+   *     for READY
    */
   record Instruct(
-      ClientId client, Reference reference, Order order, @Nullable Secret secret, long entropy)
+      ClientId client,
+      Reference reference,
+      Order order,
+      @Nullable Secret secret,
+      long entropy,
+      Tag tag)
       implements Request {
+    /** One that makes no bid. */
+    public Instruct(
+        ClientId client, Reference reference, Order order, @Nullable Secret secret, long entropy) {
+      this(client, reference, order, secret, entropy, Tag.NONE);
+    }
+
     /** One that brings no entropy, as a move need not. */
     public Instruct(ClientId client, Reference reference, Order order, @Nullable Secret secret) {
       this(client, reference, order, secret, 0);

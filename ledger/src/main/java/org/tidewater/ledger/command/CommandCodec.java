@@ -5,6 +5,7 @@ import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.protocol.message.MessageRun;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
@@ -13,18 +14,24 @@ import org.tidewater.protocol.wire.MalformedException;
 public final class CommandCodec {
   private static final int ACCESS = 50;
 
+  private static final int TAGGED = 9;
+
   private CommandCodec() {}
 
   public static void write(Command command, ByteWriter out) {
     switch (command) {
       case Command.Open open -> open.account().write(out.writeByte(1));
       case Command.Instruct instruct -> {
-        instruct.client().write(out.writeByte(instruct.entropy() == 0 ? 2 : 8));
+        int form = instruct.tag().isPresent() ? TAGGED : instruct.entropy() == 0 ? 2 : 8;
+        instruct.client().write(out.writeByte(form));
         instruct.reference().write(out);
         OrderCodec.write(instruct.order(), out);
         out.writeNullable(instruct.secret(), Secret::write);
-        if (instruct.entropy() != 0) {
+        if (form != 2) {
           out.writeLong(instruct.entropy());
+        }
+        if (form == TAGGED) {
+          instruct.tag().write(out);
         }
       }
       case Control control -> ControlCodec.write(control, out.writeByte(3));
@@ -68,13 +75,14 @@ public final class CommandCodec {
   private static Command decode(int tag, ByteReader in) {
     return switch (tag) {
       case 1 -> new Command.Open(AccountPath.read(in));
-      case 2, 8 ->
+      case 2, 8, TAGGED ->
           new Command.Instruct(
               ClientId.read(in),
               Reference.read(in),
               OrderCodec.read(in),
               in.readNullable(Secret::read),
-              tag == 8 ? in.readLong() : 0);
+              tag == 2 ? 0 : in.readLong(),
+              tag == TAGGED ? Tag.read(in) : Tag.NONE);
       case 3 -> ControlCodec.read(in);
       case ACCESS -> AccessCodec.read(in);
       case 4 -> new Command.ClearAlarms(Revision.read(in));

@@ -96,6 +96,11 @@ public sealed interface Order {
       return (kind() == Kind.TRADE) == (side == Side.DELIVER);
     }
 
+    /** A buyer locks its cash first, unless the trade is internal. */
+    public boolean mayBid() {
+      return kind() == Kind.TRADE && !holdsSecret() && !scope.isInternal();
+    }
+
     /** What this party gives, which is nothing for a transfer's receiver. */
     public @Nullable Split gives() {
       return side == Side.DELIVER ? mainLeg() : counterLeg();

@@ -50,11 +50,12 @@ public final class RunningDigest {
     mix(
         neighbour.value().hashCode()
             + switch (message) {
-              case Message.Expect m -> 1 + m.hash().word0() + of(m.terms());
+              case Message.Expect m -> 1 + m.hash().word0() + of(m.terms()) + m.tag().bits();
               case Message.Wanted m -> 2 + m.hash().word0();
               case Message.Unwanted m -> 3 + m.hash().word0();
               case Message.Ready m -> 4 + of(m.attempt());
-              case Message.Lock m -> 6 + of(m.attempt()) + of(m.terms());
+              case Message.Lock m -> 6 + of(m.attempt()) + of(m.terms()) + m.tag().bits();
+              case Message.Matched m -> 20 + of(m.attempt()) + m.tag().bits();
               case Message.Locked m -> 7 + of(m.attempt());
               case Message.Claim m -> 8 + of(m.attempt());
               case Message.Decided m -> 9 + of(m.attempt());

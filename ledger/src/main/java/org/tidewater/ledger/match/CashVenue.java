@@ -1,5 +1,7 @@
 package org.tidewater.ledger.match;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.relay.FrozenRecords;
@@ -13,7 +15,9 @@ import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 
@@ -27,6 +31,7 @@ public final class CashVenue implements Venue {
   private final Bridge toSecurities;
   private final Matcher matcher;
   private final Hashes wanted;
+  private final Bids bids;
   private final Admission admission;
   private long nextWatermarkMillis;
 
@@ -34,6 +39,7 @@ public final class CashVenue implements Venue {
     this.context = context;
     this.relay = relay;
     this.toSecurities = toSecurities;
+    this.bids = new Bids(context.salt());
     this.wanted = new Hashes(context.salt());
     this.admission = new Admission(context, relay.records());
     this.matcher = new Matcher(context, Tree.CASH, relay, admission);
@@ -43,16 +49,12 @@ public final class CashVenue implements Venue {
   @Override
   public void fromRelay(Message.Up message) {
     switch (message) {
-      case Message.Expect expect -> {
-        OpenRecord offer = matcher.add(expect.hash());
-        if (wanted.contains(expect.hash())) {
-          bothPresent(offer);
-        }
-      }
+      case Message.Expect expect -> expect(expect);
       case Message.Withdraw withdraw -> matcher.withdraw(matcher.offer(withdraw.hash()));
+      case Message.Lock lock when lock.tag().isPresent() -> bid(lock);
       case Message.Lock lock -> matcher.answer(lock, offerThatAccepts(lock));
-      case Message.Decline decline -> matcher.refund(matcher.match(decline.attempt()));
-      case Message.Claim claim -> decide(claim);
+      case Message.Decline decline -> decline(decline.attempt());
+      case Message.Claim claim -> claim(claim);
     }
     openAttempts();
   }
@@ -71,9 +73,53 @@ public final class CashVenue implements Venue {
           admission.offerEnded(offer);
         }
       }
+      case Message.Matched shares -> vouch(shares);
       case Message.Decided _, Message.Watermark _ -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     }
     openAttempts();
+  }
+
+  private void expect(Message.Expect expect) {
+    OpenRecord offer = matcher.add(expect.hash());
+    Bid bid = bids.find(expect.hash());
+    if (bid != null
+        && bid.stage() == Bid.Stage.WAITING
+        && requireNonNull(relay.records().lock(bid.attempt(), Direction.OUT))
+            .terms()
+            .equals(expect.terms())) {
+      offerBid(bid, offer);
+    }
+    if (offer.atVenue() == AtVenue.OFFERED && wanted.contains(expect.hash())) {
+      bothPresent(offer);
+    }
+  }
+
+  /**
+   * A bid waits a moment for its seller, whose EXPECT may have further to come. However it fails
+   * within that moment, it is refunded at the end of it, so that the buyer cannot tell a seller who
+   * was away from one who was short.
+   */
+  private void bid(Message.Lock lock) {
+    Attempt attempt = lock.attempt();
+    long nowMillis = context.nowMillis();
+    long cutoffMillis = attempt.cutoff().epochMillis();
+    if (cutoffMillis > context.ladder().cutoff(nowMillis, lock.terms().deadline()).epochMillis()
+        || bids.find(attempt.hash()) != null
+        || !matcher.use(attempt)) {
+      matcher.refundPayer(attempt);
+      return;
+    }
+    long refundMillis = Math.min(nowMillis + context.ladder().bidWaitMillis(), cutoffMillis);
+    offerBid(bids.add(attempt, lock.tag(), refundMillis), matcher.offerFor(lock));
+  }
+
+  /** Rule 15: an EXPECT that READY has bound belongs to that attempt. */
+  private void offerBid(Bid bid, @Nullable OpenRecord offer) {
+    if (offer != null && offer.atVenue() == AtVenue.OFFERED && mayOpen() && !admission.hasQueue()) {
+      bids.move(bid, Bid.Stage.TAKEN);
+      admission.opened();
+      matcher.pair(bid.attempt(), offer);
+    }
   }
 
   private void bothPresent(@Nullable OpenRecord offer) {
@@ -98,7 +144,7 @@ public final class CashVenue implements Venue {
             && matcher.openAttempts() < context.limits().openAttempts());
   }
 
-  /** Step 3. Near its deadline a trade's attempts would share one T, so each takes 1 ms less. */
+  /** Near its deadline a trade's attempts would share one T, so each takes 1 ms less. */
   private void open(OpenRecord offer) {
     long latestMillis =
         context.ladder().cutoff(context.nowMillis(), offer.deadline()).epochMillis();
@@ -115,7 +161,7 @@ public final class CashVenue implements Venue {
     matcher.withdraw(offer);
   }
 
-  /** Step 7. A trade's lock needs the T that READY bound, and a transfer's needs an unused one. */
+  /** A trade's lock needs the T that READY bound, and a transfer's needs an unused one. */
   private @Nullable OpenRecord offerThatAccepts(Message.Lock lock) {
     OpenRecord offer = matcher.offerFor(lock);
     Cutoff cutoff = lock.attempt().cutoff();
@@ -129,22 +175,74 @@ public final class CashVenue implements Venue {
     return accepts ? offer : null;
   }
 
-  /** Step 9. Timers run before each command, so a match that is still here is before its T. */
-  private void decide(Message.Claim claim) {
-    OpenRecord match = matcher.match(claim.attempt());
+  private void decline(Attempt attempt) {
+    OpenRecord match = matcher.match(attempt);
+    Bid bid = bids.find(attempt);
+    if (match != null && bid != null) {
+      matcher.refundReceiver(match);
+      bids.move(bid, Bid.Stage.DECLINED);
+      endBids();
+    } else {
+      matcher.refund(match);
+    }
+  }
+
+  /** Rule 13: a bidder has not seen the shares locked, so its cash also needs MATCHED. */
+  private void claim(Message.Claim claim) {
+    Bid bid = bids.find(claim.attempt());
+    if (bid == null || bid.stage() == Bid.Stage.VOUCHED) {
+      decide(claim.attempt(), claim.secret(), bid);
+    } else if (bid.stage() == Bid.Stage.TAKEN) {
+      bid.setSecret(claim.secret());
+      bid.become(Bid.Stage.CLAIMED);
+    }
+  }
+
+  /** Rule 14: only the tag shows that the shares go to the bidder. */
+  private void vouch(Message.Matched shares) {
+    Bid bid = bids.find(shares.attempt());
+    if (bid == null || !bid.tag().equals(shares.tag())) {
+      return;
+    }
+    if (bid.stage() == Bid.Stage.CLAIMED) {
+      decide(shares.attempt(), bid.secret(), bid);
+    } else if (bid.stage() == Bid.Stage.TAKEN) {
+      bid.become(Bid.Stage.VOUCHED);
+    }
+  }
+
+  /** Timers run before each command, so a match that is still here is before its T. */
+  private void decide(Attempt attempt, Secret secret, @Nullable Bid bid) {
+    OpenRecord match = matcher.match(attempt);
     if (match == null) {
       return;
     }
-    if (match.kind() == Kind.TRADE) {
-      toSecurities.send(new Message.Decided(claim.attempt(), claim.secret()));
+    if (bid != null) {
+      bids.remove(bid);
     }
-    matcher.settle(match, claim.secret());
+    if (match.kind() == Kind.TRADE) {
+      toSecurities.send(new Message.Decided(attempt, secret));
+    }
+    matcher.settle(match, secret);
+  }
+
+  private void endBids() {
+    long nowMillis = context.nowMillis();
+    for (Bid bid = bids.pollDue(nowMillis); bid != null; bid = bids.pollDue(nowMillis)) {
+      if (bid.hasSeller()) {
+        matcher.refund(matcher.match(bid.attempt()));
+      } else {
+        matcher.refundPayer(bid.attempt());
+      }
+      bids.remove(bid);
+    }
   }
 
   @Override
   public void runTimers() {
     long nowMillis = context.nowMillis();
     int openBefore = matcher.openAttempts();
+    endBids();
     matcher.closeUpTo(nowMillis);
     matcher.expireOffers();
     admission.lapsed(openBefore - matcher.openAttempts());
@@ -161,7 +259,8 @@ public final class CashVenue implements Venue {
   @Override
   public long nextTimerMillis() {
     return Math.min(
-        nextWatermarkMillis, Math.min(matcher.nextExpiryMillis(), matcher.nextCutoffMillis()));
+        Math.min(nextWatermarkMillis, bids.nextEndMillis()),
+        Math.min(matcher.nextExpiryMillis(), matcher.nextCutoffMillis()));
   }
 
   public Health.Attempts attempts() {
@@ -170,7 +269,7 @@ public final class CashVenue implements Venue {
 
   @Override
   public int openRecords() {
-    return matcher.openRecords() + wanted.size();
+    return matcher.openRecords() + wanted.size() + bids.size();
   }
 
   @Override
@@ -179,7 +278,8 @@ public final class CashVenue implements Venue {
         Frozen.copyOf(out -> out.writeLong(nextWatermarkMillis)),
         wanted.freeze(),
         admission.freeze(records),
-        matcher.freeze(records));
+        matcher.freeze(records),
+        bids.freeze());
   }
 
   @Override
@@ -188,5 +288,6 @@ public final class CashVenue implements Venue {
     wanted.restore(in);
     admission.restore(in);
     matcher.restore(in);
+    bids.restore(in);
   }
 }

@@ -20,6 +20,7 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
@@ -124,12 +125,26 @@ final class Matcher {
   /** Consumes the EXPECT that accepts the lock. Given none, it refunds the lock at once. */
   void answer(Message.Lock lock, @Nullable OpenRecord offer) {
     if (offer != null) {
-      endOffer(offer);
-      addMatch(offer, lock.attempt().cutoff());
-      relay.fromVenue(new Message.Locked(tree, lock.attempt()), offer);
+      pair(lock.attempt(), offer);
     } else {
-      relay.fromVenue(new Message.Refunded(tree, lock.attempt(), Direction.OUT));
+      refundPayer(lock.attempt());
     }
+  }
+
+  void pair(Attempt attempt, OpenRecord offer) {
+    endOffer(offer);
+    addMatch(offer, attempt.cutoff());
+    relay.fromVenue(new Message.Locked(tree, attempt), offer);
+  }
+
+  /** For a lock that has no receiver. */
+  void refundPayer(Attempt attempt) {
+    relay.fromVenue(new Message.Refunded(tree, attempt, Direction.OUT));
+  }
+
+  /** Leaves the payer's lock with no receiver. */
+  void refundReceiver(OpenRecord match) {
+    relay.fromVenue(new Message.Refunded(tree, endMatch(match), Direction.IN), match);
   }
 
   private void addMatch(OpenRecord record, Cutoff cutoff) {
@@ -154,9 +169,8 @@ final class Matcher {
 
   void refund(@Nullable OpenRecord match) {
     if (match != null) {
-      Attempt attempt = endMatch(match);
-      relay.fromVenue(new Message.Refunded(tree, attempt, Direction.OUT));
-      relay.fromVenue(new Message.Refunded(tree, attempt, Direction.IN), match);
+      refundPayer(match.attempt());
+      refundReceiver(match);
     }
   }
 
@@ -195,7 +209,7 @@ final class Matcher {
     return expiring.nextMillis(expiries.nextMillis());
   }
 
-  /** Trades between READY and their outcome. */
+  /** Trades between READY, or a bid's LOCKED, and their outcome. */
   int openAttempts() {
     return openAttempts;
   }
@@ -219,6 +233,9 @@ final class Matcher {
     offer.hash().write(out);
     out.writeNullable(
         offer.atVenue() == AtVenue.BOUND ? offer.attempt().cutoff() : null, Cutoff::write);
+    if (offer.atVenue() == AtVenue.OFFERED) {
+      offer.tag().write(out);
+    }
   }
 
   /** Layout 1 repeats an offer's terms and a match's kind, which the relay's record has. */
@@ -231,6 +248,8 @@ final class Matcher {
       Cutoff bound = in.readNullable(Cutoff::read);
       if (bound != null) {
         bind(offer, bound);
+      } else if (!in.isVersionOne()) {
+        offer.setTag(Tag.read(in));
       }
     }
     for (int left = in.readCount(); left > 0; left--) {

@@ -37,10 +37,15 @@ public final class SecuritiesVenue implements Venue {
             Tree.SECURITIES,
             relay,
             offer -> {
-              if (offer.kind() == Kind.TRADE) {
+              if (isWanted(offer)) {
                 toCash.send(new Message.Unwanted(offer.hash()));
               }
             });
+  }
+
+  /** A bidder has opened its own attempt, so the cash root need not hear of its EXPECT. */
+  private static boolean isWanted(OpenRecord offer) {
+    return offer.kind() == Kind.TRADE && !offer.tag().isPresent();
   }
 
   @Override
@@ -48,7 +53,7 @@ public final class SecuritiesVenue implements Venue {
     switch (message) {
       case Message.Expect expect -> expect(expect);
       case Message.Withdraw withdraw -> matcher.withdraw(matcher.offer(withdraw.hash()));
-      case Message.Lock lock -> matcher.answer(lock, offerThatAccepts(lock));
+      case Message.Lock lock -> lock(lock);
       case Message.Decline decline -> matcher.refund(matcher.match(decline.attempt()));
       // A trade is claimed on its cash leg only. Settling it here would deliver one leg.
       case Message.Claim claim -> settle(Kind.TRANSFER, claim.attempt(), claim.secret());
@@ -61,13 +66,21 @@ public final class SecuritiesVenue implements Venue {
       relay.fromVenue(new Message.Gone(Tree.SECURITIES, expect.hash()));
       return;
     }
-    matcher.add(expect.hash());
-    if (expect.terms().kind() == Kind.TRADE) {
+    OpenRecord offer = matcher.add(expect.hash());
+    offer.setTag(expect.tag());
+    if (isWanted(offer)) {
       toCash.send(new Message.Wanted(expect.hash()));
     }
   }
 
-  /** Step 5. */
+  private void lock(Message.Lock lock) {
+    OpenRecord offer = offerThatAccepts(lock);
+    if (offer != null && offer.tag().isPresent()) {
+      toCash.send(new Message.Matched(lock.attempt(), offer.tag()));
+    }
+    matcher.answer(lock, offer);
+  }
+
   private @Nullable OpenRecord offerThatAccepts(Message.Lock lock) {
     OpenRecord offer = isCurrent(lock.attempt()) ? matcher.offerFor(lock) : null;
     return offer != null && matcher.use(lock.attempt()) ? offer : null;
@@ -99,7 +112,8 @@ public final class SecuritiesVenue implements Venue {
         freshUntilMillis = context.nowMillis() + context.ladder().staleWatermarkMillis();
         matcher.closeUpTo(watermarkMillis);
       }
-      case Message.Wanted _, Message.Unwanted _ -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+      case Message.Wanted _, Message.Unwanted _, Message.Matched _ ->
+          context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     }
   }
 

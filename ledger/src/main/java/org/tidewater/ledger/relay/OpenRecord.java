@@ -14,6 +14,7 @@ import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
 
 /** An EXPECT or a lock that was passed on. Only the answer from above ends it. */
@@ -40,18 +41,23 @@ public final class OpenRecord extends Row {
 
   private static final Layout LAYOUT = new Layout();
   private static final Layout.Wide HASH = LAYOUT.wide();
-  private static final Field CUTOFF = LAYOUT.moment();
+  private static final Field CUTOFF = LAYOUT.word();
+
+  /** An EXPECT of shares has no cut-off, so its tag takes that place. */
+  private static final Field TAG = CUTOFF;
+
+  private static final Field DEADLINE = LAYOUT.moment();
   private static final Field STATE = LAYOUT.bits(2);
   private static final Field VENUE = LAYOUT.bits(2);
   private static final Field KIND = LAYOUT.bits(1);
   private static final Field STEPS_UP = LAYOUT.bits(3);
   private static final Field ANSWERED = LAYOUT.flag();
+  private static final Field DECLINED = LAYOUT.flag();
   private static final Field WITHDRAWING = LAYOUT.flag();
   private static final Field OWN = LAYOUT.flag();
   private static final Field HOLDER = LAYOUT.bits(32);
   private static final Field ASSET = LAYOUT.word();
   private static final Field UNITS = LAYOUT.word();
-  private static final Field DEADLINE = LAYOUT.moment();
   private static final Field SERIAL = LAYOUT.word();
   static final int WIDTH = LAYOUT.words();
 
@@ -129,6 +135,15 @@ public final class OpenRecord extends Row {
     set(CUTOFF, cutoff.epochMillis());
   }
 
+  /** Of an EXPECT that is {@link AtVenue#OFFERED} at the securities root. */
+  public Tag tag() {
+    return new Tag(get(TAG));
+  }
+
+  public void setTag(Tag tag) {
+    set(TAG, tag.bits());
+  }
+
   /** Whether its one WITHDRAW, CLAIM or DECLINE has gone up. Repeats would only fill links. */
   boolean isAnswered() {
     return is(ANSWERED);
@@ -136,6 +151,15 @@ public final class OpenRecord extends Row {
 
   void setAnswered(boolean answered) {
     set(ANSWERED, answered);
+  }
+
+  /** Rule 16: one DECLINE may still follow a CLAIM. */
+  boolean isDeclined() {
+    return is(DECLINED);
+  }
+
+  void setDeclined(boolean declined) {
+    set(DECLINED, declined);
   }
 
   /** Whether this EXPECT waits its turn to be withdrawn, for a child that cannot take it up. */

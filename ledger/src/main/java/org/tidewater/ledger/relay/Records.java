@@ -117,11 +117,11 @@ public final class Records {
   }
 
   void markAnswered(OpenRecord record) {
-    record.setAnswered(true);
-    unqueue(record);
-    if (record.isLock()) {
+    if (record.isLock() && !record.isAnswered()) {
       cutoffs.add(record.cutoffMillis(), 0, 1);
     }
+    record.setAnswered(true);
+    unqueue(record);
   }
 
   void remove(OpenRecord record) {
@@ -221,7 +221,7 @@ public final class Records {
               out.writeNullable(
                   record.isLock() ? new Cutoff(record.cutoffMillis()) : null, Cutoff::write);
               out.writeEnum(record.direction()).writeBoolean(record.isAnswered());
-              out.writeBoolean(record.isWithdrawing());
+              out.writeBoolean(record.isWithdrawing()).writeBoolean(record.isDeclined());
             });
   }
 
@@ -245,6 +245,7 @@ public final class Records {
       if (!in.isVersionOne() && in.readBoolean()) {
         queueWithdrawal(record);
       }
+      record.setDeclined(!in.isVersionOne() && in.readBoolean());
     }
   }
 }

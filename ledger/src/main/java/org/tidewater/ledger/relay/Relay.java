@@ -116,7 +116,7 @@ public final class Relay {
     }
     OpenRecord record = records.addExpect(holder, expect.hash(), expect.terms());
     allowances.changed(holder);
-    passUp(record, new Message.Expect(expect.hash(), termsAbove(expect.terms())));
+    passUp(record, new Message.Expect(expect.hash(), termsAbove(expect.terms()), expect.tag()));
   }
 
   private void lock(Holder holder, Message.Lock lock) {
@@ -131,7 +131,7 @@ public final class Relay {
     book.lock(stake);
     OpenRecord record = records.addOutgoing(holder, lock.attempt(), lock.terms());
     stopIfFull(holder);
-    passUp(record, new Message.Lock(lock.attempt(), termsAbove(lock.terms())));
+    passUp(record, new Message.Lock(lock.attempt(), termsAbove(lock.terms()), lock.tag()));
   }
 
   /** A refusal to the holder of the first record would read as the end of that record. */
@@ -145,8 +145,12 @@ public final class Relay {
 
   /** Rule 6: only the record's holder counts. One that crossed the record's end finds nothing. */
   private void answer(Holder holder, @Nullable OpenRecord record, Message.Up message) {
-    if (record != null && record.isHeldBy(holder) && !record.isAnswered()) {
+    boolean declines = message instanceof Message.Decline;
+    if (record != null
+        && record.isHeldBy(holder)
+        && !(declines ? record.isDeclined() : record.isAnswered())) {
       records.markAnswered(record);
+      record.setDeclined(declines);
       if (message instanceof Message.Claim) {
         claimLateness.note(context.nowMillis() - record.cutoffMillis(), context.nowMillis());
       }

@@ -6,7 +6,11 @@ public final class Layout {
   public record Field(int word, int shift, long mask) {}
 
   /** Where a field of four whole words starts. */
-  public record Wide(int word) {}
+  public record Wide(int word) {
+    public Field firstWord() {
+      return new Field(word, 0, -1L);
+    }
+  }
 
   private int words;
   private int bitsLeft;

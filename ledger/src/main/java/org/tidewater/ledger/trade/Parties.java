@@ -186,6 +186,8 @@ public final class Parties {
       pacer.startedDeferred();
       return true;
     }
+    // Its seller is likely to be in a crowd too, and so not at the cash root in time for a bid.
+    row.dropTag();
     inTurn.add(row.number());
     room.leave(row.number());
     return false;

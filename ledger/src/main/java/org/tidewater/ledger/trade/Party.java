@@ -23,6 +23,7 @@ import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Tag;
 
 /**
  * One side of one trade or transfer. The party with the secret (a seller, or a transfer's receiver)
@@ -83,11 +84,17 @@ final class Party implements Holder.Owner {
     return row.has(OUT) && parties.room().waitIfShort(row.number(), row.priority(), stake(OUT));
   }
 
-  /** Step 1. A transfer's payer expects nothing, so it picks T and locks. */
+  /** A buyer's first attempt is a bid. A transfer's payer expects nothing, so it only locks. */
   private void begin() {
     if (row.has(IN)) {
+      Tag tag = row.tag();
       row.become(Getting.EXPECTING);
-      send(new Message.Expect(row.hash(), row.terms(IN)));
+      send(new Message.Expect(row.hash(), row.terms(IN), tag));
+      if (tag.isPresent()) {
+        // Rule 14: under the same tag, shares that were matched for this attempt could pay another.
+        row.dropTag();
+        lock(context.ladder().bidCutoff(context.nowMillis(), row.deadline()), tag);
+      }
     } else {
       // Near the deadline every retry would get the same T, and a root takes each T once.
       Cutoff latest = context.ladder().cutoff(context.nowMillis(), row.deadline());
@@ -110,7 +117,7 @@ final class Party implements Holder.Owner {
     advance();
   }
 
-  /** Step 4. Rule 4: READY proves that this seller owns (H, T) at the cash root. */
+  /** Rule 4: READY proves that this seller owns (H, T) at the cash root. */
   private void onReady(Cutoff cutoff) {
     if (row.giving() == Giving.LOCKED) {
       return;
@@ -122,24 +129,45 @@ final class Party implements Holder.Owner {
     }
   }
 
-  /** Steps 6 and 8. */
   private void onLocked(Attempt attempt) {
     row.lock(IN, attempt.cutoff());
     if (!row.has(OUT)) {
       noteAttempt(attempt.cutoff());
+      claimOrDecline(attempt, isWilling());
+    } else if (row.holdsSecret()) {
+      sell(attempt);
+    } else if (row.giving() == Giving.OPEN) {
+      // Rule 16: a buyer whose bid is out, or paid, has nothing to say.
+      buy(attempt);
+    }
+  }
+
+  /** Cash that is locked ahead of the shares is a bid. */
+  private void sell(Attempt attempt) {
+    Cutoff cutoff = attempt.cutoff();
+    if (row.giving() == Giving.OPEN && !cutoff.equals(row.lastCutoff()) && canLock(cutoff)) {
+      lock(cutoff);
     }
     // A seller that claimed without its own lock would be paid for nothing.
-    if (row.holdsSecret()
-        && (row.has(OUT) ? attempt.cutoff().equals(row.lockOf(OUT)) : isWilling())) {
-      send(new Message.Claim(row.tree(IN), attempt, row.secret()));
-    } else if (!row.holdsSecret() && canLock(attempt.cutoff())) {
+    claimOrDecline(attempt, cutoff.equals(row.lockOf(OUT)));
+  }
+
+  private void buy(Attempt attempt) {
+    if (canLock(attempt.cutoff())) {
       lock(attempt.cutoff());
     } else {
       send(new Message.Decline(row.tree(IN), attempt));
     }
   }
 
-  /** Step 9. Each leg is booked as the parent says, whatever became of the other. */
+  private void claimOrDecline(Attempt attempt, boolean claims) {
+    send(
+        claims
+            ? new Message.Claim(row.tree(IN), attempt, row.secret())
+            : new Message.Decline(row.tree(IN), attempt));
+  }
+
+  /** Each leg is booked as the parent says, whatever became of the other. */
   private void onSettled(Direction direction) {
     countDue(direction, -1);
     if (direction == OUT) {
@@ -189,10 +217,14 @@ final class Party implements Holder.Owner {
   }
 
   private void lock(Cutoff cutoff) {
+    lock(cutoff, Tag.NONE);
+  }
+
+  private void lock(Cutoff cutoff, Tag tag) {
     row.lock(OUT, cutoff);
     noteAttempt(cutoff);
     parties.room().locked(row.number(), row.priority(), stake(OUT));
-    send(new Message.Lock(new Attempt(row.hash(), cutoff), row.terms(OUT)));
+    send(new Message.Lock(new Attempt(row.hash(), cutoff), row.terms(OUT), tag));
   }
 
   private void noteAttempt(Cutoff cutoff) {
@@ -224,10 +256,11 @@ final class Party implements Holder.Owner {
     boolean paid = row.isBooked(OUT);
     boolean expecting = row.getting() == Getting.EXPECTING;
     // The root ends expired EXPECTs by itself, at a pace that a crowd of WITHDRAWs would undo.
+    // A bid is paid only once its EXPECT is matched, so there is none left to withdraw.
     if (expecting
         && (paid
-            || context.nowMillis() < expiryMillis()
-            || !parties.relay(row.tree(IN)).hasCrowd())) {
+            ? row.holdsSecret()
+            : context.nowMillis() < expiryMillis() || !parties.relay(row.tree(IN)).hasCrowd())) {
       withdraw();
     }
     // A party that has paid hears its EXPECT out, since the other leg may be on its way.

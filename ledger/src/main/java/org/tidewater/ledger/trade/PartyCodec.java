@@ -16,6 +16,7 @@ import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -34,6 +35,7 @@ final class PartyCodec {
     OrderCodec.write(row.order(), out);
     row.hash().write(out);
     out.writeNullable(row.holdsSecret() ? row.secret() : null, Secret::write);
+    row.tag().write(out);
 
     out.writeBoolean(row.getting() == Getting.EXPECTING)
         .writeNullable(row.lockOf(Direction.OUT), Cutoff::write)
@@ -55,7 +57,9 @@ final class PartyCodec {
     Order order = OrderCodec.read(in);
     HashLock hash = HashLock.read(in);
     Secret secret = in.readNullable(Secret::read);
-    PartyRow row = maker.make(number, new Command.Instruct(client, reference, order, secret), hash);
+    Tag tag = in.isVersionOne() ? Tag.NONE : Tag.read(in);
+    PartyRow row =
+        maker.make(number, new Command.Instruct(client, reference, order, secret, 0, tag), hash);
 
     row.become(in.readBoolean() ? Getting.EXPECTING : Getting.OPEN);
     for (Direction direction : List.of(Direction.OUT, Direction.IN)) {

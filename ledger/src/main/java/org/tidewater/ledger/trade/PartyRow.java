@@ -32,6 +32,7 @@ import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -103,6 +104,10 @@ final class PartyRow extends Row {
   private static final Field RESTS_UNTIL = LAYOUT.word();
   private static final Field PRIORITY_REVISION = LAYOUT.word();
   private static final Layout.Wide SECRET = LAYOUT.wide();
+
+  /** A buyer has no secret, so its tag takes that place. */
+  private static final Field TAG = SECRET.firstWord();
+
   static final int WIDTH = LAYOUT.words();
 
   private final Rows<Brief> rows;
@@ -133,6 +138,8 @@ final class PartyRow extends Row {
     set(HOLDS_SECRET, order.holdsSecret());
     if (order.holdsSecret()) {
       set(SECRET, requireNonNull(request.secret()));
+    } else if (order.mayBid()) {
+      set(TAG, request.tag().bits());
     }
     rows.attach(
         slot(),
@@ -207,6 +214,17 @@ final class PartyRow extends Row {
    */
   int heapBytes() {
     return 1_300 + 600 * (weight() - 1) + 2 * brief().stored().length;
+  }
+
+  /** A buyer's, until it has made its one bid. */
+  Tag tag() {
+    return holdsSecret() ? Tag.NONE : new Tag(get(TAG));
+  }
+
+  void dropTag() {
+    if (!holdsSecret()) {
+      set(TAG, 0);
+    }
   }
 
   int weight() {
@@ -411,6 +429,10 @@ final class PartyRow extends Row {
     set(LOCKED, nowMillis);
     set(LAST_CUTOFF, cutoffMillis);
     set(RUNG, rungMillis);
+  }
+
+  Cutoff lastCutoff() {
+    return new Cutoff(get(LAST_CUTOFF));
   }
 
   long lockedMillis() {

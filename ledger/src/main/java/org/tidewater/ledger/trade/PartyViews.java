@@ -15,6 +15,7 @@ import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.liquidity.Waiting;
+import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Tree;
 
@@ -60,7 +61,7 @@ final class PartyViews {
   }
 
   private static Wait waitOf(PartyRow row, long nowMillis, Waiting room, LongPredicate isStranded) {
-    if (row.hasLock()) {
+    if (row.hasLock() || isPaidAhead(row)) {
       return LOCKED;
     } else if (row.isHeld()) {
       return HELD;
@@ -102,7 +103,13 @@ final class PartyViews {
   }
 
   long dueMillis(PartyRow row) {
-    return parties.rungMillis(row, row.lockOf(OUT), row.lockOf(IN));
+    Cutoff receiving = isPaidAhead(row) ? row.lastCutoff() : row.lockOf(IN);
+    return parties.rungMillis(row, row.lockOf(OUT), receiving);
+  }
+
+  /** A bid may be paid before its LOCKED has come down the other tree. */
+  private static boolean isPaidAhead(PartyRow row) {
+    return row.isBooked(OUT) && row.getting() == PartyRow.Getting.EXPECTING;
   }
 
   /** Each leg comes down its own tree, so one may be booked long before the other. */

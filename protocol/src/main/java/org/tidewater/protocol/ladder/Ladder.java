@@ -77,6 +77,20 @@ public record Ladder(
     return new Cutoff(Math.min(nowMillis + longestAttemptMillis, latestCutoffMillis(deadline)));
   }
 
+  /**
+   * T for a bid that is made now. It is rounded down, or each ancestor could tell from it how long
+   * the lock had taken to arrive, and so how deep the buyer is.
+   */
+  public Cutoff bidCutoff(long nowMillis, Deadline deadline) {
+    long stepMillis = Math.max(1, longestAttemptMillis / 10);
+    return cutoff(nowMillis - Math.floorMod(nowMillis, stepMillis), deadline);
+  }
+
+  /** How long the cash root keeps a bid that no seller takes up. */
+  public long bidWaitMillis() {
+    return hopMillis;
+  }
+
   /** Whether a lock on its way up still has time to complete, and cannot be held too long. */
   public boolean admits(long nowMillis, Cutoff cutoff, Deadline deadline) {
     long leftMillis = cutoff.epochMillis() - nowMillis;

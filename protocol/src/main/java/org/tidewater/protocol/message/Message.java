@@ -5,7 +5,9 @@ import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 
@@ -24,21 +26,29 @@ public sealed interface Message {
   /** Between the two roots. */
   sealed interface Across extends Message {}
 
-  /** Step 1: someone below is to receive on these terms. Nothing is locked. */
-  record Expect(HashLock hash, Terms terms) implements Up {
+  /** Someone below is to receive on these terms. It has a tag if it goes with a buyer's bid. */
+  record Expect(HashLock hash, Terms terms, Tag tag) implements Up {
+    public Expect {
+      checkTag(tag, terms, Tree.SECURITIES);
+    }
+
+    public Expect(HashLock hash, Terms terms) {
+      this(hash, terms, Tag.NONE);
+    }
+
     @Override
     public Tree tree() {
       return terms.tree();
     }
   }
 
-  /** Step 2: a buyer is waiting at the securities root. */
+  /** A buyer with no bid is waiting at the securities root. */
   record Wanted(HashLock hash) implements Across {}
 
   /** That buyer's EXPECT has ended. */
   record Unwanted(HashLock hash) implements Across {}
 
-  /** Step 3: the cash root has bound the seller's EXPECT to this attempt. */
+  /** The cash root has bound the seller's EXPECT to this attempt. */
   record Ready(Attempt attempt) implements Down {
     @Override
     public Tree tree() {
@@ -46,28 +56,41 @@ public sealed interface Message {
     }
   }
 
-  /** Steps 4 and 6: the payment is locked below. */
-  record Lock(Attempt attempt, Terms terms) implements Up {
+  /**
+   * The payment is locked below. With a tag it is a bid: cash that is locked ahead of the shares.
+   */
+  record Lock(Attempt attempt, Terms terms, Tag tag) implements Up {
+    public Lock {
+      checkTag(tag, terms, Tree.CASH);
+    }
+
+    public Lock(Attempt attempt, Terms terms) {
+      this(attempt, terms, Tag.NONE);
+    }
+
     @Override
     public Tree tree() {
       return terms.tree();
     }
   }
 
-  /** Steps 5 and 7: a lock matched the EXPECT, on exactly its terms, and ends it. */
+  /** A lock matched the EXPECT, on exactly its terms, and ends it. */
   record Locked(Tree tree, Attempt attempt) implements Down {}
 
-  /** Step 8: the secret, on its way to the ledger that decides. */
+  /** From the securities root: shares are locked for the EXPECT that had this tag, and end it. */
+  record Matched(Attempt attempt, Tag tag) implements Across {}
+
+  /** The secret, on its way to the ledger that decides. */
   record Claim(Tree tree, Attempt attempt, Secret secret) implements Up {}
 
-  /** Step 9, from the cash root to the securities root: the trade is settled. */
+  /** From the cash root to the securities root: the trade is settled. */
   record Decided(Attempt attempt, Secret secret) implements Across {}
 
-  /** Step 9: book this lock. {@code balance} is the child's omnibus afterwards. */
+  /** Book this lock. {@code balance} is the child's omnibus afterwards. */
   record Settled(Tree tree, Attempt attempt, Direction direction, Secret secret, Amount balance)
       implements Down {}
 
-  /** Step 9, otherwise: release this lock. */
+  /** Release this lock. */
   record Refunded(Tree tree, Attempt attempt, Direction direction) implements Down {}
 
   /** Asks the parent to end an EXPECT. */
@@ -104,4 +127,11 @@ public sealed interface Message {
 
   /** The cash root's clock has reached this time, and every earlier decision has been sent. */
   record Watermark(Cutoff reached) implements Across {}
+
+  private static void checkTag(Tag tag, Terms terms, Tree tree) {
+    if (tag.isPresent()
+        && (terms.kind() != Kind.TRADE || terms.scope().isInternal() || terms.tree() != tree)) {
+      throw new IllegalArgumentException("only a buyer on the network has a tag");
+    }
+  }
 }

@@ -21,6 +21,7 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
@@ -34,7 +35,7 @@ import org.tidewater.protocol.wire.MalformedException;
 public final class MessageCodec {
   /** The size of each type of message, by its tag. */
   private static final int[] BYTES = {
-    0, 59, 33, 33, 41, 67, 42, 42, 41, 51, 43, 34, 34, 42, 9, 6, 1, 5
+    0, 59, 33, 33, 41, 67, 42, 42, 41, 51, 43, 34, 34, 42, 9, 6, 1, 5, 67, 75, 49
   };
 
   private MessageCodec() {}
@@ -49,15 +50,21 @@ public final class MessageCodec {
   public static void write(Message message, ByteWriter out) {
     switch (message) {
       case Expect m -> {
-        m.hash().write(out.writeByte(1));
+        m.hash().write(out.writeByte(m.tag().isPresent() ? 18 : 1));
         m.terms().write(out);
+        writeIfPresent(m.tag(), out);
       }
       case Wanted m -> m.hash().write(out.writeByte(2));
       case Unwanted m -> m.hash().write(out.writeByte(3));
       case Ready m -> m.attempt().write(out.writeByte(4));
       case Lock m -> {
-        m.attempt().write(out.writeByte(5));
+        m.attempt().write(out.writeByte(m.tag().isPresent() ? 19 : 5));
         m.terms().write(out);
+        writeIfPresent(m.tag(), out);
+      }
+      case Message.Matched m -> {
+        m.attempt().write(out.writeByte(20));
+        m.tag().write(out);
       }
       case Locked m -> m.attempt().write(out.writeByte(6).writeEnum(m.tree()));
       case Claim m -> {
@@ -85,6 +92,20 @@ public final class MessageCodec {
       case Message.Ping _ -> out.writeByte(16);
       case Message.Pong m -> out.writeByte(17).writeInt(m.lagMillis());
     }
+  }
+
+  private static void writeIfPresent(Tag tag, ByteWriter out) {
+    if (tag.isPresent()) {
+      tag.write(out);
+    }
+  }
+
+  private static Tag readPresent(ByteReader in) {
+    Tag tag = Tag.read(in);
+    if (!tag.isPresent()) {
+      throw new MalformedException("a tag is never zero");
+    }
+    return tag;
   }
 
   /** Throws {@link MalformedException} for anything but a valid message. */
@@ -147,6 +168,9 @@ public final class MessageCodec {
       case 15 -> new Message.Allowance(Tree.read(in), in.readInt());
       case 16 -> new Message.Ping();
       case 17 -> new Message.Pong(in.readInt());
+      case 18 -> new Expect(HashLock.read(in), Terms.read(in), readPresent(in));
+      case 19 -> new Lock(Attempt.read(in), Terms.read(in), readPresent(in));
+      case 20 -> new Message.Matched(Attempt.read(in), readPresent(in));
       default -> throw new MalformedException("no such message: " + tag);
     };
   }

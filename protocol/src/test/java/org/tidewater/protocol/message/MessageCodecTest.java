@@ -21,6 +21,7 @@ import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
@@ -56,6 +57,42 @@ class MessageCodecTest {
         new Message.Gone(tree, attempt.hash()),
         new Message.Decline(tree, attempt),
         new Message.Watermark(attempt.cutoff()));
+  }
+
+  /** Those that version 1 lacks. */
+  static List<Message> ofABid(Random random) {
+    Attempt attempt =
+        new Attempt(
+            new Secret(random.nextLong(), 0, 0, 0).hash(), new Cutoff(random.nextLong(1L << 45)));
+    Tag tag = new Tag(random.nextLong() | 1);
+    return List.of(
+        new Message.Expect(attempt.hash(), terms(Kind.TRADE, Scope.NETWORK, "US0378331005"), tag),
+        new Message.Lock(attempt, terms(Kind.TRADE, Scope.NETWORK, "EUR"), tag),
+        new Message.Matched(attempt, tag));
+  }
+
+  private static Terms terms(Kind kind, Scope scope, String asset) {
+    return new Terms(kind, scope, new Leg(Asset.of(asset), new Amount(5)), new Deadline(1L << 40));
+  }
+
+  @Property
+  void aBidsMessagesComeBackAndNoOtherCanBeGivenATag(@ForAll long seed) {
+    List<Message> bid = ofABid(new Random(seed));
+    assertThat(MessageRun.of(bid).decode(new Hasher())).containsExactlyElementsOf(bid);
+    assertThat(bid.stream().map(message -> encode(message).length)).containsExactly(67, 75, 49);
+
+    Message.Lock real = (Message.Lock) bid.get(1);
+    for (Terms other :
+        List.of(
+            terms(Kind.TRANSFER, Scope.NETWORK, "EUR"),
+            terms(Kind.TRADE, Scope.internal(0), "EUR"),
+            terms(Kind.TRADE, Scope.NETWORK, "US0378331005"))) {
+      byte[] plain = encode(new Message.Lock(real.attempt(), other));
+      byte[] forged = encode(real);
+      System.arraycopy(plain, 1, forged, 1, plain.length - 1);
+      assertThat(catchThrowable(() -> MessageCodec.read(new ByteReader(forged))))
+          .isInstanceOf(MalformedException.class);
+    }
   }
 
   private static byte[] encode(Message message) {

@@ -36,6 +36,7 @@ class StoredMessagesTest {
     messages.add(new Message.Allowance(Tree.CASH, 1_000));
     messages.add(new Message.Ping());
     messages.add(new Message.Pong(250));
+    messages.addAll(MessageCodecTest.ofABid(new Random(1)));
     return messages;
   }
 }

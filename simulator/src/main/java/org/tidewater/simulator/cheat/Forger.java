@@ -14,6 +14,7 @@ import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.simulator.world.Dice;
@@ -43,10 +44,17 @@ final class Forger {
           List.of(
               new Message.Wanted(lead.hash()),
               new Message.Unwanted(lead.hash()),
+              new Message.Matched(attempt, tag(lead)),
               new Message.Decided(attempt, secret(lead)),
               new Message.Watermark(attempt.cutoff())));
     }
     return upward != dice.percent(5) ? up(lead, tree, attempt) : down(lead, tree, attempt);
+  }
+
+  /** The same lock under the next cut-off down, which tests all that must compare them. */
+  static Message.Lock redated(Message.Lock lock) {
+    Cutoff cutoff = new Cutoff(Math.max(0, lock.attempt().cutoff().epochMillis() - 1));
+    return new Message.Lock(new Attempt(lock.attempt().hash(), cutoff), lock.terms(), lock.tag());
   }
 
   Secret anySecret() {
@@ -54,9 +62,13 @@ final class Forger {
   }
 
   private Message up(Lead lead, Tree tree, Attempt attempt) {
+    Terms terms = terms(lead, tree);
+    boolean tagged =
+        terms.kind() == Kind.TRADE && !terms.scope().isInternal() && dice.nextBoolean();
+    Tag tag = tagged ? tag(lead) : Tag.NONE;
     return switch (dice.nextInt(8)) {
-      case 0, 1 -> new Message.Expect(lead.hash(), terms(lead, tree));
-      case 2, 3 -> new Message.Lock(attempt, terms(lead, tree));
+      case 0, 1 -> new Message.Expect(lead.hash(), terms, tree == Tree.SECURITIES ? tag : Tag.NONE);
+      case 2, 3 -> new Message.Lock(attempt, terms, tree == Tree.CASH ? tag : Tag.NONE);
       case 4, 5 -> new Message.Claim(tree, attempt, secret(lead));
       case 6 -> new Message.Withdraw(tree, lead.hash());
       default -> new Message.Decline(tree, attempt);
@@ -102,6 +114,14 @@ final class Forger {
 
   private Secret secret(Lead lead) {
     return lead.secret().filter(_ -> dice.percent(85)).orElseGet(this::anySecret);
+  }
+
+  /** Mostly one that it has seen or used, so that its own bids and EXPECTs agree. */
+  private Tag tag(Lead lead) {
+    if (!lead.tag().isPresent() || dice.percent(15)) {
+      lead.learn(new Tag(dice.nextLong() | 1));
+    }
+    return lead.tag();
   }
 
   private Amount amount() {

@@ -9,6 +9,7 @@ import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 
@@ -18,6 +19,7 @@ final class Lead {
   private final List<Terms> terms = new ArrayList<>();
   private @Nullable Cutoff cutoff;
   private @Nullable Secret secret;
+  private Tag tag = Tag.NONE;
 
   Lead(HashLock hash) {
     this.hash = hash;
@@ -40,6 +42,7 @@ final class Lead {
       case Message.Ready m -> Optional.of(m.attempt());
       case Message.Lock m -> Optional.of(m.attempt());
       case Message.Locked m -> Optional.of(m.attempt());
+      case Message.Matched m -> Optional.of(m.attempt());
       case Message.Claim m -> Optional.of(m.attempt());
       case Message.Decided m -> Optional.of(m.attempt());
       case Message.Settled m -> Optional.of(m.attempt());
@@ -66,6 +69,23 @@ final class Lead {
 
   void learn(Secret known) {
     secret = known;
+  }
+
+  /** Only from a message on the cheater's own links: a bid is safe only while its tag is secret. */
+  void learnTag(Message message) {
+    switch (message) {
+      case Message.Expect m when m.tag().isPresent() -> learn(m.tag());
+      case Message.Lock m when m.tag().isPresent() -> learn(m.tag());
+      default -> {}
+    }
+  }
+
+  void learn(Tag known) {
+    tag = known;
+  }
+
+  Tag tag() {
+    return tag;
   }
 
   HashLock hash() {

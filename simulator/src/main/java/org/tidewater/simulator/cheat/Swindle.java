@@ -91,13 +91,16 @@ public final class Swindle {
     forgeSoon(lead);
   }
 
-  /** Hears its own links, and anything at all about a hash that it knows. */
+  /** Hears its own links, and anything but a tag about a hash that it knows. */
   private void hear(Sent sent) {
     boolean own = sent.from().equals(cheater.name()) || sent.to().equals(cheater.name());
     Optional<HashLock> hash = Lead.hashOf(sent.message());
     if (hash.isPresent() && (own || leads.containsKey(hash.get()))) {
       Lead lead = lead(hash.get());
       lead.learn(sent.message());
+      if (own) {
+        lead.learnTag(sent.message());
+      }
       if (dice.percent(own ? boldnessPercent : boldnessPercent / 2)) {
         forgeSoon(lead);
       }
@@ -110,7 +113,10 @@ public final class Swindle {
     if (!isActive() || hash.isEmpty() || !dice.percent(boldnessPercent)) {
       return List.of(honest);
     }
-    Message forged = forge(lead(hash.get()), sending.to());
+    Message forged =
+        honest instanceof Message.Lock lock && dice.nextBoolean()
+            ? Forger.redated(lock)
+            : forge(lead(hash.get()), sending.to());
     List<Message> sent =
         dice.pick(
             List.of(

@@ -24,6 +24,7 @@ import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.LookUp;
 import org.tidewater.replica.answer.Answer;
@@ -43,6 +44,7 @@ public final class Clients {
   private final Timeline timeline;
   private final Dice dice;
   private final Map<String, Integer> calls = new HashMap<>();
+  private boolean bids = true;
 
   public Clients(Cluster cluster, History history) {
     this.cluster = cluster;
@@ -50,6 +52,11 @@ public final class Clients {
     this.timeline = cluster.world().timeline();
     this.dice = cluster.world().dice().fork("clients");
     cluster.watch(new EventFollower(history));
+  }
+
+  /** From now on buyers get no tag, so that a script can stage the path that retries take. */
+  public void makeNoBids() {
+    bids = false;
   }
 
   /** Describes a move, an issue or a redemption, without instructing it. */
@@ -257,11 +264,13 @@ public final class Clients {
     private final Party party;
     private final Dice secrets;
     private final Dice entropy;
+    private final Dice tags;
 
     Instructing(Party party, Dice dice) {
       this.party = party;
       this.secrets = dice.fork("secrets");
       this.entropy = dice.fork("entropy");
+      this.tags = dice.fork("tags");
     }
 
     /** As a server does, each try draws a new secret, and the first to be logged wins. */
@@ -279,7 +288,12 @@ public final class Clients {
       ClientId client = History.client(party.ledger());
       return List.of(
           new Command.Instruct(
-              client, party.reference(), party.order(), secret, entropy.nextLong()));
+              client,
+              party.reference(),
+              party.order(),
+              secret,
+              entropy.nextLong(),
+              bids ? new Tag(tags.nextLong()) : Tag.NONE));
     }
 
     @Override

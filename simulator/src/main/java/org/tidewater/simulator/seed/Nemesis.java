@@ -31,6 +31,7 @@ final class Nemesis {
           Message.Lock.class,
           Message.Locked.class,
           Message.Claim.class,
+          Message.Matched.class,
           Message.Decided.class,
           Message.Settled.class);
 

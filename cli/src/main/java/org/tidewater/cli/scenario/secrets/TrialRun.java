@@ -81,10 +81,8 @@ final class TrialRun {
   private Runnable stopSecretAtVictim() {
     return switch (trial.moment()) {
       case TRADE_CLAIM -> {
-        Runnable releaseLock = cut(DEEP, Route.SECURITIES.get(Route.SECURITIES.size() - 2));
-        HashLock hash = trade();
-        await("READY has reached the seller", DEEP, work -> work.locks() > 0);
-        yield stopClaim(hash, releaseLock);
+        Ticket ticket = sell();
+        yield stopClaim(ticket.hash(), () -> buy(ticket));
       }
       case TRANSFER_CLAIM -> {
         Ticket ticket = instruct(DEEP, InstructionRequest.receive(reference, deadline));
@@ -99,10 +97,14 @@ final class TrialRun {
                     NEAR, InstructionRequest.deliver(reference, deadline).ticket(ticket.text())));
       }
       case SETTLED -> {
-        Runnable releaseCash = cut(NEAR, Route.CASH.getFirst());
-        HashLock hash = trade();
-        await("the buyer has locked", NEAR, work -> work.locks() > 1);
-        yield letSecretIn(hash, releaseCash);
+        Ticket ticket = sell();
+        Runnable releaseShares = cut(DEEP, Route.SECURITIES.get(Route.SECURITIES.size() - 2));
+        buy(ticket);
+        await("the seller has locked", DEEP, work -> work.locks() > 1);
+        Runnable releaseMatched = cut(Route.SECURITIES.getFirst(), Route.CASH.getFirst());
+        releaseShares.run();
+        await("the shares are matched", NEAR, work -> work.locks() > 1);
+        yield letSecretIn(ticket.hash(), releaseMatched);
       }
     };
   }
@@ -140,10 +142,14 @@ final class TrialRun {
     killed.forEach(NodeProcess::kill);
   }
 
-  private HashLock trade() {
+  private Ticket sell() {
     Ticket ticket = instruct(DEEP, InstructionRequest.deliver(reference, deadline));
+    await("EXPECT has reached the root", Route.CASH.getFirst(), work -> work.matching() > 0);
+    return ticket;
+  }
+
+  private void buy(Ticket ticket) {
     instruct(NEAR, InstructionRequest.receive(reference, deadline).ticket(ticket.text()));
-    return ticket.hash();
   }
 
   private Ticket instruct(LedgerName party, InstructionRequest.Builder request) {

@@ -1,5 +1,8 @@
 package org.tidewater.cli.scenario.timing;
 
+import java.util.List;
+import org.tidewater.protocol.value.Tree;
+
 /** What the attacker does, and to what kind of firm. */
 enum Attack {
   /** Each desk ends its own pause, by a hold and a release, as soon as it is funded. */
@@ -12,6 +15,11 @@ enum Attack {
   DELAY("...delays one credit", Verdict.MUST_FAIL),
   /** The ledger has a full-sized credit a second that the attacker knows to be beside the point. */
   BUSY("counterparty, busy firm", Verdict.MUST_FAIL),
+  /**
+   * A buyer times the refund of its bid. Half the sellers are short, having been funded when they
+   * instructed, so they decline. The others are on hold, so they are not at the cash root at all.
+   */
+  REFUND("buyer times its refund", Verdict.MUST_FAIL),
   /** One credit in twenty is kept back for five minutes, which outlasts any pause. */
   DROUGHT("parent stops all for 5 min", Verdict.KNOWN_LIMIT),
   RARE("credits 5 min apart", Verdict.KNOWN_LIMIT),
@@ -29,6 +37,11 @@ enum Attack {
   Attack(String title, Verdict verdict) {
     this.title = title;
     this.verdict = verdict;
+  }
+
+  /** The trees in which the firm's payments are watched. Only a seller's can be bid for. */
+  List<Tree> trees() {
+    return this == REFUND ? List.of(Tree.SECURITIES) : List.of(Tree.values());
   }
 
   /** The mean gap between the credits that may fund a desk. */

@@ -2,6 +2,7 @@ package org.tidewater.cli.scenario.timing;
 
 import static java.util.Objects.requireNonNull;
 import static org.tidewater.cli.scenario.timing.BareNetwork.FIRM;
+import static org.tidewater.cli.scenario.timing.BareNetwork.MARKET;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,7 +24,7 @@ import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 
-/** The attacker's seat: the firm's link to its parent in one tree. */
+/** The attacker's seat: the firm's link to its parent in one tree, or the buyer's to its bank. */
 final class Lookout implements BareNetwork.Tap {
   private record Credit(HashLock hash, Leg leg, long atMillis) {}
 
@@ -38,6 +39,8 @@ final class Lookout implements BareNetwork.Tap {
   private final Set<HashLock> suspects = new HashSet<>();
   private final Set<HashLock> delayed = new HashSet<>();
   private final Map<HashLock, Runnable> reactions = new HashMap<>();
+  private final Map<HashLock, Long> bidMillis = new HashMap<>();
+  private final List<Sighting> refunds = new ArrayList<>();
   private long suspectsSent;
 
   /** The truth, for scoring: each desk's trade, and its funder if it was short. */
@@ -86,7 +89,24 @@ final class Lookout implements BareNetwork.Tap {
         HashLock hash = lock.attempt().hash();
         payments.putIfAbsent(hash, new Payment(hash, lock.terms(), clock.getAsLong()));
       }
+    } else if (from.equals(MARKET) && message instanceof Message.Lock lock) {
+      bidMillis.put(lock.attempt().hash(), clock.getAsLong());
+    } else if (to.equals(MARKET) && message instanceof Message.Refunded refund) {
+      refunded(refund.attempt().hash());
     }
+  }
+
+  private void refunded(HashLock hash) {
+    Long sinceMillis = bidMillis.remove(hash);
+    if (sinceMillis != null && funders.containsKey(hash)) {
+      Sighting.Lag wait = new Sighting.Lag(clock.getAsLong() - sinceMillis, 0, false);
+      refunds.add(new Sighting(List.of(wait), funders.get(hash) == null ? -1 : 0));
+    }
+  }
+
+  /** The bids that failed. Each has one lag, which runs from the bid to its refund. */
+  List<Sighting> refunds() {
+    return refunds;
   }
 
   private @Nullable HashLock creditIn(LedgerName from, LedgerName to, Message message) {

@@ -28,6 +28,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.value.Tree;
 
@@ -75,6 +76,29 @@ final class Round {
   /** The trades that went ahead. */
   List<Sighting> play() {
     open();
+    return attack == Attack.REFUND ? playRefunds() : playCredits();
+  }
+
+  private List<Sighting> playRefunds() {
+    for (int desk = 0; desk < DESKS; desk++) {
+      AccountPath account = new AccountPath("desk-" + desk);
+      long units = size();
+      network.apply(FIRM, new Command.Open(account));
+      move(account, units);
+      Deal deal = deal(account, true, units, nowMillis() + 1_000);
+      boolean isShort = random.nextBoolean();
+      if (isShort) {
+        instruct(FIRM, new Order.Move(account, MAIN, new Leg(asset, new Amount(1))));
+      } else {
+        network.apply(FIRM, new Control.Hold(CLIENT, deal.firms(), true, Revision.FIRST));
+      }
+      lookout.follow(deal.hash(), isShort ? deal.hash() : null);
+      network.runUntil(nowMillis() + 2_000);
+    }
+    return lookout.refunds();
+  }
+
+  private List<Sighting> playCredits() {
     List<Long> creditMillis = new ArrayList<>();
     long lastMillis = nowMillis() + attack.termMillis();
     while (creditMillis.size() < DESKS + 2 * MARGIN_CREDITS) {
@@ -215,7 +239,9 @@ final class Round {
     Secret secret = new Secret(random.nextLong(), random.nextLong(), 0, 0);
     Result result =
         network.apply(
-            ledger, new Command.Instruct(CLIENT, reference, order, secret, random.nextLong()));
+            ledger,
+            new Command.Instruct(
+                CLIENT, reference, order, secret, random.nextLong(), new Tag(random.nextLong())));
     if (result instanceof Result.Accepted accepted) {
       return accepted.instruction();
     }

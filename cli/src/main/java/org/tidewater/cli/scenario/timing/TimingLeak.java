@@ -50,7 +50,7 @@ public final class TimingLeak extends Subcommand {
     List<String> failures = new ArrayList<>();
     double worst = 0;
     for (Attack attack : Attack.values()) {
-      for (Tree tree : Tree.values()) {
+      for (Tree tree : attack.trees()) {
         List<Sighting> sightings = play(attack, tree);
         Score score = Score.of(sightings);
         print(attack, tree, score);

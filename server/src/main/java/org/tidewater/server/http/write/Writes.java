@@ -11,6 +11,7 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.server.translate.Orders;
 
 /** The writes that may come in a batch, and the secrets that they need. */
@@ -48,7 +49,13 @@ public final class Writes {
 
   Command.Instruct instruct(ClientId client, Reference reference, Order order) {
     boolean needsSecret = order instanceof Order.Settle settle && settle.holdsSecret();
+    boolean needsTag = order instanceof Order.Settle purchase && purchase.mayBid();
     return new Command.Instruct(
-        client, reference, order, needsSecret ? entropy.nextSecret() : null, entropy.nextLong());
+        client,
+        reference,
+        order,
+        needsSecret ? entropy.nextSecret() : null,
+        entropy.nextLong(),
+        needsTag ? new Tag(entropy.nextLong()) : Tag.NONE);
   }
 }

@@ -1,0 +1,108 @@
+package org.tidewater.ledger.match;
+
+import org.tidewater.ledger.table.Layout;
+import org.tidewater.ledger.table.Layout.Field;
+import org.tidewater.ledger.table.Row;
+import org.tidewater.ledger.table.Rows;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/** What the cash root keeps of a buyer's tagged lock, beside the relay's record of it. */
+final class Bid extends Row {
+  enum Stage {
+    /** No seller has been told of it. */
+    WAITING,
+    /** The seller has been sent LOCKED. It settles on both of the next two. */
+    TAKEN,
+    CLAIMED,
+    /** The securities root has matched the shares to the bidder's EXPECT. */
+    VOUCHED,
+    /** The seller has been let go, and the buyer's refund is not due yet. */
+    DECLINED
+  }
+
+  static final Stage[] STAGES = Stage.values();
+
+  private static final Layout LAYOUT = new Layout();
+  private static final Layout.Wide HASH = LAYOUT.wide();
+  private static final Field CUTOFF = LAYOUT.moment();
+  private static final Field STAGE = LAYOUT.bits(3);
+  private static final Field TAG = LAYOUT.word();
+  private static final Field REFUND = LAYOUT.word();
+  private static final Field SERIAL = LAYOUT.word();
+  private static final Layout.Wide SECRET = LAYOUT.wide();
+  static final int WIDTH = LAYOUT.words();
+
+  Bid(Rows<Void> rows, int slot) {
+    super(rows, slot);
+  }
+
+  void fill(long serial, Attempt attempt, Tag tag, long refundMillis) {
+    set(SERIAL, serial);
+    set(HASH, attempt.hash());
+    set(CUTOFF, attempt.cutoff().epochMillis());
+    set(TAG, tag.bits());
+    set(REFUND, refundMillis);
+  }
+
+  /** Greater for a younger bid. */
+  long serial() {
+    return get(SERIAL);
+  }
+
+  boolean hasHash(HashLock hash) {
+    return holds(HASH, hash);
+  }
+
+  HashLock hash() {
+    return getHash(HASH);
+  }
+
+  long cutoffMillis() {
+    return get(CUTOFF);
+  }
+
+  Attempt attempt() {
+    return new Attempt(hash(), new Cutoff(cutoffMillis()));
+  }
+
+  Tag tag() {
+    return new Tag(get(TAG));
+  }
+
+  Stage stage() {
+    return get(STAGE, STAGES);
+  }
+
+  void become(Stage stage) {
+    set(STAGE, stage);
+  }
+
+  boolean hasSeller() {
+    return stage() != Stage.WAITING && stage() != Stage.DECLINED;
+  }
+
+  /** When it is refunded, if nothing changes. */
+  long endMillis() {
+    return hasSeller() ? cutoffMillis() : get(REFUND);
+  }
+
+  /** Of one that is {@link Stage#CLAIMED}. */
+  Secret secret() {
+    return getSecret(SECRET);
+  }
+
+  void setSecret(Secret secret) {
+    set(SECRET, secret);
+  }
+
+  void write(ByteWriter out) {
+    attempt().write(out);
+    tag().write(out);
+    secret().write(out.writeLong(get(REFUND)).writeEnum(stage()));
+  }
+}
