@@ -16,7 +16,9 @@ was first written down there, from a run on that code or on code shortly before 
 | [Gridlock](gridlock.md) | Can a ring of trades with no spare cash settle? No design that we tried keeps the promises. |
 | **The system** | |
 | [The shape of the ledger](shape-of-the-ledger.md) | How does one state machine play every role? |
-| [The consensus library](consensus-library.md) | Why MicroRaft, and what had to be built around it? |
+| [The consensus library](consensus-library.md) | Why MicroRaft at first, and what had to be built around it? |
+| [Failover](failover.md) | Why a Raft core of our own, and how is a silent leader noticed in a quarter of a second? |
+| [Pacing commits](pacing-commits.md) | How often should a busy ledger commit, and what should an idle one cost? |
 | [Rejoining](rejoining.md) | How does a replica come back with a disk that may be old? |
 | [Restoring](restoring.md) | How does a ledger know that all its replicas have gone back in time, and whose word counts? |
 | [Changing the rules](changing-the-rules.md) | How is a log kept from other code than wrote it, and how does a ledger get to a new release? |
