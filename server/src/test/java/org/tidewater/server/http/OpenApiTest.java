@@ -138,11 +138,11 @@ class OpenApiTest {
                     .map(RecordComponent::getName)
                     .map(field -> field.replaceAll("([A-Z])", "_$1").toLowerCase(Locale.ROOT))
                     .toList()));
-    assertThat(schemas.at("/Error/properties/code/enum"))
+    assertThat(schemas.at("/Error/properties/code/x-extensible-enum"))
         .isEqualTo(Json.MAPPER.valueToTree(EnumSet.complementOf(EnumSet.of(ErrorCode.OTHER))));
-    assertThat(schemas.at("/InstructionStatus/enum"))
+    assertThat(schemas.at("/InstructionStatus/x-extensible-enum"))
         .isEqualTo(Json.MAPPER.valueToTree(InstructionStatus.values()));
-    assertThat(schemas.at("/LedgerStatus/properties/role/enum"))
+    assertThat(schemas.at("/LedgerStatus/properties/role/x-extensible-enum"))
         .isEqualTo(Json.MAPPER.valueToTree(LedgerStatus.Phase.values()));
   }
 
@@ -234,6 +234,20 @@ class OpenApiTest {
         .allMatch(object -> object.path("additionalProperties").equals(BooleanNode.TRUE));
   }
 
+  /** A generated client fails on a value that an enum does not list. */
+  @Test
+  void aReplyHasAClosedEnumOnlyWhereNoValueCanBeAdded() {
+    Set<JsonNode> reached = new HashSet<>();
+    document.findValues("responses").forEach(replies -> reach(replies, reached));
+
+    assertThat(reached.stream().filter(node -> node.has("enum")).map(n -> n.get("enum").toString()))
+        .containsOnly(
+            "[1]",
+            "[\"deliver\",\"receive\"]",
+            "[\"securities\",\"cash\"]",
+            "[\"fresh\",\"as_it_stands\"]");
+  }
+
   private static void reach(JsonNode node, Set<JsonNode> reached) {
     if (reached.add(node)) {
       node.values().forEach(inner -> reach(inner, reached));
@@ -246,6 +260,9 @@ class OpenApiTest {
   private static void close(JsonNode node) {
     if (node.path("additionalProperties").equals(BooleanNode.TRUE)) {
       node.asObject().put("additionalProperties", false);
+    }
+    if (node.has("x-extensible-enum")) {
+      node.asObject().set("enum", node.get("x-extensible-enum"));
     }
     node.values().forEach(OpenApiTest::close);
   }
