@@ -354,6 +354,11 @@ public final class Ledger {
     return archive.events(client, after, limit);
   }
 
+  /** The first of those events, in a few milliseconds. */
+  public Events someEvents(ClientId client, long after, int limit) {
+    return archive.someEvents(client, after, limit);
+  }
+
   /** The same, for an event stream. */
   public Notices notices(ClientId client, long after, int limit) {
     return archive.notices(client, after, limit);

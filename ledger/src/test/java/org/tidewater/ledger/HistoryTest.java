@@ -89,6 +89,18 @@ class HistoryTest {
   }
 
   @Test
+  void aStepThroughAQuietClientsEventsReadsFewPages() {
+    ledger.apply(nowMillis, new Command.Open(MAIN));
+    ClientId quiet = new ClientId("quiet");
+    for (int i = 0; i < 40_000; i++) {
+      instruct(i % 20 == 0 ? quiet : new ClientId("busy"), issue(MAIN, 1));
+    }
+
+    assertThat(ledger.someEvents(quiet, 0, 2_000).outcomes()).hasSize(512);
+    assertThat(ledger.notices(quiet, 0, 2_000).notices()).hasSize(512);
+  }
+
+  @Test
   void everyReferenceAndEventIsFoundAndNewOnesHardlyReadTheDisk() {
     ledger.apply(nowMillis, new Command.Open(MAIN));
     Map<ClientId, List<Instruction>> told = new LinkedHashMap<>();

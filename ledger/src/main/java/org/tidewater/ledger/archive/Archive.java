@@ -26,8 +26,8 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /** Every client's finished instructions. Each client's are numbered from 1 without gaps. */
 public final class Archive {
-  /** A run of events ends once its blocks weigh this much, for they are decoded whole. */
-  private static final int MAX_BLOCK_WEIGHT = 1_000;
+  /** So that a step is short even if each event lies on a page of its own. */
+  private static final int BYTES_PER_STEP = 256 << 10;
 
   private static final class Client {
     final int number;
@@ -145,6 +145,15 @@ public final class Archive {
   }
 
   public Events events(ClientId id, long after, int limit) {
+    return events(id, after, limit, Integer.MAX_VALUE);
+  }
+
+  /** The first of those events: as many as a few pages hold. */
+  public Events someEvents(ClientId id, long after, int limit) {
+    return events(id, after, limit, BYTES_PER_STEP / context.limits().pageBytes());
+  }
+
+  private Events events(ClientId id, long after, int limit, int mostPages) {
     Client client = clients.get(id);
     if (client == null) {
       return new Events(List.of(), false, 0);
@@ -152,30 +161,33 @@ public final class Archive {
     List<Instruction> outcomes = new ArrayList<>();
     Iterator<Outcome> run = Collections.emptyIterator();
     int blockWeight = 0;
+    int pages = 0;
     for (long seen = Math.max(0, after);
-        seen < client.lastEvent && outcomes.size() < limit && blockWeight < MAX_BLOCK_WEIGHT;
+        seen < client.lastEvent && outcomes.size() < limit && blockWeight < Events.MAX_BLOCK_WEIGHT;
         seen++) {
       if (!run.hasNext()) {
+        if (pages++ == mostPages) {
+          break;
+        }
         run = eventsFrom(client, seen + 1).iterator();
       }
       if (!run.hasNext()) {
         return new Events(List.of(), true, client.lastEvent);
       }
       outcomes.add(run.next().instruction());
-      int itsWeight = outcomes.getLast().order().weight();
-      blockWeight += itsWeight > 1 ? itsWeight : 0;
+      blockWeight += Events.blockWeight(outcomes.getLast());
     }
     return new Events(outcomes, false, client.lastEvent);
   }
 
-  /** The same events in brief, and cheaply for a caller that keeps up. */
+  /** Some events in brief, and cheaply for a caller that keeps up. */
   public Notices notices(ClientId id, long after, int limit) {
     Client client = clients.get(id);
     List<Notice> kept = client == null ? List.of() : newest.after(id, after, limit);
     if (client != null && !kept.isEmpty()) {
       return new Notices(kept, false, client.lastEvent);
     }
-    Events events = events(id, after, limit);
+    Events events = someEvents(id, after, limit);
     return new Notices(
         events.outcomes().stream().map(Notice::of).toList(), events.expired(), events.last());
   }

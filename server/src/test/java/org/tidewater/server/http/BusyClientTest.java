@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.tidewater.api.json.ItemResult;
+import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.SupplyRequest;
 
@@ -50,6 +52,46 @@ class BusyClientTest extends WithClient {
     channel.runPendingTasks();
 
     assertThat(replies(channel)).contains("id: 1\ndata: {\"event\":1,", "}\n\nid: 3000\ndata: {");
+  }
+
+  @Test
+  void aPageOfEventsThatTakesManyTurnsIsStillFull() {
+    issue("old", 10_000).join();
+
+    assertThat(client.events(7, 9_000).join().events().stream().map(Outcome::event))
+        .isEqualTo(LongStream.rangeClosed(8, 9_007).boxed().toList());
+  }
+
+  @Test
+  void whileReadersWaitOnlyOneStreamOfAClientsOwnNewEventsFlows() {
+    ScriptedReplica replica = new ScriptedReplica(rig.csd, 0);
+    HttpApi api = rig.api(List.of(replica), Long.MAX_VALUE);
+    String follow = head("GET events/stream?after=0", ApiRig.OPERATOR);
+    List<EmbeddedChannel> streams = List.of(rig.connect(api, follow), rig.connect(api, follow));
+    replica.turn();
+    for (EmbeddedChannel stream : streams) {
+      stream.advanceTimeBy(1, TimeUnit.MILLISECONDS);
+      stream.runPendingTasks();
+    }
+    EmbeddedChannel reader = rig.connect(api, "");
+    replica.duringRead = () -> reader.advanceTimeBy(50, TimeUnit.MILLISECONDS);
+    String read = head("GET balances?consistency=as_it_stands", ApiRig.OPERATOR);
+    BareConnections.send(reader, read + read);
+
+    issue("new", 3_000).join();
+    replica.duringRead = () -> {};
+    replica.turn();
+    streams.forEach(EmbeddedChannel::runPendingTasks);
+
+    assertThat(replies(reader)).containsOnlyOnce("200 OK");
+    assertThat(replies(streams.getFirst())).contains("id: 3000\n");
+    assertThat(replies(streams.getLast())).doesNotContain("id: 1\n");
+
+    reader.advanceTimeBy(200, TimeUnit.MILLISECONDS);
+    reader.runPendingTasks();
+    streams.getLast().runPendingTasks();
+    assertThat(replies(reader)).contains("200 OK");
+    assertThat(replies(streams.getLast())).contains("id: 3000\n");
   }
 
   private CompletableFuture<List<ItemResult<Receipt>>> issue(String prefix, int count) {

@@ -16,6 +16,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.tape.PageLostException;
 import org.tidewater.ledger.tape.Series;
+import org.tidewater.ledger.view.Notices;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.Replica;
@@ -50,7 +51,7 @@ final class ScriptedReplica implements Replica {
   /** While true, it sits on writes and says that their outcome is unknown. Later they arrive. */
   volatile boolean delaying;
 
-  /** While true, a read of the books as they stand meets a damaged page. */
+  /** While true, a stream's read of its events meets a damaged page. */
   volatile boolean damaged;
 
   /** While true, it carries writes out and gives no results, which is a bug to the server. */
@@ -61,6 +62,9 @@ final class ScriptedReplica implements Replica {
 
   /** While true, no other ledger answers a SYNC. */
   volatile boolean cutOffAbove;
+
+  /** Runs in each read of the books as they stand, to make it take time. */
+  volatile Runnable duringRead = () -> {};
 
   volatile int leader;
 
@@ -127,10 +131,12 @@ final class ScriptedReplica implements Replica {
 
   @Override
   public <T> Answer<T> readAsItStands(Function<Ledger, T> query) {
-    if (damaged) {
+    duringRead.run();
+    T found = locked(query);
+    if (damaged && found instanceof Notices) {
       throw new PageLostException(Series.OUTCOMES, 0);
     }
-    return new Answer.Ok<>(locked(query));
+    return new Answer.Ok<>(found);
   }
 
   @Override

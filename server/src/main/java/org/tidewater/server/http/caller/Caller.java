@@ -1,7 +1,6 @@
 package org.tidewater.server.http.caller;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +17,10 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.tape.PageLostException;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
 
 /**
  * Who sent a request, and to which ledger.
@@ -50,9 +51,13 @@ public record Caller(
         : requests.stream().map(request -> new Access.Signed(issued, request)).toList();
   }
 
-  /** The query against this credential's quota: empty if it has had its share of the loop. */
-  public <T> Function<Ledger, Optional<T>> metered(Function<Ledger, T> query) {
-    return books -> quota.spend(() -> query.apply(books));
+  /** The books as they stand. A damaged page fails this read alone: another replica has it. */
+  public <T> Answer<T> read(Function<Ledger, T> query) {
+    try {
+      return replica().readAsItStands(query);
+    } catch (PageLostException e) {
+      return new Answer.Failed<>(Failure.UNAVAILABLE);
+    }
   }
 
   /** As far as this replica's books know. */

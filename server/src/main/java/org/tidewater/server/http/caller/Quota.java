@@ -1,6 +1,8 @@
 package org.tidewater.server.http.caller;
 
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
@@ -11,9 +13,38 @@ import org.tidewater.api.json.ErrorCode;
  */
 public final class Quota {
   private static final long MAX_HELD_BYTES = 32 << 20;
+  private static final int MAX_ERRANDS = 4;
 
   private final LoopShare time = new LoopShare(2);
+  private final ReadTurns.Line requests = new ReadTurns.Line();
+  private final ReadTurns.Line streams = new ReadTurns.Line();
   private long heldBytes;
+  private int errands;
+  private CompletableFuture<?> lastErrand = CompletableFuture.completedFuture(null);
+
+  public ReadTurns.Line requests() {
+    return requests;
+  }
+
+  /** Apart from its requests, which would otherwise wait behind every stream's backlog. */
+  public ReadTurns.Line streams() {
+    return streams;
+  }
+
+  /**
+   * Runs work on those threads after this credential's earlier work, so that others get between.
+   * Throws if too much is waiting.
+   */
+  public <T> CompletableFuture<T> inOrder(Supplier<T> work, Executor threads, Executor loop) {
+    if (errands >= MAX_ERRANDS) {
+      throw exceeded();
+    }
+    errands++;
+    CompletableFuture<T> done = lastErrand.handleAsync((_, _) -> work.get(), threads);
+    lastErrand = done.handle((_, _) -> null);
+    var _ = lastErrand.thenRunAsync(() -> errands--, loop);
+    return done;
+  }
 
   /**
    * Counts heads until they are answered, bodies until they are carried out, and replies that the
@@ -31,7 +62,7 @@ public final class Quota {
     return heldBytes > MAX_HELD_BYTES;
   }
 
-  /** Runs a read that may be long, unless this credential has had its share. */
+  /** Makes a write's answer that may be long, unless this credential has had its share. */
   <T> Optional<T> spend(Supplier<T> read) {
     return isFull() ? Optional.empty() : time.spend(read);
   }

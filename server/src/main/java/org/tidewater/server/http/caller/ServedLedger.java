@@ -19,12 +19,15 @@ import org.tidewater.server.translate.Refusals;
 public final class ServedLedger {
 
   private final Replica replica;
+  private final ReadTurns turns;
   private final Doorkeeper doorkeeper;
   private final DownloadRoom downloads = new DownloadRoom();
   private final ListingRoom listings = new ListingRoom();
   private final StreamRoom streams = new StreamRoom();
 
-  public ServedLedger(Replica replica, List<Credential> credentials) {
+  /** All the replicas of one loop share {@code turns}. */
+  public ServedLedger(Replica replica, List<Credential> credentials, ReadTurns turns) {
+    this.turns = turns;
     this.replica = replica;
     this.doorkeeper = new Doorkeeper(this, credentials);
     replica.onEvents(streams::announceEvents);
@@ -32,6 +35,10 @@ public final class ServedLedger {
 
   Replica replica() {
     return replica;
+  }
+
+  public ReadTurns turns() {
+    return turns;
   }
 
   public DownloadRoom downloads() {

@@ -1,6 +1,8 @@
 package org.tidewater.server.http.caller;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
@@ -14,6 +16,16 @@ public final class StreamRoom {
   private record Listener(ClientId client, Runnable onEvents) {}
 
   private final List<Listener> streams = new CopyOnWriteArrayList<>();
+  private final Map<ClientId, Object> leading = new HashMap<>();
+
+  /** Whether this is the one stream of that client which takes no turns. The first to ask is. */
+  public boolean leads(ClientId client, Object stream) {
+    return leading.computeIfAbsent(client, _ -> stream).equals(stream);
+  }
+
+  public void giveWay(ClientId client, Object stream) {
+    leading.remove(client, stream);
+  }
 
   public void requireRoom(Caller caller) {
     if (!caller.subtree().isWhole()

@@ -39,6 +39,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final int LONG_BODY_BYTES = 4 << 20;
   private static final int PIECE_BYTES = 64 << 10;
   private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(Wire.HEARTBEAT_MILLIS);
+  private static final long REST_MILLIS = 100;
   private static final long STRANGER_SECONDS = 30;
   private static final long IDLE_SECONDS = 3_600;
 
@@ -55,6 +56,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean known;
   private boolean ending;
   private boolean beating;
+  private boolean resting;
   private long sentNanos = System.nanoTime();
 
   public HttpConnection(Channel channel, ConnectionRoom room) {
@@ -165,6 +167,20 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     order.advanceLater();
   }
 
+  /** Reads nothing for a moment, or refusing a client that never waits would fill the loop. */
+  void rest() {
+    if (!resting) {
+      setResting(true);
+      var _ =
+          channel.eventLoop().schedule(() -> setResting(false), REST_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void setResting(boolean now) {
+    resting = now;
+    addLoad(0);
+  }
+
   private void linger() {
     var _ = channel.eventLoop().schedule(this::close, LINGER_MILLIS, TimeUnit.MILLISECONDS);
   }
@@ -219,7 +235,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void addLoad(int change) {
     load += change;
-    channel.config().setAutoRead(load < BUDGET && channel.isWritable());
+    channel.config().setAutoRead(!resting && load < BUDGET && channel.isWritable());
   }
 
   private void scheduleHeartbeat(long delayNanos) {

@@ -32,6 +32,7 @@ import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.caller.Doorkeeper;
+import org.tidewater.server.http.caller.Quota;
 import org.tidewater.server.translate.Refusals;
 
 /**
@@ -157,6 +158,12 @@ public final class Reply {
       headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }
     json(HttpResponseStatus.valueOf(error.code().httpStatus()), new ApiError.Reply(error));
+  }
+
+  /** Answers 429 to a read that would wait too long for its turn. */
+  public void putOff() {
+    connection.rest();
+    fail(Quota.exceeded().error());
   }
 
   public void bytes(HttpResponseStatus status, CharSequence contentType, byte[] body) {

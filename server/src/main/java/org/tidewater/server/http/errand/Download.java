@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
@@ -71,9 +72,11 @@ public final class Download implements Flow {
             .daemon()
             .name("download")
             .start(() -> {
+              SideWork.DOWNLOADS.incrementAndGet();
               try {
                 write(source);
               } finally {
+                SideWork.DOWNLOADS.decrementAndGet();
                 onLoop(() -> room.leave(caller));
               }
             });
@@ -148,6 +151,8 @@ public final class Download implements Flow {
   }
 
   private final class Chunks extends OutputStream {
+    private long workingSinceNanos = System.nanoTime();
+
     @Override
     public void write(int value) throws IOException {
       write(new byte[] {(byte) value}, 0, 1);
@@ -156,7 +161,10 @@ public final class Download implements Flow {
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
       if (length > 0) {
+        long workedNanos = System.nanoTime() - workingSinceNanos;
         pass(new DefaultHttpContent(Unpooled.copiedBuffer(bytes, offset, length)));
+        LockSupport.parkNanos(SideWork.restNanos(workedNanos));
+        workingSinceNanos = System.nanoTime();
       }
     }
   }

@@ -1,6 +1,5 @@
 package org.tidewater.server.http.errand;
 
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +13,6 @@ import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.caller.Doorkeeper;
-import org.tidewater.server.http.caller.Quota;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.translate.Refusals;
 
@@ -23,8 +21,7 @@ public final class Errand {
   /** A halted replica never answers. */
   private static final long VISIT_MILLIS = 3 * Replica.TIMEOUT_MILLIS;
 
-  private static final long QUOTA_PAUSE_MILLIS = 50;
-  private static final long QUOTA_PAUSES = 100;
+  private static final long LONGEST_WAIT_MILLIS = 1_000;
 
   private final Caller caller;
   private final Reply reply;
@@ -39,8 +36,25 @@ public final class Errand {
    * there just after, whether or not the work failed.
    */
   public CompletableFuture<Void> start(Supplier<Runnable> work) {
-    CompletableFuture<Runnable> finish =
-        CompletableFuture.supplyAsync(work, task -> Thread.ofVirtual().name("errand").start(task));
+    return finish(
+        CompletableFuture.supplyAsync(work, task -> Thread.ofVirtual().name("errand").start(task)));
+  }
+
+  /**
+   * The same for writing out a read's answer, which never waits, and so could take every core.
+   * Throws if the credential has too many waiting.
+   */
+  public void write(Supplier<Runnable> work) {
+    long lateNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(LONGEST_WAIT_MILLIS);
+    Supplier<Runnable> ifWanted =
+        () ->
+            reply.channel().isActive() && System.nanoTime() - lateNanos < 0
+                ? work.get()
+                : reply::putOff;
+    var _ = finish(caller.quota().inOrder(ifWanted, SideWork.THREADS, reply.loop()));
+  }
+
+  private CompletableFuture<Void> finish(CompletableFuture<Runnable> finish) {
     return finish.handleAsync(
         (_, _) -> {
           reply.guard(() -> finish.join().run());
@@ -69,30 +83,32 @@ public final class Errand {
         new Answer.Failed<>(Failure.UNKNOWN_OUTCOME), VISIT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  /** A short read of fresh books, which waits for the credential's share of the loop. */
+  /** A short read of fresh books, which waits for the credential's turn. */
   public <T> T read(Function<Ledger, T> query) {
-    for (int pauses = 0; pauses < QUOTA_PAUSES; pauses++) {
-      Answer<Optional<T>> answer = this.<Optional<T>>visit(done -> readFresh(query, done)).join();
-      switch (answer) {
-        case Answer.Failed<Optional<T>>(Failure failure) ->
-            throw new ApiException(Refusals.of(failure));
-        case Answer.Ok<Optional<T>>(Optional<T> value) -> {
-          if (value.isPresent()) {
-            return value.get();
-          }
-        }
-      }
-      pause(QUOTA_PAUSE_MILLIS);
-    }
-    throw Quota.exceeded();
+    return switch (this.<T>visit(done -> readFresh(query, done)).join()) {
+      case Answer.Failed<T>(Failure failure) -> throw new ApiException(Refusals.of(failure));
+      case Answer.Ok<T>(T value) -> value;
+    };
   }
 
   /** Only a read is stopped here. The log judges a write, and its answer says what was done. */
-  private <T> void readFresh(Function<Ledger, T> query, Consumer<Answer<Optional<T>>> done) {
+  private <T> void readFresh(Function<Ledger, T> query, Consumer<Answer<T>> done) {
     if (caller.isRevoked()) {
       throw new ApiException(Doorkeeper.invalidToken());
     }
-    caller.replica().readFresh(Set.of(), caller.metered(query), done);
+    Runnable read = () -> reply.guard(() -> done.accept(caller.read(query)));
+    caller
+        .replica()
+        .readFresh(
+            Set.of(),
+            _ -> true,
+            fresh -> {
+              if (fresh instanceof Answer.Failed<Boolean>(Failure failure)) {
+                done.accept(new Answer.Failed<>(failure));
+              } else {
+                caller.ledger().turns().await(reply.loop(), caller.quota().requests(), read);
+              }
+            });
   }
 
   public static void pause(long millis) {

@@ -4,7 +4,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -23,9 +22,7 @@ import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Tree;
-import org.tidewater.replica.answer.Answer;
 import org.tidewater.server.http.caller.Caller;
-import org.tidewater.server.http.caller.Quota;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.translate.Fields;
@@ -92,12 +89,9 @@ public record BookRead(
   }
 
   public <T> void run(Function<Ledger, T> query, Reply reply, Consumer<T> next) {
-    Function<Ledger, Optional<T>> read = caller.metered(query);
-    Consumer<Answer<Optional<T>>> done =
-        reply.onAnswer(result -> next.accept(result.orElseThrow(Quota::exceeded)));
     switch (consistency) {
-      case FRESH -> caller.replica().readFresh(trees(), read, done);
-      case AS_IT_STANDS -> done.accept(caller.replica().readAsItStands(read));
+      case FRESH -> Reads.fresh(caller, trees(), query, reply, next);
+      case AS_IT_STANDS -> Reads.asItStands(caller, query, reply, next);
     }
   }
 }

@@ -16,11 +16,9 @@ import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.command.ClientId;
-import org.tidewater.ledger.tape.PageLostException;
 import org.tidewater.ledger.view.Notices;
 import org.tidewater.ledger.view.Notices.Notice;
 import org.tidewater.replica.answer.Answer;
-import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Flow;
 import org.tidewater.server.http.connection.HttpConnection;
@@ -57,6 +55,8 @@ public final class EventStream implements Flow {
   private long last;
   private long newestSeen = Long.MAX_VALUE;
   private boolean scheduled;
+  private boolean waiting;
+  private boolean keepsUp;
   private int missedHeartbeats;
 
   EventStream(Caller caller, ClientId client, long after, Reply reply) {
@@ -111,18 +111,53 @@ public final class EventStream implements Flow {
   public void start(HttpConnection opened) {
     connection = opened;
     Runnable leave = caller.ledger().streams().enter(caller, this::pump);
-    var _ = opened.channel().closeFuture().addListener(_ -> leave.run());
+    var _ =
+        opened
+            .channel()
+            .closeFuture()
+            .addListener(_ -> {
+              leave.run();
+              caller.ledger().streams().giveWay(client, this);
+            });
     pumpLater();
   }
 
-  /** Sends what is new as one write. */
+  /**
+   * A client's own new events cost in step with its trades, so one stream that keeps up with them
+   * waits for nobody. A backlog, or a further copy, is a read like any other.
+   */
   private void pump() {
+    if (waiting) {
+      return;
+    }
+    if (keepsUp
+        && client.equals(caller.client())
+        && caller.ledger().streams().leads(client, this)) {
+      write();
+      return;
+    }
+    waiting = true;
+    caller
+        .ledger()
+        .turns()
+        .await(
+            reply.loop(),
+            caller.quota().streams(),
+            () -> {
+              waiting = false;
+              reply.guard(this::write);
+            });
+  }
+
+  /** Sends what is new as one write. */
+  private void write() {
     HttpConnection open = requireNonNull(connection);
     if (caller.isRevoked()) {
       open.close();
       return;
     }
     if (!confirmed || !open.channel().isWritable()) {
+      caller.ledger().streams().giveWay(client, this);
       return;
     }
     Answer<Notices> answer = readOn(allowance());
@@ -131,9 +166,13 @@ public final class EventStream implements Flow {
     } else if (!events.notices().isEmpty()) {
       var _ = open.send(new DefaultHttpContent(encode(events.notices(), open.channel().alloc())));
       last = events.notices().getLast().event();
-      if (last < events.last()) {
+      keepsUp = last == events.last();
+      if (!keepsUp) {
+        caller.ledger().streams().giveWay(client, this);
         pumpLater();
       }
+    } else {
+      keepsUp = true;
     }
   }
 
@@ -145,13 +184,8 @@ public final class EventStream implements Flow {
     return BACKLOG_PER_WRITE + (int) since;
   }
 
-  /** A damaged page ends this stream alone, and its client resumes at another replica. */
   private Answer<Notices> readOn(int limit) {
-    try {
-      return caller.replica().readAsItStands(ledger -> ledger.notices(client, last, limit));
-    } catch (PageLostException e) {
-      return new Answer.Failed<>(Failure.UNAVAILABLE);
-    }
+    return caller.read(ledger -> ledger.notices(client, last, limit));
   }
 
   /** After a pause, so that a long backlog cannot keep the loop from its turns. */

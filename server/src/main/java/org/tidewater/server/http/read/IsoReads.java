@@ -59,13 +59,8 @@ public final class IsoReads {
   public static void advices(Request request, Reply reply) {
     long after = request.number("after", 0, Long.MAX_VALUE, 0);
     ClientId client = request.client();
-    Reads.readEvents(
-        request,
-        "after",
-        after,
-        request.pageSize(),
-        reply,
-        events -> {
+    new EventPage(request, "after", after, request.pageSize(), reply)
+        .read(events -> {
           List<Instruction> outcomes = events.outcomes();
           reply
               .headers()
@@ -123,12 +118,11 @@ public final class IsoReads {
   /** Writes it off the loop. Until then it counts against the credential as a reply would. */
   private static void sendLong(Request request, Reply reply, Supplier<byte[]> writing) {
     reply.expect(request.pageSize() * MESSAGE_BYTES);
-    var _ =
-        new Errand(request.caller(), reply)
-            .start(() -> {
-              byte[] body = writing.get();
-              return () -> send(reply, body);
-            });
+    new Errand(request.caller(), reply)
+        .write(() -> {
+          byte[] body = writing.get();
+          return () -> send(reply, body);
+        });
   }
 
   private static void send(Reply reply, byte[] xml) {

@@ -1,7 +1,5 @@
 package org.tidewater.server.http.read;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -17,11 +15,12 @@ import org.tidewater.server.http.connection.Reply;
 /** Runs a listing a step at a time, with turns of the loop between. */
 public final class Lister {
   private static final long NEXT_TURN_MILLIS = 1;
-  private static final long SHARE_PAUSE_MILLIS = 50;
 
+  private final Caller caller;
   private final ListingRoom room;
 
   public Lister(Caller caller) {
+    this.caller = caller;
     room = caller.ledger().listings();
   }
 
@@ -43,25 +42,25 @@ public final class Lister {
   }
 
   private <T> void carryOn(Scan<T> scan, Consumer<Answer<T>> done, Reply reply) {
-    List<T> answer = new ArrayList<>(1);
+    Optional<T> page = scan.step();
+    if (page.isPresent()) {
+      done.accept(new Answer.Ok<>(page.get()));
+      return;
+    }
+    room.enter();
     Runnable step =
         () -> {
-          scan.step().ifPresent(answer::add);
-          answer.forEach(page -> done.accept(new Answer.Ok<>(page)));
+          room.leave();
+          if (!reply.isOver()) {
+            reply.guard(() -> carryOn(scan, done, reply));
+          }
         };
-    boolean ran = room.allow(() -> reply.guard(step));
-    if (answer.isEmpty() && !reply.isOver()) {
-      room.enter();
-      var _ =
-          reply
-              .loop()
-              .schedule(
-                  () -> {
-                    room.leave();
-                    carryOn(scan, done, reply);
-                  },
-                  ran ? NEXT_TURN_MILLIS : SHARE_PAUSE_MILLIS,
-                  TimeUnit.MILLISECONDS);
-    }
+    var _ =
+        reply
+            .loop()
+            .schedule(
+                () -> caller.ledger().turns().await(reply.loop(), caller.quota().requests(), step),
+                NEXT_TURN_MILLIS,
+                TimeUnit.MILLISECONDS);
   }
 }

@@ -16,7 +16,6 @@ import org.tidewater.replica.LookUp;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.http.caller.Caller;
-import org.tidewater.server.http.caller.Quota;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.translate.InstructionViews;
@@ -57,13 +56,10 @@ public final class LookUps {
   }
 
   private void freshen(Instruction own, Consumer<InstructionState> next) {
+    // Many look-ups may have passed the first read before any of their answers was made.
     Consumer<Answer<Instruction>> done =
-        reply.onAnswer(fresh -> {
-          // Many look-ups may have passed the first read before any of their answers was made.
-          if (!caller.quota().allow(() -> next.accept(state(fresh)))) {
-            throw Quota.exceeded();
-          }
-        });
+        reply.onAnswer(fresh ->
+            Turn.carryOn(caller, reply, () -> reply.begin(() -> next.accept(state(fresh)))));
     LookUp.freshen(
         caller.replica(),
         client,

@@ -1,28 +1,22 @@
 package org.tidewater.server.http.read;
 
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.BalancePage;
-import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.Snapshot;
 import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.view.BalanceQuery;
-import org.tidewater.ledger.view.Events;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.caller.DownloadRoom;
-import org.tidewater.server.http.caller.Quota;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.errand.Errand;
 import org.tidewater.server.http.route.HealthChecks;
@@ -36,7 +30,7 @@ public final class Reads {
 
   private Reads() {}
 
-  /** Runs a query on fresh books of this ledger alone, against the caller's quota. */
+  /** Runs a query on fresh books of this ledger alone, in the caller's turn. */
   public static <T> void fresh(
       Caller caller, Function<Ledger, T> query, Reply reply, Consumer<T> next) {
     fresh(caller, Set.of(), query, reply, next);
@@ -45,23 +39,26 @@ public final class Reads {
   /** The same, once all that these trees have settled is booked here. */
   public static <T> void fresh(
       Caller caller, Set<Tree> trees, Function<Ledger, T> query, Reply reply, Consumer<T> next) {
+    if (!caller.ledger().turns().hasRoom(caller.quota().requests())) {
+      reply.putOff();
+      return;
+    }
+    // Books only move on, so they are still fresh when the read's turn comes.
     caller
         .replica()
-        .readFresh(
-            trees,
-            caller.metered(query),
-            reply.onAnswer(read -> next.accept(read.orElseThrow(Quota::exceeded))));
+        .readFresh(trees, _ -> true, reply.onAnswer(_ -> asItStands(caller, query, reply, next)));
+  }
+
+  /** Runs the query and {@code next} in one turn, since making the answer often costs the most. */
+  static <T> void asItStands(
+      Caller caller, Function<Ledger, T> query, Reply reply, Consumer<T> next) {
+    Turn.take(caller, reply, () -> Turn.read(caller, query, reply, next));
   }
 
   public static void events(Request request, Reply reply) {
     long after = request.number("after", 0, Long.MAX_VALUE, 0);
-    readEvents(
-        request,
-        "after",
-        after,
-        request.pageSize(),
-        reply,
-        events ->
+    new EventPage(request, "after", after, request.pageSize(), reply)
+        .read(events ->
             reply.ok(
                 new Outcome.Page(
                     events.outcomes().stream().map(InstructionViews::outcome).toList(),
@@ -80,7 +77,7 @@ public final class Reads {
             ? request.number(field, 0, Long.MAX_VALUE, 0)
             : Fields.required(field, resumed, text -> Request.parseNumber(text, 0, Long.MAX_VALUE));
     EventStream stream = new EventStream(caller, request.client(), after, reply);
-    readEvents(request, field, after, 1, reply, _ -> stream.confirm());
+    new EventPage(request, field, after, 1, reply).read(_ -> stream.confirm());
     stream.beginEarlyIfSlow();
   }
 
@@ -118,7 +115,7 @@ public final class Reads {
     Ledger ledger = replica.inspect();
     ReplicaStatus status = replica.status();
     Health health = ledger.health(System.currentTimeMillis());
-    long lastEvent = ledger.events(caller.client(), 0, 1).last();
+    long lastEvent = ledger.events(caller.client(), 0, 0).last();
     if (!withHash) {
       reply.ok(LedgerViews.status(status, health, lastEvent, null));
       return;
@@ -137,40 +134,5 @@ public final class Reads {
 
   public static void health(Request request, Reply reply) {
     HealthChecks.answer(request.caller().ledger().whyNotReady(), reply);
-  }
-
-  static void readEvents(
-      Request request, String field, long after, int limit, Reply reply, Consumer<Events> next) {
-    Caller caller = request.caller();
-    ClientId client = request.client();
-    fresh(
-        caller,
-        ledger ->
-            caller.mayFollow(client, ledger)
-                ? Optional.of(ledger.events(client, after, limit))
-                : Optional.<Events>empty(),
-        reply,
-        read -> {
-          Events events =
-              read.orElseThrow(() ->
-                  new ApiException(
-                      ErrorCode.FORBIDDEN,
-                      "client",
-                      "no client of that name lies within this credential's sub-tree"));
-          if (after > events.last()) {
-            throw new ApiException(
-                ErrorCode.CURSOR_AHEAD, field, "this client's newest event is " + events.last());
-          }
-          if (events.expired()) {
-            throw new ApiException(
-                ErrorCode.CURSOR_EXPIRED,
-                field,
-                "some events after "
-                    + after
-                    + " are no longer kept; the newest is "
-                    + events.last());
-          }
-          next.accept(events);
-        });
   }
 }

@@ -26,7 +26,7 @@ import tools.jackson.databind.ObjectWriter;
  * @param rows how long it is, counted as a page would be
  */
 public record Whole(long rows, String contentType, String fileName, Download.Source source) {
-  private static final int ROW_BYTES = 1_000;
+  static final int ROW_BYTES = 1_000;
   private static final ObjectWriter JSON =
       Json.MAPPER.writer().without(StreamWriteFeature.AUTO_CLOSE_TARGET);
 
@@ -66,7 +66,7 @@ public record Whole(long rows, String contentType, String fileName, Download.Sou
   /** {@code making} runs off the loop. Meanwhile it counts against the credential as a page. */
   public static void send(Request request, Reply reply, Supplier<Whole> making) {
     reply.expect(Wire.DEFAULT_PAGE_SIZE * ROW_BYTES);
-    var _ = new Errand(request.caller(), reply).start(() -> making.get().sending(request, reply));
+    new Errand(request.caller(), reply).write(() -> making.get().sending(request, reply));
   }
 
   private Runnable sending(Request request, Reply reply) {

@@ -19,6 +19,7 @@ import org.tidewater.replica.Replica;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.caller.Credential;
 import org.tidewater.server.http.caller.Doorkeeper;
+import org.tidewater.server.http.caller.ReadTurns;
 import org.tidewater.server.http.caller.ServedLedger;
 import org.tidewater.server.http.connection.Reply;
 
@@ -32,10 +33,11 @@ public final class Router {
   public Router(List<Replica> replicas, List<Credential> credentials) {
     Map<LedgerName, List<Credential>> byLedger =
         credentials.stream().collect(Collectors.groupingBy(Credential::ledger));
+    ReadTurns turns = new ReadTurns();
     for (Replica replica : replicas) {
       ledgers.put(
           replica.name().value(),
-          new ServedLedger(replica, byLedger.getOrDefault(replica.name(), List.of())));
+          new ServedLedger(replica, byLedger.getOrDefault(replica.name(), List.of()), turns));
     }
   }
 
