@@ -23,7 +23,7 @@ public interface Scenario {
 
   /** A stretch of the replay, from its start. A trade is in it by its buyer's time. */
   record Window(String name, long fromMillis, long toMillis) {
-    boolean has(Trade trade) {
+    public boolean has(Trade trade) {
       return trade.buyerAtMillis() >= fromMillis && trade.buyerAtMillis() < toMillis;
     }
   }

@@ -20,6 +20,7 @@ import picocli.CommandLine.Command;
       FailoversInTurn.class,
       SilentMachine.class,
       LostSite.class,
+      NoisyReaders.class,
       TimingLeak.class,
       LargeLedger.class,
       Unmatched.class
