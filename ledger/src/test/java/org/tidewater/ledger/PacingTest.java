@@ -48,7 +48,7 @@ class PacingTest {
 
   @Test
   void aShortQueuePacesNobody() {
-    lagAlpha(490);
+    lagAlpha(370);
 
     assertThat(taken("alpha", 5_000)).isEqualTo(5_000);
   }
@@ -102,7 +102,7 @@ class PacingTest {
       lagAlpha(240);
       net.release();
     }
-    lagAlpha(700);
+    lagAlpha(600);
 
     assertThat(taken("alpha", 2_000)).isEqualTo(2_000);
   }

@@ -64,8 +64,11 @@ final class Tray {
     while (hasPutOff() && putOff.first().expiryMillis() <= nowMillis) {
       giveUp.accept(putOff.removeFirst().seller());
     }
-    if (nowMillis >= restUntilMillis && sellers.isEmpty() && inFlight < BATCHES_IN_FLIGHT) {
-      while (hasPutOff() && sellers.size() < nextReturn) {
+    // A busy ledger always has a few new sellers waiting, and they must not shut the others out.
+    if (nowMillis >= restUntilMillis
+        && sellers.size() < LONG_BATCH
+        && inFlight < BATCHES_IN_FLIGHT) {
+      for (int left = nextReturn; left > 0 && hasPutOff(); left--) {
         sellers.add(putOff.removeLast().seller());
       }
       nextReturn = Math.min(2 * nextReturn, Wire.MAX_BATCH_ITEMS);

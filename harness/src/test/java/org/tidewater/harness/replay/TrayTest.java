@@ -36,6 +36,16 @@ class TrayTest {
   }
 
   @Test
+  void aSteadyFlowOfNewSellersDoesNotShutOutThosePutOff() {
+    tray.putOff(SELLER.instruction(0), 9_000, 0);
+    tray.add(SELLER.instruction(1));
+
+    tray.review(1_000, givenUp::add);
+
+    assertThat(tray.takeBatch()).containsExactly(SELLER.instruction(1), SELLER.instruction(0));
+  }
+
+  @Test
   void aSellerThatWasPutOffReturnsAfterTheHintUnlessItIsTooLate() {
     tray.putOff(SELLER.instruction(0), 1_000, 0);
     tray.putOff(SELLER.instruction(1), 5_000, 0);

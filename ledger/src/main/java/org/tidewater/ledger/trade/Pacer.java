@@ -10,10 +10,10 @@ import org.tidewater.protocol.wire.ByteWriter;
 /**
  * Keeps new work out of a network that is queueing, here, where it has cost nothing yet.
  *
- * <p>New sales are free until the lag is twice a hop's margin, and are then refused beyond what a
- * {@link Throttle} allows. Buyers are never refused: their sellers are already waiting. Deferred
- * instructions cannot be refused and fall due in crowds, so they always start through a throttle,
- * whose lower aim leaves the network quick for everyone else.
+ * <p>New sales are free until the lag is half as much again as a hop's margin, and are then refused
+ * beyond what a {@link Throttle} allows. Buyers are never refused: their sellers are already
+ * waiting. Deferred instructions cannot be refused and fall due in crowds, so they always start
+ * through a throttle, whose lower aim leaves the network quick for everyone else.
  */
 final class Pacer {
   private static final long SECOND_MILLIS = 1_000;
@@ -21,14 +21,14 @@ final class Pacer {
   /** A throttle that nobody has pressed against for this long is forgotten. */
   private static final long KEPT_MILLIS = 2_000;
 
-  /** Low, because every ledger's crowd may start in the same instant. */
-  private static final long FIRST_DEFERRED_A_SECOND = 100;
+  /** Low, because every ledger's throttle may start in the same instant. */
+  private static final long FIRST_A_SECOND = 100;
 
   /** A sale with less time than this would only expire on its way. */
   private static final long LAGS_A_TRADE = 8;
 
-  /** A trade makes about ten round trips, so a sixth of a margin on each is under half a second. */
-  private static final long DEFERRED_AIMS_A_MARGIN = 6;
+  /** A trade makes about ten round trips, so a fifth of a margin on each is half a second. */
+  private static final long DEFERRED_AIMS_A_MARGIN = 5;
 
   private static final int VERSION_ONE_BYTES = 64;
 
@@ -39,8 +39,8 @@ final class Pacer {
   private long salesUntilMillis;
   private long deferredUntilMillis;
   private long advancedMillis;
-  private int soldThisSecond;
-  private int soldLastSecond;
+  private int settledThisSecond;
+  private int settledLastSecond;
 
   Pacer(Context context, LongSupplier lagMillis) {
     this.context = context;
@@ -57,25 +57,29 @@ final class Pacer {
     }
     long seconds = nowMillis / SECOND_MILLIS - advancedMillis / SECOND_MILLIS;
     if (seconds > 0) {
-      soldLastSecond = seconds == 1 ? soldThisSecond : 0;
-      soldThisSecond = 0;
+      settledLastSecond = seconds == 1 ? settledThisSecond : 0;
+      settledThisSecond = 0;
     }
     advancedMillis = nowMillis;
     long lag = lagMillis.getAsLong();
-    boolean overloaded = lag >= 2 * context.ladder().hopMillis();
+    boolean overloaded = 2 * lag >= 3 * context.ladder().hopMillis();
+    int carried = Math.max(settledThisSecond, settledLastSecond);
     if (overloaded && nowMillis >= salesUntilMillis) {
-      sales.restart(Math.max(soldThisSecond, soldLastSecond), nowMillis);
+      // Half a second's credit, in case this is only a failover or a pause.
+      sales.restart(Math.max(carried, FIRST_A_SECOND), carried / 2, nowMillis);
     }
     if (overloaded || (nowMillis < salesUntilMillis && sales.isTight())) {
       salesUntilMillis = nowMillis + KEPT_MILLIS;
     }
     if (nowMillis < salesUntilMillis) {
+      // While a backlog drains the lag stays high, but that is no reason to forget the capacity.
+      sales.raiseTo(carried / 2);
       sales.advance(nowMillis, lag);
     }
     if (nowMillis < deferredUntilMillis) {
       // On a network that others keep busy, a crowd that always gave way would never start.
-      boolean behind = deferred.isSlowerThan(neededASecond.getAsLong());
-      deferred.advance(nowMillis, behind ? lag / DEFERRED_AIMS_A_MARGIN : lag);
+      deferred.raiseTo(neededASecond.getAsLong());
+      deferred.advance(nowMillis, lag);
     }
   }
 
@@ -98,12 +102,13 @@ final class Pacer {
 
   /** A sale counts whether or not it is funded, so the pace owes nothing to what is inside. */
   void accepted(PartyRow party) {
-    if (party.isNetworkSale()) {
-      soldThisSecond++;
-      if (context.nowMillis() < salesUntilMillis) {
-        sales.take();
-      }
+    if (context.nowMillis() < salesUntilMillis && party.isNetworkSale()) {
+      sales.take();
     }
+  }
+
+  void settled(PartyRow party) {
+    settledThisSecond += party.isNetworkSale() ? 1 : 0;
   }
 
   static boolean isNetworkSale(Order.Settle order) {
@@ -116,7 +121,7 @@ final class Pacer {
 
   void startedDeferred() {
     if (context.nowMillis() >= deferredUntilMillis) {
-      deferred.restart(FIRST_DEFERRED_A_SECOND, context.nowMillis());
+      deferred.restart(FIRST_A_SECOND, 0, context.nowMillis());
     }
     deferredUntilMillis = context.nowMillis() + KEPT_MILLIS;
     deferred.take();
@@ -124,7 +129,7 @@ final class Pacer {
 
   void write(ByteWriter out) {
     out.writeLong(salesUntilMillis).writeLong(deferredUntilMillis).writeLong(advancedMillis);
-    out.writeInt(soldThisSecond).writeInt(soldLastSecond);
+    out.writeInt(settledThisSecond).writeInt(settledLastSecond);
     sales.write(out);
     deferred.write(out);
   }
@@ -138,8 +143,8 @@ final class Pacer {
     salesUntilMillis = in.readLong();
     deferredUntilMillis = in.readLong();
     advancedMillis = in.readLong();
-    soldThisSecond = in.readInt();
-    soldLastSecond = in.readInt();
+    settledThisSecond = in.readInt();
+    settledLastSecond = in.readInt();
     sales.restore(in);
     deferred.restore(in);
   }

@@ -140,6 +140,9 @@ public final class Parties {
     if (ending.status() == Status.CANCELLED && !row.isShadowed()) {
       passTicketOn(row);
     }
+    if (ending.status() == Status.SETTLED) {
+      pacer.settled(row);
+    }
     stopWaiting(row.number());
     archive.add(row.client(), ending);
   }
@@ -189,7 +192,6 @@ public final class Parties {
     // Its seller is likely to be in a crowd too, and so not at the cash root in time for a bid.
     row.dropTag();
     inTurn.add(row.number());
-    room.leave(row.number());
     return false;
   }
 

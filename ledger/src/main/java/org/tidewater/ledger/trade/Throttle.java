@@ -18,7 +18,7 @@ final class Throttle {
   /**
    * Every ledger gains this much in each aim's time, and loses in proportion, so shares even out.
    */
-  private static final long EQUAL_GAIN = 4 * A_SECOND;
+  private static final long EQUAL_GAIN = 8 * A_SECOND;
 
   /** So many may always be saved up, because a light ledger's work comes in lumps. */
   private static final long FEW = 32 * START;
@@ -28,24 +28,30 @@ final class Throttle {
    */
   private static final long LEARNING = 8;
 
+  /** A client that is refused rests for so long, and still wants more. */
+  private static final long REST_MILLIS = 1_000;
+
   private final long aimMillis;
   private long rate;
   private long pace;
   private long credit;
   private long atMillis;
 
-  /** A client that is refused rests for a while, and still wants more. */
   private long tightMillis;
 
   Throttle(long aimMillis) {
     this.aimMillis = Math.max(1, aimMillis);
   }
 
-  void restart(long startsASecond, long nowMillis) {
+  void restart(long startsASecond, long spare, long nowMillis) {
     rate = Math.clamp(startsASecond * A_SECOND, SLOWEST, FASTEST);
     pace = rate;
-    credit = most();
+    credit = Math.max(most(), spare * START);
     atMillis = nowMillis;
+  }
+
+  void raiseTo(long startsASecond) {
+    rate = Math.clamp(startsASecond * A_SECOND, rate, FASTEST);
   }
 
   void advance(long nowMillis, long lagMillis) {
@@ -53,7 +59,7 @@ final class Throttle {
     tightMillis = isTight() ? nowMillis : tightMillis;
     credit = creditAt(nowMillis);
     atMillis = nowMillis;
-    if (lagMillis > aimMillis || nowMillis - tightMillis < 4 * aimMillis) {
+    if (lagMillis > aimMillis || nowMillis - tightMillis < REST_MILLIS) {
       long roomMillis = Math.max(aimMillis - lagMillis, -aimMillis);
       long gain =
           rate * roomMillis / aimMillis / (2 * lagMillis < aimMillis ? LEARNING / 2 : LEARNING)
@@ -63,10 +69,6 @@ final class Throttle {
     // Four times the rate with no lag, and a quarter of it at three times the aim.
     long spanMillis = lagMillis + aimMillis;
     pace = Math.max(SLOWEST, 4 * rate * aimMillis / spanMillis * aimMillis / spanMillis);
-  }
-
-  boolean isSlowerThan(long startsASecond) {
-    return pace < startsASecond * A_SECOND;
   }
 
   /** Whether work is coming as fast as the credit. */
@@ -84,7 +86,8 @@ final class Throttle {
   }
 
   private long creditAt(long nowMillis) {
-    return Math.min(most(), credit + pace * Math.min(nowMillis - atMillis, FEW / SLOWEST));
+    return Math.min(
+        Math.max(most(), credit), credit + pace * Math.min(nowMillis - atMillis, FEW / SLOWEST));
   }
 
   private long most() {
