@@ -94,6 +94,27 @@ class BusyClientTest extends WithClient {
     assertThat(replies(streams.getLast())).contains("id: 3000\n");
   }
 
+  @Test
+  void whileReadersWaitAClientsOwnStreamFallsNoFurtherBehind() {
+    issue("old", 2_000).join();
+    ScriptedReplica replica = new ScriptedReplica(rig.csd, 0);
+    HttpApi api = rig.api(List.of(replica), Long.MAX_VALUE);
+    EmbeddedChannel stream = rig.connect(api, head("GET events/stream?after=0", ApiRig.OPERATOR));
+    replica.turn();
+    EmbeddedChannel reader = rig.connect(api, "");
+    replica.duringRead = () -> reader.advanceTimeBy(50, TimeUnit.MILLISECONDS);
+    String read = head("GET balances?consistency=as_it_stands", ApiRig.OPERATOR);
+    BareConnections.send(reader, read + read);
+    stream.runPendingTasks();
+    assertThat(replies(stream)).contains("id: 500\n").doesNotContain("id: 501\n");
+
+    issue("new", 700).join();
+    replica.turn();
+    stream.runPendingTasks();
+
+    assertThat(replies(stream)).contains("id: 1200\n").doesNotContain("id: 1201\n");
+  }
+
   private CompletableFuture<List<ItemResult<Receipt>>> issue(String prefix, int count) {
     return client.issue(
         IntStream.range(0, count)

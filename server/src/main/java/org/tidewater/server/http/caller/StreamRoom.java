@@ -13,18 +13,28 @@ public final class StreamRoom {
   private static final int MAX_STREAMS = 256;
   private static final int MAX_STREAMS_OF_A_DESK = 16;
 
+  private record Lead(Object stream, boolean keepsUp) {}
+
   private record Listener(ClientId client, Runnable onEvents) {}
 
   private final List<Listener> streams = new CopyOnWriteArrayList<>();
-  private final Map<ClientId, Object> leading = new HashMap<>();
+  private final Map<ClientId, Lead> leads = new HashMap<>();
 
-  /** Whether this is the one stream of that client which takes no turns. The first to ask is. */
-  public boolean leads(ClientId client, Object stream) {
-    return leading.computeIfAbsent(client, _ -> stream).equals(stream);
+  /**
+   * Whether this is the one stream of that client whose new events take no turns. The first to ask
+   * is, until it is behind and another keeps up.
+   */
+  public boolean leads(ClientId client, Object stream, boolean keepsUp) {
+    Lead lead = leads.get(client);
+    if (lead != null && !lead.stream.equals(stream) && (lead.keepsUp || !keepsUp)) {
+      return false;
+    }
+    leads.put(client, new Lead(stream, keepsUp));
+    return true;
   }
 
   public void giveWay(ClientId client, Object stream) {
-    leading.remove(client, stream);
+    leads.computeIfPresent(client, (_, lead) -> lead.stream.equals(stream) ? null : lead);
   }
 
   public void requireRoom(Caller caller) {

@@ -123,34 +123,30 @@ public final class EventStream implements Flow {
   }
 
   /**
-   * A client's own new events cost in step with its trades, so one stream that keeps up with them
-   * waits for nobody. A backlog, or a further copy, is a read like any other.
+   * A client's own new events cost in step with its trades, so one of its streams sends that many
+   * at once, and never falls further behind. A backlog, or a further copy, is a read like any
+   * other.
    */
   private void pump() {
-    if (waiting) {
-      return;
+    if (client.equals(caller.client()) && caller.ledger().streams().leads(client, this, keepsUp)) {
+      write(0);
+      if (keepsUp) {
+        return;
+      }
     }
-    if (keepsUp
-        && client.equals(caller.client())
-        && caller.ledger().streams().leads(client, this)) {
-      write();
-      return;
+    if (!waiting) {
+      waiting = true;
+      caller.ledger().turns().await(reply.loop(), caller.quota().streams(), this::takeTurn);
     }
-    waiting = true;
-    caller
-        .ledger()
-        .turns()
-        .await(
-            reply.loop(),
-            caller.quota().streams(),
-            () -> {
-              waiting = false;
-              reply.guard(this::write);
-            });
   }
 
-  /** Sends what is new as one write. */
-  private void write() {
+  private void takeTurn() {
+    waiting = false;
+    reply.guard(() -> write(BACKLOG_PER_WRITE));
+  }
+
+  /** Sends as many events as have happened since the last write, and some of any backlog. */
+  private void write(int backlog) {
     HttpConnection open = requireNonNull(connection);
     if (caller.isRevoked()) {
       open.close();
@@ -160,28 +156,27 @@ public final class EventStream implements Flow {
       caller.ledger().streams().giveWay(client, this);
       return;
     }
-    Answer<Notices> answer = readOn(allowance());
+    Answer<Notices> answer = readOn(backlog + newEvents());
     if (!(answer instanceof Answer.Ok<Notices>(Notices events)) || events.expired()) {
       open.close(); // The client is told why when it resumes.
-    } else if (!events.notices().isEmpty()) {
+      return;
+    }
+    if (!events.notices().isEmpty()) {
       var _ = open.send(new DefaultHttpContent(encode(events.notices(), open.channel().alloc())));
       last = events.notices().getLast().event();
-      keepsUp = last == events.last();
-      if (!keepsUp) {
-        caller.ledger().streams().giveWay(client, this);
-        pumpLater();
-      }
-    } else {
-      keepsUp = true;
+    }
+    keepsUp = last >= events.last();
+    if (!keepsUp && backlog > 0) {
+      pumpLater();
     }
   }
 
   /** With a fixed number, a stream would fall behind a ledger whose turns each end more. */
-  private int allowance() {
+  private int newEvents() {
     long newest = caller.replica().inspect().events(client, 0, 0).last();
-    long since = Math.clamp(newest - newestSeen, 0, MOST_PER_WRITE - BACKLOG_PER_WRITE);
+    int since = Math.clamp(newest - newestSeen, 0, MOST_PER_WRITE - BACKLOG_PER_WRITE);
     newestSeen = newest;
-    return BACKLOG_PER_WRITE + (int) since;
+    return since;
   }
 
   private Answer<Notices> readOn(int limit) {
