@@ -1,7 +1,7 @@
 # A trade in four trips
 
 **Decision: a funded buyer's first attempt is a bid, and everything else waits for READY as before.** It halves the usual wait for about the same CPU.
-It costs locked cash when a seller is not ready, and a worse tail on a network that is saturated.
+It costs locked cash when a seller is not ready, and a slower retry where a deep queue makes a bid fail.
 
 ## The problem
 
@@ -32,8 +32,11 @@ without naming it. [The protocol](../docs/protocol.md) has the rules.
 | `medium` packed, 5,000/s: p50; p99 | 260; 567 ms | 172; 815 ms |
 | The same: p99 in the first five seconds; in each later five | 664; 369 to 416 ms | 959; 276 to 316 ms |
 | The same: the nodes' CPU a trade | 0.81 ms | 0.96 ms |
+| `medium` again on a later build, READY first and bids twice: p50; p99 | 193; 936 ms | 73; 466 and 56; 374 ms |
+| The same: the worst wait, whose 4.7 s is unexplained | 1.2 s | 1.2 and 4.7 s |
+| The same: the nodes' CPU a trade | 0.95 ms | 0.98 and 0.96 ms |
 
-The runs are of 25 s, one each, on eight cores of a busy machine, and differ only in whether the server draws tags. A tagged EXPECT sends no WANTED or UNWANTED,
+The runs are of 25 s, on eight cores of a busy machine, and differ only in whether the server draws tags. On `medium` the first run of each set had the worse p99, whichever path it took. A tagged EXPECT sends no WANTED or UNWANTED,
 or the cash root would have had six inputs a trade in place of five. It has four.
 
 ## Liquidity
