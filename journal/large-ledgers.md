@@ -64,7 +64,7 @@ Limits counted rows, and knew nothing of the heap. With 396 MB, 824 of the 1,000
 | Refuse work by the JVM's free heap | Replicas would differ, and a refusal must be the same on all |
 | **One limit in bytes, reckoned from what the tables hold** | Chosen. It is logged state, costs five counters, and is the same after a restore |
 
-The weights are rounded up from measured sizes. At 2 million accounts and 200,000 instructions they came to 981 MiB, where about 920 MiB were live. The heap is 2.5 times the limit because a replica with an old disk
+The weights are rounded up from measured sizes. At 2 million accounts and 200,000 instructions they come to 1,007 MiB, where about 920 MiB were live. The heap is 2.5 times the limit because a replica with an old disk
 holds its old ledger while it builds the new one, and that case did reach 2.4 GiB. Dropping the old one first would need it to stop answering its peers meanwhile.
 
 Not counted: the hashes that a root remembers until their cut-offs, the totals of large groups, and the pages that a slow download keeps from being freed. Up to eight downloads may each keep their own.
@@ -72,3 +72,22 @@ Not counted: the hashes that a root remembers until their cut-offs, the totals o
 ## The scenario
 
 `scenario large-ledger` found one stall by itself. A listing of all instructions made its 200,000 rows at once, off the loop, and the collection that followed took 630 ms and cost an election. Rows are now made as they are sent.
+
+Two later runs, each with all nine replicas and the driver on 8 otherwise idle cores and one shared disk. A hold is the slowest answer to a trivial request, so it includes the log's sync.
+
+| While 2,000 writes a second go on | Took, s | Longest hold, ms | With the collector's pauses |
+|---|---|---|---|
+| The writes alone | 5; 5 | 10; 13 | 19; 23 |
+| State hash | 1.3; 1.1 | 12; 11 | 23; 11 |
+| Backup | 12; 10 | 37; 15 | 37; 15 |
+| Audit export | 12; 10 | 13; 13 | 15; 15 |
+| A page of balances | 0.1; 0.1 | 34; 40 | 34; 40 |
+| All balances | 19; 17 | 35; 19 | 35; 19 |
+| All instructions | 4.2; 2.9 | **107**; 11 | 107; 23 |
+| All locks | 0.2; 0.1 | 16; 15 | 16; 15 |
+| Two snapshots, and the log that brings them on | 21; 11 | 22; 17 | 22; 26 |
+| One copy to an empty disk, until caught up | 23; 26 | 20; 32 | 43; 84 |
+| One copy to an old disk, likewise | 28; 29 | 22; **53** | 45; 53 |
+
+The 107 ms was the loop asking the waiting room about every party, which was moved off it between the runs. The 53 ms is a miss, and its cause was not found. The replica that installs the copy shares the leader's disk here,
+and the leader reads pages of history for it on the loop. Neither run had an election or a failed write. In a heap of 396 MiB, 108 of the largest blocks were taken and 892 got a 429, and all three replicas came back after a kill.
