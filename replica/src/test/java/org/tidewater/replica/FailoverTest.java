@@ -97,6 +97,20 @@ class FailoverTest {
   }
 
   @Test
+  void failoversAreQuickAgainSoonAfterTheStallsEnd() {
+    Rig rig = Rig.alone(3);
+    stallInTurn(rig, 900, 4);
+    rig.run(11_000);
+    Machine follower = rig.followers(Rig.CSD).getFirst();
+    rig.leader(Rig.CSD).paused = true;
+    long paused = rig.nowMillis;
+
+    rig.commit(follower, Orders.open("a"));
+
+    assertThat(rig.nowMillis - paused).isLessThan(300);
+  }
+
+  @Test
   void aRestingLedgerWhoseLeaderFallsSilentStillKeepsItsTimers() {
     for (int aheadMillis : new int[] {1, 300, 1_900, 3_900, 6_000}) {
       Rig rig = Orders.funded(Rig.network(1));

@@ -9,19 +9,27 @@ public final class Stalls {
   /** The wait on a host that never stalls. */
   static final int LEAST_PATIENCE_MILLIS = 150;
 
-  /** A longer stall is a failure, which nobody should learn to wait for. */
-  private static final int MOST_PATIENCE_MILLIS = 1_000;
+  /** However bad the stalls, a failover must end well within a second. */
+  private static final int MOST_PATIENCE_MILLIS = 550;
 
-  /** What is remembered of a stall shrinks by a millisecond in this time. */
-  private static final int FADE_MILLIS = 100;
+  /** A longer stall is a failure, which nobody should learn to wait for. */
+  private static final int FAILURE_MILLIS = 1_000;
+
+  /** A stall counts in full for this long. It then shrinks by a millisecond in every ten. */
+  private static final int HOLD_MILLIS = 6_000;
+
+  private static final int FADE_MILLIS = 10;
 
   private long longestMillis;
   private long notedMillis;
 
   public void note(long stallMillis, long nowMillis) {
     long remembered = remembered(nowMillis);
-    if (stallMillis > remembered && stallMillis <= MOST_PATIENCE_MILLIS) {
-      longestMillis = Math.min(stallMillis, Math.max(5 * remembered, LEAST_PATIENCE_MILLIS));
+    long believed =
+        Math.min(
+            stallMillis, Math.clamp(5 * remembered, LEAST_PATIENCE_MILLIS, MOST_PATIENCE_MILLIS));
+    if (believed >= remembered && stallMillis <= FAILURE_MILLIS) {
+      longestMillis = believed;
       notedMillis = nowMillis;
     }
   }
@@ -32,6 +40,7 @@ public final class Stalls {
   }
 
   private long remembered(long nowMillis) {
-    return Math.max(0, longestMillis - (nowMillis - notedMillis) / FADE_MILLIS);
+    long fadedMillis = Math.max(0, nowMillis - notedMillis - HOLD_MILLIS) / FADE_MILLIS;
+    return Math.max(0, longestMillis - fadedMillis);
   }
 }
