@@ -50,6 +50,7 @@ They are the p99 waits, in ms, of the flooded institution's own trades. The chan
 Readers pay for it. In six seconds the floods got 120 balance pages in place of 259, 3,848 look-ups in place of 14,379, and 2,206 listings in place of 24,578.
 
 That run failed one check: a refused whole listing waited 2 s for its 429, behind sixteen of each credential's. A credential may now have four waiting, for a second at most.
+The next run passed, with p99 from 150 to 290 ms in every round, and 429s after 37 to 253 ms on average.
 
 ## What is left
 
