@@ -11,6 +11,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Quick retry](quick-retry.md) | How can a failed attempt be tried again before its cut-off? |
 | [Lost secrets](lost-secrets.md) | What if a ledger crashes just after it learns a secret? |
 | [Timeout squeeze](timeout-squeeze.md) | What does overload do to deadlines, and where is the excess refused? |
+| [Pacing by lag](pacing-by-lag.md) | Can one mechanism replace the five controls on overload? |
 | [Liquidity lockup](liquidity-lockup.md) | When is a balance locked, and who gets it when there is too little? |
 | [The timing leak](timing-leak.md) | How long must a funded trade pause, so that it does not point to its credit? |
 | [Gridlock](gridlock.md) | Can a ring of trades with no spare cash settle? No design that we tried keeps the promises. |

@@ -4,7 +4,7 @@
 
 The fear is that queueing pushes a claim past its deadline after other hops have paid. Here no hop pays before C has
 decided, so a late claim refunds both legs. Two questions were left: what that choice is worth, and what overload does instead.
-[The manual](../docs/overload.md) has the method and the current figures.
+[The manual](../docs/overload.md) has the method and the current figures. The controls below were later [replaced](pacing-by-lag.md).
 
 ## Against the textbook
 

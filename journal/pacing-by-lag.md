@@ -1,0 +1,63 @@
+# Pacing by lag
+
+[Timeout squeeze](timeout-squeeze.md) ended with five controls: a window at C, a crowded flag, surges, queueing and the replica's backlog. They were last
+in `2438b98`. Each judged load from how long locks took, or how many there were. Once commits were paced, a healthy trade took 400 to 700 ms, and a spike
+looked like a flood. None of them saw a date open. [The manual](../docs/overload.md) has what replaced them.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Carry it in `ALLOWANCE` | That bounds open EXPECTs, a stock. Absent buyers would use it up with no load at all, and two crowds that start in different orders would wait for each other |
+| Keep only C's window | It lost before. It cannot tell a crowd from a bystander under the same bank, and does not slow a flood of EXPECTs |
+| Time each ledger's own locks | No new message, but it hears four round trips late, and hears nothing while the other side is absent |
+| Credit returned from the root, link by link | Truly self-clocked. But a hop that passes on its children's requests shows its parent how traffic divides below it |
+| A ping on each link, whose answer brings the lag above | It measures the queue itself, whatever the protocol's steps. The longest hop, not the sum, so that deep ledgers are not starved |
+
+The ledger's part went from about 830 lines to 530, of which 124 are C's plain queue and the reading of layout 1. The replica's backlog stayed, since no ledger can see
+that queue, but it must now stand for 1.5 s.
+
+## In virtual time
+
+`experiments/overload/model JAR CASE 12 ALL_PROCESSORS 5000 15`; the spike is at a capacity of 40,000 with 35 ms commits. Refusing is free here. The old controls
+are `6adc42a` reverted. The last column has bids, which raise the capacity but which a date's crowd does not use.
+
+| Case | Old | `6adc42a` | `b1071df` |
+|---|---|---|---|
+| A second at 120% of capacity, among seconds at 60%: p99; sales put off | 6,790 ms; 73,893 | 875 ms; 0 | 735 ms; 0 |
+| Three times capacity: settled; accepted and then expired | 62%; 50,751 | 101%; 0 | 97%; 0 |
+| A 3 s stall: waits are under 1 s after; put off | 0.3 s; 0 | 0.9 s; 6,181 | 1.7 s; 7,262 |
+| A date between two ledgers: rate; bystanders' p99 | 106%; 6,240 ms | 88%; 870 ms | 74%; 645 ms |
+| A date among twelve | 108%; 6,915 ms | 87%; 810 ms | 70%; 825 ms |
+
+The old controls did better in this small stall. A date can pass 100% because its instructions were paid for earlier.
+
+## On real processes
+
+These are all the runs on eight cores of their own, one each, while the machine's other cores, memory and disk were at a load average of 40 to 100.
+We did not rerun the old controls here: at `2110c82` they settled 93% to 109% under `squeeze`, on a quieter machine and with a gentler driver.
+
+| Version | `squeeze` | `brief-stall`: last slow trade; lost | `due-at-once`, all and then a pair: rate, bystanders' p99 |
+|---|---|---|---|
+| `6adc42a`: a crowd aims at 83 ms | | 15.2 s; 16,961 | 111%, 1,392 ms; 80%, 3,042 ms |
+| `e4d9e03`: 41 ms, and quicker relearning | 72%, with 4.9 s of work open | | 68%, 832 ms; 126%, 648 ms |
+| Sales start from what has settled, and aim at 125 ms | | 1.4 s; 6,594 | |
+| `b1071df`: aims of 250 and 50 ms; the driver mended; bids | 80%, with 1.7 s open | 1.6 s; 0 | 67%, 1,360 ms; 111%, 690 ms |
+
+A `due-at-once` of the first version on four shared cores gave 955 and 1,579 ms.
+
+- **The roots' link was a blind spot.** In the model the queue stood between M and C, where nobody pinged.
+- **The driver lost sales too.** It resent a refused sale only when no new one was waiting, which at the busiest ledger was never. That may be why, under the old
+  controls, nearly all sales refused for good were the busiest seller's.
+- **Starting from the offered rate was wrong.** On shared processors every hop queues alike, so a trade takes about ten lags. Five seconds of work got in, and while it
+  drained the rate unlearned the capacity.
+- **Letting go once the lag was low collapsed**, to 67% in the model, because all the refused sales came back at once.
+- **An aim of 125 ms for sales swung** between 30% and 160% of capacity in the model.
+
+## Still open
+
+- `squeeze` misses 90%. At least a second of work was open at most readings, and the rate rose to 110% of capacity as the offer stopped, so the loss looks like the cost of refusing
+  60,000 sales a second on the same cores. We have not profiled it. Batches in flight are each screened against the same credit, so some refusals still go through the log.
+- A crowd among all institutions misses 80%. It loses two seconds in starting, and takes the longer path through READY. Its bystanders' p99 passed 1 s in two runs of three.
