@@ -34,7 +34,10 @@ On badly crowded cores seven took 2.8 to 3.5 s, and still no deadline was missed
 The wait follows each host's own stalls. At first each stall could only double it, and replicas that stalled for 350 ms every three seconds held seven elections before they
 had learnt. It may now grow fivefold, and a stall of over a second teaches nothing, or a run of real pauses would slow every later failover.
 A stall was also remembered for over a minute, up to a second of it. Under `bench --faults`, where each restarted process stalls while it is cold, one pause then gave a p50 of a second.
-The wait is now at most 550 ms, and is forgotten in ten seconds.
+The wait is now at most 550 ms, and is forgotten in ten seconds. On `medium` at 2,000 a second, in three processes, the run's p99 went from 1,355 to 680 ms (one run each).
+
+`scenario silent-machine` gave a p99 of 398 ms over its ten seconds, at the same rate. `scenario lost-site` on `full` at 5,000 a second failed on 16 overloaded cores, before the beat was shortened by place:
+p99 was 1.7 s with three sites, 1.9 s with one lost, and 16 s while it caught up, which took 32 s. Nothing was lost or told late. We did not separate the rig's share of that from the product's.
 
 The Java client gave a silent replica 1.2 s. A shorter wait would have sent every call again whenever a server was merely busy. It now asks a second replica who leads, and moves when the group has.
 

@@ -47,3 +47,4 @@ So we cut wakings, not copies. A transport of our own might save 12%, and one co
 
 A group with nothing ahead now beats every 2 s, since a client or neighbour that needs it says so. Connections lost their heartbeat and two timers each, for a receipt that answers traffic only.
 The mean over the 45 replicas of `small` fell from 13.4 to 4.7 ms a second, and the loop's wakings from 30 a second to 8. That includes the roots, which never rest, and a compiler still at work (3.7 and 1.0).
+The median replica takes 2.7 ms a second.

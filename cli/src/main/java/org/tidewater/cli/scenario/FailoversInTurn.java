@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -90,22 +91,24 @@ final class FailoversInTurn implements Callable<Integer> {
       LocalNetwork network, Switchboard links, Connector connector, Parties parties) {
     /** Returns how long before its deadline the seller was told. */
     long play() throws IOException, InterruptedException {
-      sell("healthy", Instant.now().plus(TERM));
+      Instant soon = Instant.now().plus(TERM);
+      buy("healthy", soon, sell("healthy", soon));
       parties.expect(DEEP, "healthy", InstructionStatus.SETTLED);
       System.out.println("A trade instructed ten seconds before its deadline settled");
       parties.expectAtRest(1, 0);
 
       CompletableFuture<Instant> told = whenTold("struck");
       List<Victim> victims = DESCENT.stream().map(this::victim).toList();
-      Runnable mendBuyer = cut(NEAR, CASH_ROOT);
-      Instant deadline = Instant.now().plus(TERM);
-      sell("struck", deadline);
+      // A bid's cut-off is a whole second.
+      Duration descent = Duration.ofMillis(Ladder.DEFAULT.descentMillis());
+      Instant cutoff = Instant.now().plus(TERM).minus(descent).truncatedTo(ChronoUnit.SECONDS);
+      Instant deadline = cutoff.plus(descent);
+      Runnable mendRoots = lockInVain(victims, deadline);
       for (Victim victim : victims.subList(1, victims.size())) {
         victim.await("holds the seller's lock", status -> status.work().locks() > 0);
       }
-      Instant cutoff = deadline.minusMillis(Ladder.DEFAULT.descentMillis());
       Thread.sleep(Duration.between(Instant.now(), cutoff.minus(LEAD)));
-      strike(victims, mendBuyer);
+      strike(victims, mendRoots);
       parties.expect(DEEP, "struck", InstructionStatus.EXPIRED);
       long spareMillis =
           Duration.between(told.orTimeout(1, TimeUnit.MINUTES).join(), deadline).toMillis();
@@ -117,9 +120,21 @@ final class FailoversInTurn implements Callable<Integer> {
       return spareMillis;
     }
 
-    private void strike(List<Victim> victims, Runnable mendBuyer) throws IOException {
-      List<Runnable> mends = new ArrayList<>(List.of(() -> {}));
-      for (int hop = 1; hop < DESCENT.size(); hop++) {
+    /** The cash root never hears that the shares are matched. Returns what mends that link. */
+    private Runnable lockInVain(List<Victim> victims, Instant deadline) {
+      String ticket = sell("struck", deadline);
+      victims.getFirst().await("expects the sale", status -> status.work().matching() > 0);
+      Runnable releaseShares = cut(DEEP, DESCENT.get(DESCENT.size() - 2));
+      buy("struck", deadline, ticket);
+      victims.getLast().await("has locked", status -> status.work().locks() > 1);
+      Runnable mendRoots = cut(CASH_ROOT, DESCENT.get(1));
+      releaseShares.run();
+      return mendRoots;
+    }
+
+    private void strike(List<Victim> victims, Runnable mendRoots) throws IOException {
+      List<Runnable> mends = new ArrayList<>(List.of(() -> {}, mendRoots));
+      for (int hop = 2; hop < DESCENT.size(); hop++) {
         mends.add(cut(DESCENT.get(hop - 1), DESCENT.get(hop)));
       }
       for (Victim victim : victims) {
@@ -128,7 +143,6 @@ final class FailoversInTurn implements Callable<Integer> {
         mends.removeFirst().run();
         if (victim.ledger().equals(CASH_ROOT)) {
           victim.await("has a new leader", LedgerStatus::isLeader);
-          mendBuyer.run();
         } else {
           victim.await("has refunded", status -> status.work().locks() == 0);
         }
@@ -152,9 +166,11 @@ final class FailoversInTurn implements Callable<Integer> {
       return told;
     }
 
-    private void sell(String reference, Instant deadline) {
-      String ticket =
-          parties.instruct(DEEP, InstructionRequest.deliver(reference, deadline), true).text();
+    private String sell(String reference, Instant deadline) {
+      return parties.instruct(DEEP, InstructionRequest.deliver(reference, deadline), true).text();
+    }
+
+    private void buy(String reference, Instant deadline, String ticket) {
       parties.instruct(NEAR, InstructionRequest.receive(reference, deadline).ticket(ticket), true);
     }
 
