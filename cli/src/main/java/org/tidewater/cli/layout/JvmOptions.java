@@ -23,6 +23,9 @@ public final class JvmOptions {
           // Otherwise loading classes and compiling them set off full collections.
           "-XX:MetaspaceSize=96m",
           "-XX:SweeperThreshold=80",
+          // Otherwise an idle JVM wakes four times a second to look for unused monitors.
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:AsyncDeflationInterval=0",
           // Hands back what the compilers borrowed.
           "-XX:TrimNativeHeapInterval=30000",
           "-Dio.netty.leakDetection.level=disabled");
