@@ -66,6 +66,9 @@ public final class Bench {
   /** Whoever sends the instructions, which is this process unless it is told of others. */
   interface Sender {
     Playback prepare(List<Trade> trades, Clients clients);
+
+    /** Called when funding is over, before each replay. */
+    default void takeOver(Clients clients) {}
   }
 
   private record Replayed(Answers answers, CpuMeter cpu, String faults, List<Reading> readings) {}
@@ -149,14 +152,21 @@ public final class Bench {
     try (Connector connector = local == null ? newConnector(LOOPS_ON_OWN_MACHINE) : newConnector();
         Clients clients = newClients(connector, folder.readProfiles(workload.topology().names()))) {
       Workload opening = local == null ? withPresentHoldings(clients) : workload;
+      // Beside the funding, so that the network does not cool between warm-up and time zero.
+      Future<Playback> prepared = beside("prepare", () -> sender.prepare(workload.trades(), clients));
       new Funding(workload.topology(), clients, out).fund(workload.holdings());
       setUp.add(done("Funded"));
+      Playback replay = result(prepared);
       Replayed replayed;
       try (Vitals vitals =
           probes.every() == null ? null : new Vitals(folder, probes.every(), out)) {
-        new WarmUp(opening, clients, trades -> sender.prepare(trades, clients)).run(warmUp, out);
+        new WarmUp(opening, clients, trades -> {
+          sender.takeOver(clients);
+          return sender.prepare(trades, clients);
+        }).run(warmUp, out);
         done("Warmed up");
-        replayed = replay(clients, local, scenario, vitals);
+        sender.takeOver(clients);
+        replayed = replay(replay, clients, local, scenario, vitals);
       }
       done("Replayed");
       String packing =
@@ -234,9 +244,8 @@ public final class Bench {
   }
 
   private Replayed replay(
-      Clients clients, @Nullable LocalNetwork local, Scenario scenario, @Nullable Vitals vitals)
+      Playback replay, Clients clients, @Nullable LocalNetwork local, Scenario scenario, @Nullable Vitals vitals)
       throws IOException, InterruptedException {
-    Playback replay = sender.prepare(workload.trades(), clients);
     BalanceReads reads = new BalanceReads(workload.trades(), probes.readsPerSecond(), clients);
     if (vitals != null) {
       replay.reportingEvery(requireNonNull(probes.every()));

@@ -14,6 +14,9 @@ import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.layout.Traffic;
 import org.tidewater.harness.audit.ResultFiles;
+import org.tidewater.harness.drive.Clients;
+import org.tidewater.harness.replay.Playback;
+import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.drivers.Drivers;
 import org.tidewater.harness.replay.WarmUp;
 import org.tidewater.harness.workload.Workload;
@@ -137,11 +140,19 @@ public final class BenchCommand extends Subcommand {
       return bench.runOn(network);
     }
     try (Drivers others = new Drivers(drivers, new DriverTls(network)::dial, workload)) {
-      bench.sendThrough((trades, clients) -> {
-        // Funding's streams would bring every outcome to this machine too.
-        clients.unfollow();
-        return others.prepare(trades);
-      });
+      bench.sendThrough(
+          new Bench.Sender() {
+            @Override
+            public Playback prepare(List<Trade> trades, Clients clients) {
+              return others.prepare(trades);
+            }
+
+            /** Funding's streams would bring every outcome to this machine too. */
+            @Override
+            public void takeOver(Clients clients) {
+              clients.unfollow();
+            }
+          });
       return bench.runOn(network);
     }
   }

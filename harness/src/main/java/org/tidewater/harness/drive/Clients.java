@@ -51,7 +51,7 @@ public final class Clients implements AutoCloseable {
   }
 
   /** Connects to these ledgers, and listens to their outcomes from now until {@link #close}. */
-  public void follow(Collection<LedgerName> ledgers) {
+  public synchronized void follow(Collection<LedgerName> ledgers) {
     Parallel.forEach(
         ledgers.stream().distinct().filter(ledger -> !streams.containsKey(ledger)).toList(),
         HANDSHAKES_AT_ONCE,

@@ -2,6 +2,8 @@ package org.tidewater.harness.drivers;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.harness.drive.Clients;
@@ -26,6 +28,7 @@ public final class Driver implements AutoCloseable {
 
   /** Returns when the lead has finished. */
   public void serve() throws IOException {
+    Deque<Part> prepared = new ArrayDeque<>();
     Part part = null;
     try {
       Signal signal = line.next();
@@ -36,13 +39,15 @@ public final class Driver implements AutoCloseable {
       out.accept("Driving " + assignment.ledgers().size() + " ledgers");
       while ((signal = line.next()) != Signal.END) {
         if (signal == Signal.TRADES) {
-          part = new Part(assignment, Excerpt.read(line.in, assignment));
+          prepared.push(new Part(assignment, Excerpt.read(line.in, assignment)));
           line.send(Signal.READY);
-        } else if (part == null) {
-          throw new IOException("the lead sent " + signal + " before any trades");
-        } else {
-          part.take(signal);
+          continue;
         }
+        part = signal == Signal.GO ? prepared.poll() : part;
+        if (part == null) {
+          throw new IOException("the lead sent " + signal + " before any trades");
+        }
+        part.take(signal);
       }
     } catch (IOException | RuntimeException e) {
       fail(e);

@@ -41,7 +41,7 @@ public final class Drivers implements AutoCloseable {
     }
   }
 
-  /** Returns once every driver has its part. The last replay must have ended. */
+  /** Returns once every driver has its part. Not during a replay; the last prepared runs first. */
   public Playback prepare(List<Trade> trades) {
     return new SharedReplay(remotes, lineOfLedger, trades);
   }

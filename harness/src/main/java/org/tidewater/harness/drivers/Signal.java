@@ -4,7 +4,7 @@ package org.tidewater.harness.drivers;
 enum Signal {
   /** To a driver: the network's shape, and which of its ledgers are that driver's. */
   NETWORK,
-  /** To a driver: the trades of the next replay in which it has a party. */
+  /** To a driver: the trades of a replay in which it has a party. The last sent starts first. */
   TRADES,
   /** From a driver: it has connected to its ledgers, and can start at once. */
   READY,

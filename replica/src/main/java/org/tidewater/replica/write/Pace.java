@@ -17,7 +17,7 @@ public final class Pace {
    */
   public enum Place {
     ROOT(5, 2_048),
-    HUB(12, 2_048),
+    HUB(6, 2_048),
     LEAF(40, 256),
     /** Ledgers on one host split a turn's fixed cost, and a busy host's turns are long anyway. */
     SHARED_HOST(3, 2_048);
