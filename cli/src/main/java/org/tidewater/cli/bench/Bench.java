@@ -153,17 +153,22 @@ public final class Bench {
         Clients clients = newClients(connector, folder.readProfiles(workload.topology().names()))) {
       Workload opening = local == null ? withPresentHoldings(clients) : workload;
       // Beside the funding, so that the network does not cool between warm-up and time zero.
-      Future<Playback> prepared = beside("prepare", () -> sender.prepare(workload.trades(), clients));
+      Future<Playback> prepared =
+          beside("prepare", () -> sender.prepare(workload.trades(), clients));
       new Funding(workload.topology(), clients, out).fund(workload.holdings());
       setUp.add(done("Funded"));
       Playback replay = result(prepared);
       Replayed replayed;
       try (Vitals vitals =
           probes.every() == null ? null : new Vitals(folder, probes.every(), out)) {
-        new WarmUp(opening, clients, trades -> {
-          sender.takeOver(clients);
-          return sender.prepare(trades, clients);
-        }).run(warmUp, out);
+        new WarmUp(
+                opening,
+                clients,
+                trades -> {
+                  sender.takeOver(clients);
+                  return sender.prepare(trades, clients);
+                })
+            .run(warmUp, out);
         done("Warmed up");
         sender.takeOver(clients);
         replayed = replay(replay, clients, local, scenario, vitals);
@@ -244,7 +249,11 @@ public final class Bench {
   }
 
   private Replayed replay(
-      Playback replay, Clients clients, @Nullable LocalNetwork local, Scenario scenario, @Nullable Vitals vitals)
+      Playback replay,
+      Clients clients,
+      @Nullable LocalNetwork local,
+      Scenario scenario,
+      @Nullable Vitals vitals)
       throws IOException, InterruptedException {
     BalanceReads reads = new BalanceReads(workload.trades(), probes.readsPerSecond(), clients);
     if (vitals != null) {

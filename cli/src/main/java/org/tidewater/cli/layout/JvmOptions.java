@@ -59,6 +59,9 @@ public final class JvmOptions {
   /** From here so many trades wait on a process that it may hold memory before it needs it. */
   private static final double STEPS_TO_BE_A_HUB = 1_000;
 
+  /** A packed network of this many takes its heaps at once; a smaller one should start quickly. */
+  private static final int LEDGERS_TO_BE_LARGE = 100;
+
   private static final long MAX_TOUCHED_MIB = 3_072;
   private static final long MAX_INITIAL_MIB = 4_096;
   private static final int MAX_COLLECTORS = 8;
@@ -69,6 +72,7 @@ public final class JvmOptions {
   private final ToDoubleFunction<ProcessPlan> weight;
   private final double totalWeight;
   private long leastHeapMib = LEAST_HEAP_MIB;
+  private boolean large;
 
   /** {@code processes} are all that run on the machine. */
   public JvmOptions(
@@ -86,10 +90,13 @@ public final class JvmOptions {
   public static JvmOptions local(Plan plan) {
     Machine here = Machine.thisOne();
     long memoryMib = Math.max(here.memoryMib(), plan.processes().size() * LEAST_LOCAL_MIB);
-    return new JvmOptions(
-        new Machine(here.name(), here.cores(), memoryMib, here.site()),
-        plan.processes(),
-        process -> process.loops().size());
+    JvmOptions options =
+        new JvmOptions(
+            new Machine(here.name(), here.cores(), memoryMib, here.site()),
+            plan.processes(),
+            process -> process.loops().size());
+    options.large = plan.ledgers().count() >= LEDGERS_TO_BE_LARGE;
+    return options;
   }
 
   /** Gives every process a heap for at least this memory limit, or throws if they do not fit. */
@@ -163,7 +170,7 @@ public final class JvmOptions {
             "-Xmx" + heapMib(process) + "m",
             "-Xmn" + initialMib / 2 + "m",
             "-XX:MaxTenuringThreshold=1");
-    return onHugePages(options);
+    return onHugePages(large ? join(options, List.of("-XX:+AlwaysPreTouch")) : options);
   }
 
   private static List<String> onHugePages(List<String> options) {

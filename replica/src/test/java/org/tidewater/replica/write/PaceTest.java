@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class PaceTest {
   @Test
   void steadyMessagesGetOneEntryABeatAfterAShortBurst() {
-    assertThat(entriesInThreeSeconds(near(), 1, false)).isEqualTo(3_000 / 12 + 7);
+    assertThat(entriesInThreeSeconds(near(), 1, false)).isEqualTo(3_000 / 6 + 7);
   }
 
   @Test
@@ -26,14 +26,14 @@ class PaceTest {
     Pace pace = near();
     pace.proposed(0, false, 3_001);
 
-    assertThat(pace.dueMillis(1, 0)).isEqualTo(3_012);
+    assertThat(pace.dueMillis(1, 0)).isEqualTo(3_006);
     assertThat(pace.dueMillis(8, 5_000)).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
   void aLeaderFarFromItsFollowersWaitsLess() {
     assertThat(entriesInThreeSeconds(new Pace(Pace.Place.HUB, () -> 20), 1, false))
-        .isEqualTo(3_000 / 4 + 7);
+        .isEqualTo(3_000 / 2 + 7);
   }
 
   private static Pace near() {
