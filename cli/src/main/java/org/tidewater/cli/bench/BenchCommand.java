@@ -147,7 +147,7 @@ public final class BenchCommand extends Subcommand {
               return others.prepare(trades);
             }
 
-            /** Funding's streams would bring every outcome to this machine too. */
+            // Funding's streams would bring every outcome to this machine too.
             @Override
             public void takeOver(Clients clients) {
               clients.unfollow();

@@ -30,17 +30,6 @@ public final class JvmOptions {
           "-XX:TrimNativeHeapInterval=30000",
           "-Dio.netty.leakDetection.level=disabled");
 
-  /** The optimising compiler at half of its usual cost, for nearly all of its gain. */
-  private static final List<String> LEAN_OPTIMISER =
-      List.of(
-          "-XX:CICompilerCount=2",
-          "-XX:MaxInlineLevel=6",
-          "-XX:FreqInlineSize=100",
-          "-XX:InlineSmallCode=600",
-          "-XX:-DoEscapeAnalysis",
-          "-XX:LoopOptsCount=5",
-          "-XX:LoopUnrollLimit=0");
-
   /** The share of a machine's memory that its nodes together may grow to. */
   private static final int MEMORY_PERCENT = 80;
 
@@ -50,11 +39,8 @@ public final class JvmOptions {
   private static final long LEAST_HEAP_MIB = 128;
   private static final long LEAST_LOCAL_MIB = 640;
 
-  /** With less of a machine than this, a process cannot afford G1 and all of the optimiser. */
+  /** With less of a machine than this, optimising would swamp it just as a burst began. */
   private static final double CORES_TO_BE_BUSY = 0.5;
-
-  /** From here the lean optimiser repays its own work within minutes. */
-  private static final double STEPS_TO_BE_STEADY = 50;
 
   /** From here so many trades wait on a process that it may hold memory before it needs it. */
   private static final double STEPS_TO_BE_A_HUB = 1_000;
@@ -128,7 +114,7 @@ public final class JvmOptions {
    */
   public List<String> unpacked(ProcessPlan process, double steps) {
     if (machine.cores() * share(process) < CORES_TO_BE_BUSY) {
-      return steps < STEPS_TO_BE_STEADY ? small(process) : serial(process, LEAN_OPTIMISER);
+      return small(process);
     }
     List<String> options =
         with(
@@ -148,12 +134,13 @@ public final class JvmOptions {
 
   /** For one of many on a machine: one collector thread, and only the quick compiler. */
   public List<String> small(ProcessPlan process) {
-    return serial(process, List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1"));
-  }
-
-  private List<String> serial(ProcessPlan process, List<String> compilers) {
-    return join(
-        with("-XX:+UseSerialGC", "-Xms32m", "-Xmn16m", "-Xmx" + heapMib(process) + "m"), compilers);
+    return with(
+        "-XX:+UseSerialGC",
+        "-Xms32m",
+        "-Xmn16m",
+        "-Xmx" + heapMib(process) + "m",
+        "-XX:TieredStopAtLevel=1",
+        "-XX:CICompilerCount=1");
   }
 
   /**

@@ -112,14 +112,13 @@ class MachinesTest {
   }
 
   @Test
-  void onlySteadyTrafficEarnsTheOptimiserAndOnlyAHubTakesItsHeapAtOnce() {
+  void aCrowdedHostNeverOptimisesAndOnlyAHubTakesItsHeapAtOnce() {
     List<ProcessPlan> all = machines(FLEET).place().processes();
     ProcessPlan process = all.getFirst();
     JvmOptions alone = new JvmOptions(machine(0, 2), List.of(process), _ -> 1);
     JvmOptions crowded = new JvmOptions(machine(0, 2), all.subList(0, 10), _ -> 1);
 
-    assertThat(crowded.unpacked(process, 5)).contains("-XX:TieredStopAtLevel=1");
-    assertThat(crowded.unpacked(process, 500)).doesNotContain("-XX:TieredStopAtLevel=1");
+    assertThat(crowded.unpacked(process, 5_000)).contains("-XX:TieredStopAtLevel=1");
     assertThat(alone.unpacked(process, 5)).contains("-Xms32m");
     assertThat(alone.unpacked(process, 5_000)).contains("-XX:+AlwaysPreTouch", "-Xms3072m");
   }
