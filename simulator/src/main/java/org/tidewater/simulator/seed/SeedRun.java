@@ -95,6 +95,10 @@ public final class SeedRun {
       simulation.heal();
     }
     tradeAgain(traffic);
+    Dice deafness = dice.fork("deaf leader");
+    if (!minorityOnly && deafness.percent(30)) {
+      DeafLeader.stage(simulation, traffic, deafness);
+    }
     simulation.finish();
     return tally(deals);
   }

@@ -73,7 +73,7 @@ final class Traffic {
     }
     for (int left = dice.between(3, 10); left > 0; left--) {
       Tree tree = dice.pick(List.of(Tree.values()));
-      bookEntry(dice.pick(ledgersIn(tree)), holders.leg(tree), moment());
+      bookEntry(dice.pick(ledgersIn(tree)), tree, moment());
     }
     LedgerName issuer = dice.pick(institutions);
     new Keyholder(simulation, issuer, holders.account(issuer), dice.fork("keys")).schedule();
@@ -83,7 +83,7 @@ final class Traffic {
   void keepBusy(LedgerName ledger) {
     Tree tree = topology.depth(ledger, Tree.CASH) > 0 ? Tree.CASH : Tree.SECURITIES;
     for (int left = dice.between(30, 250); left > 0; left--) {
-      bookEntry(ledger, holders.leg(tree), dice.nextInt(2 * BUSY_MILLIS));
+      bookEntry(ledger, tree, dice.nextInt(2 * BUSY_MILLIS));
       Machine machine = dice.pick(simulation.cluster().group(ledger));
       simulation.after(dice.nextInt(2 * BUSY_MILLIS), () -> clients.read(ledger, machine, tree));
     }
@@ -162,10 +162,11 @@ final class Traffic {
   }
 
   /** A move, an issue or a redemption, some of which are refused. */
-  private void bookEntry(LedgerName ledger, Leg leg, int millis) {
+  void bookEntry(LedgerName ledger, Tree tree, int millis) {
+    Leg leg = holders.leg(tree);
     AccountPath account = holders.account(ledger);
     Order order = new Order.Move(account, holders.account(ledger), leg);
-    if (topology.depth(ledger, leg.tree()) == 1) {
+    if (topology.depth(ledger, tree) == 1) {
       order = dice.percent(70) ? new Order.Issue(account, leg) : new Order.Redeem(account, leg);
     }
     instructAt(millis, clients.prepare(ledger, order));
