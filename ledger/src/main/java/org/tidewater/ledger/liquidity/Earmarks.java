@@ -33,9 +33,9 @@ final class Earmarks {
   private final SequencedMap<Waiter, Earmark> oldestFirst = new LinkedHashMap<>();
   private final Register register;
   private final long line;
-  private long total;
+  private final Tally needs = new Tally();
 
-  /** How far the total may exceed the balance. */
+  /** How far the earmarks of one priority may exceed what is left for it. */
   private long slack;
 
   Earmarks(Register register, long line) {
@@ -43,30 +43,30 @@ final class Earmarks {
     this.line = line;
   }
 
-  boolean fits(long need, long balance) {
-    return need <= plus(slack, 1, balance) - total;
+  boolean fits(Waiter waiter, long balance) {
+    return waiter.need() <= plus(slack, 1, balance) - needs.at(waiter.priority());
   }
 
   void add(Waiter waiter, long untilMillis) {
     oldestFirst.put(
         waiter,
         register.add(slot -> new Earmark(line, slot, register.nextSerial(), waiter, untilMillis)));
-    total += waiter.need();
+    needs.add(waiter);
   }
 
   /** Sets aside the need of one that is paused, and whose earmark has yet to start. */
   void reserve(Waiter waiter) {
-    total += waiter.need();
+    needs.add(waiter);
   }
 
   void unreserve(Waiter waiter) {
-    total -= waiter.need();
+    needs.remove(waiter);
   }
 
   boolean remove(Waiter waiter) {
     Earmark earmark = oldestFirst.remove(waiter);
     if (earmark != null) {
-      total -= waiter.need();
+      needs.remove(waiter);
       register.remove(earmark);
     }
     return earmark != null;
@@ -79,7 +79,7 @@ final class Earmarks {
 
   /** With nobody woken, what the last absentees taught is out of date. */
   void forgetIfIdle() {
-    slack = total == 0 ? 0 : slack;
+    slack = needs.total() == 0 ? 0 : slack;
   }
 
   /** Those whose time is up, oldest first. The caller removes them. */
@@ -97,8 +97,8 @@ final class Earmarks {
     return oldestFirst.isEmpty() ? Agenda.NEVER : oldestFirst.firstEntry().getValue().lapseMillis();
   }
 
-  long total() {
-    return total;
+  Tally needs() {
+    return needs;
   }
 
   Set<Waiter> waiters() {

@@ -15,6 +15,7 @@ import org.tidewater.protocol.wire.ByteReader;
 /**
  * The instructions that wait on one spot. Each is asleep, earmarked, or has the {@link Turn}. The
  * only way from asleep to an attempt is through a pause, which keeps its earmark or its turn.
+ * Each priority has the use only of what the earmarks and {@link Liens} of higher ones leave.
  */
 final class Line implements Comparable<Line> {
   /** How many of those next in line are looked at for a deadline that a pause would cost them. */
@@ -27,6 +28,7 @@ final class Line implements Comparable<Line> {
 
   final Spot spot;
   final Account account;
+  final Liens liens;
   final Agenda.Timer<Line> timer = new Agenda.Timer<>(this);
 
   private final Context context;
@@ -49,6 +51,7 @@ final class Line implements Comparable<Line> {
     this.blur = blur;
     this.register = register;
     this.serial = register.nextSerial();
+    this.liens = new Liens(register, serial);
     this.pauses = new Pauses(register, serial);
     this.earmarks = new Earmarks(register, serial);
     this.seniority = new Seniority(register, serial);
@@ -73,12 +76,12 @@ final class Line implements Comparable<Line> {
 
   /** Whether one that has no earmark, a newcomer included, may ask for an attempt. */
   boolean letsStart(Waiter waiter) {
-    return letsLock(waiter) && earmarks.fits(waiter.need(), usableBy(waiter));
+    return letsLock(waiter) && earmarks.fits(waiter, usableBy(waiter, false));
   }
 
-  /** An attempt that has both parties goes ahead of an earmark, which may have only one. */
+  /** An attempt that has both parties goes ahead of an equal's earmark, which may have only one. */
   boolean letsLock(Waiter waiter) {
-    return waiter.need() <= (isWoken(waiter) || isPaused(waiter) ? available() : usableBy(waiter));
+    return waiter.need() <= usableBy(waiter, isWoken(waiter) || isPaused(waiter));
   }
 
   /** It has locked its need, ahead of all who still wait. */
@@ -112,7 +115,7 @@ final class Line implements Comparable<Line> {
         next = asleep.higher(next.endOfPriority());
       }
     }
-    if (turn != null && !turn.isWoken() && turn.waiter().need() <= free()) {
+    if (turn != null && !turn.isWoken() && turn.waiter().need() <= freeFor(turn.waiter())) {
       turn = turn.until(Agenda.NEVER, 0);
       chosen.add(turn.waiter());
     }
@@ -165,7 +168,7 @@ final class Line implements Comparable<Line> {
     List<Waiter> lapsed = new ArrayList<>(earmarks.lapse(nowMillis));
     if (turn != null && turn.checkMillis() <= nowMillis) {
       Waiter waiter = turn.waiter();
-      long gap = waiter.need() - free();
+      long gap = waiter.need() - freeFor(waiter);
       if (turn.isWoken()) {
         lapsed.add(waiter);
       } else if (turn.isWorking(gap)) {
@@ -182,7 +185,7 @@ final class Line implements Comparable<Line> {
   long nextTimerMillis() {
     return Math.min(
         Math.min(pauses.nextEndMillis(), earmarks.nextLapseMillis()),
-        turn == null ? Agenda.NEVER : turn.checkMillis());
+        Math.min(liens.nextLapseMillis(), turn == null ? Agenda.NEVER : turn.checkMillis()));
   }
 
   private long available() {
@@ -190,14 +193,29 @@ final class Line implements Comparable<Line> {
   }
 
   private long free() {
-    return Math.max(0, available() - earmarks.total());
+    return Math.max(0, available() - earmarks.needs().total());
   }
 
-  /** What is left beside a turn, which never holds back a higher priority. */
-  private long usableBy(Waiter waiter) {
-    return turn == null || waiter.priority() > turn.waiter().priority()
-        ? available()
-        : Math.max(0, available() - turn.waiter().need());
+  private long freeFor(Waiter waiter) {
+    return Math.max(0, leftFor(waiter) - earmarks.needs().at(waiter.priority()));
+  }
+
+  /** What higher priorities leave. One that is woken has an earmark a moment before its lien. */
+  private long leftFor(Waiter waiter) {
+    long kept = Math.max(liens.above(waiter.priority()), earmarks.needs().above(waiter.priority()));
+    return Math.max(0, available() - kept);
+  }
+
+  /** What is left beside a turn, which holds back no higher priority, and no funded equal. */
+  private long usableBy(Waiter waiter, boolean isFunded) {
+    if (turn == null || waiter.priority() > turn.waiter().priority()) {
+      return leftFor(waiter);
+    }
+    boolean isClear =
+        waiter.priority() == turn.waiter().priority()
+            ? isFunded
+            : liens.waiters().contains(turn.waiter());
+    return Math.max(0, leftFor(waiter) - (isClear ? 0 : turn.waiter().need()));
   }
 
   private boolean hasTurn(Waiter waiter) {
@@ -218,7 +236,7 @@ final class Line implements Comparable<Line> {
   }
 
   boolean isEmpty() {
-    return asleep.isEmpty() && earmarks.waiters().isEmpty() && turn == null && !hasPauses();
+    return asleep.isEmpty() && earmarks.waiters().isEmpty() && turn == null && !hasPauses() && liens.waiters().isEmpty();
   }
 
   Stream<Waiter> members() {
@@ -259,6 +277,7 @@ final class Line implements Comparable<Line> {
     if (!in.isVersionOne()) {
       pauses.restore(in);
       pauses.waiters().stream().filter(waiter -> !hasTurn(waiter)).forEach(earmarks::reserve);
+      liens.restore(in);
     }
     record();
   }

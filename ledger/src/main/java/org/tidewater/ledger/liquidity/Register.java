@@ -23,7 +23,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 final class Register {
   /** Something true of one line. */
-  sealed interface Fact permits Line.Head, Seniority.Standing, Earmarks.Earmark, Pauses.Pause {
+  sealed interface Fact permits Line.Head, Seniority.Standing, Earmarks.Earmark, Pauses.Pause, Liens.Lien {
     /** The line's serial number. */
     long line();
 
@@ -76,7 +76,7 @@ final class Register {
               unfunded.add(turn.waiter().number());
             }
           }
-          case Earmarks.Earmark _ -> {}
+          case Earmarks.Earmark _, Liens.Lien _ -> {}
         }
       }
       return new Numbers(unfunded.build().sorted().toArray(), paused.build().sorted().toArray());
@@ -111,6 +111,7 @@ final class Register {
     out.writeLong(head.flow()).writeLong(head.nextTurnFlow());
     out.writeList(standings, Seniority.Standing::write);
     out.writeList(sorted(facts, Pauses.Pause.class, Pauses.BY_END), Pauses.Pause::write);
+    out.writeList(sorted(facts, Liens.Lien.class, Liens.BY_LAPSE), Liens.Lien::write);
   }
 
   private static <F> List<F> sorted(List<Fact> facts, Class<F> kind, Comparator<? super F> order) {

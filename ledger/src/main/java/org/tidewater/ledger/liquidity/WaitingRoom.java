@@ -1,5 +1,9 @@
 package org.tidewater.ledger.liquidity;
 
+import static java.util.Comparator.comparing;
+
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
@@ -36,6 +40,9 @@ public final class WaitingRoom implements Waiting {
   /** By the instruction's number. */
   private final Keyed<Place> places;
 
+  /** Where each instruction has its liens, by its number. */
+  private final Keyed<List<Place>> liens;
+
   private final Agenda<Line> timers = new Agenda<>();
 
   public WaitingRoom(Context context, LongFunction<Order.Settle> orders, LongConsumer onWoken) {
@@ -45,6 +52,7 @@ public final class WaitingRoom implements Waiting {
     this.onWoken = onWoken;
     this.lines = new Keyed<>(context.salt());
     this.places = new Keyed<>(context.salt());
+    this.liens = new Keyed<>(context.salt());
   }
 
   /** Takes random bits that no outsider will ever see, from which pauses are drawn. */
@@ -79,11 +87,67 @@ public final class WaitingRoom implements Waiting {
       return false;
     }
     leave(number);
-    Line line = find(stake.account(share), stake.asset());
-    join(
-        line != null ? line : open(stake.account(share), stake.asset()),
-        new Waiter(priority, stake.units(share), number));
+    join(lineFor(stake, share), new Waiter(priority, stake.units(share), number));
     return true;
+  }
+
+  private Line lineFor(Stake stake, int share) {
+    Line line = find(stake.account(share), stake.asset());
+    return line != null ? line : open(stake.account(share), stake.asset());
+  }
+
+  /** Whether any account of this stake has a line. */
+  public boolean isContested(Stake stake) {
+    for (int share = 0; share < stake.shares(); share++) {
+      if (find(stake.account(share), stake.asset()) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Keeps a stake from lower priorities, until its instruction leaves or the lien lapses. */
+  public void takeLien(long number, int priority, Stake stake) {
+    dropLien(number);
+    for (int share = 0; share < stake.shares(); share++) {
+      Place place = new Place(lineFor(stake, share), new Waiter(priority, stake.units(share), number));
+      noteLien(place);
+      setLapse(place, Agenda.NEVER);
+    }
+  }
+
+  /** Gives the counterparty an earmark's time, and this much more, before any lien lapses. */
+  public void limitLien(long number, long extraMillis) {
+    List<Place> held = liens.get(number, 0);
+    if (held != null) {
+      long lapseMillis = context.nowMillis() + tempo.earmarkMillis() + extraMillis;
+      held.forEach(place -> setLapse(place, lapseMillis));
+    }
+  }
+
+  private void noteLien(Place place) {
+    List<Place> held = liens.get(place.waiter().number(), 0);
+    if (held == null) {
+      held = new ArrayList<>();
+      liens.add(place.waiter().number(), 0, held);
+    }
+    // In the order of the lines, so that a restored replica reviews them as the others do.
+    held.add(-1 - Collections.binarySearch(held, place, comparing(Place::line)), place);
+  }
+
+  private void setLapse(Place place, long lapseMillis) {
+    place.line().liens.put(place.waiter(), lapseMillis);
+    reviewLater(place.line());
+  }
+
+  private void dropLien(long number) {
+    List<Place> held = liens.remove(number, 0);
+    if (held != null) {
+      for (Place place : held) {
+        place.line().liens.remove(place.waiter());
+        reviewLater(place.line());
+      }
+    }
   }
 
   private void join(Line line, Waiter waiter) {
@@ -136,8 +200,9 @@ public final class WaitingRoom implements Waiting {
     tempo.observe(lockedMillis);
   }
 
-  /** Gives up an instruction's place, earmark or turn, if it has one. */
+  /** Gives up an instruction's place, earmark or turn, and its lien. */
   public void leave(long number) {
+    dropLien(number);
     Place place = places.remove(number, 0);
     if (place != null) {
       place.line().leave(place.waiter());
@@ -165,7 +230,8 @@ public final class WaitingRoom implements Waiting {
   public void freed(Account account, Asset asset) {
     Line line = find(account, asset);
     if (line != null) {
-      reviewLater(line);
+      // The owner of a refund hears of it in an errand too, and must first take its lien.
+      context.later(() -> reviewLater(line));
     }
   }
 
@@ -212,6 +278,7 @@ public final class WaitingRoom implements Waiting {
             places.remove(lapsed.number(), 0);
             line.leave(lapsed);
           }
+          line.liens.lapsed(context.nowMillis()).forEach(lapsed -> dropLien(lapsed.number()));
           review(line);
         });
   }
@@ -238,6 +305,7 @@ public final class WaitingRoom implements Waiting {
       line.restore(in);
       timers.set(line.timer, line.nextTimerMillis());
       line.members().forEach(waiter -> places.add(waiter.number(), 0, new Place(line, waiter)));
+      line.liens.waiters().forEach(waiter -> noteLien(new Place(line, waiter)));
     }
     if (!in.isVersionOne()) {
       blur.restore(in);

@@ -11,8 +11,17 @@ final class Backoff {
   private Backoff() {}
 
   static void failed(PartyRow row, Context context) {
-    rest(row, FIRST_MILLIS << Math.min(row.failures(), MAX_DOUBLINGS), context);
+    rest(row, nextMillis(row), context);
     row.setBackoff(Math.min(row.failures() + 1, MAX_COUNTED_FAILURES), row.restsUntilMillis());
+  }
+
+  /** How long the other side may rest, which can have counted one failure more. */
+  static long counterpartyMillis(PartyRow row) {
+    return row.failures() == 0 ? 0 : nextMillis(row);
+  }
+
+  private static long nextMillis(PartyRow row) {
+    return FIRST_MILLIS << Math.min(row.failures(), MAX_DOUBLINGS);
   }
 
   /** A long rest must not use up the last chance. */

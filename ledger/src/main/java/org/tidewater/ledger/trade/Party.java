@@ -45,6 +45,9 @@ final class Party implements Holder.Owner {
   /** Does whatever comes next, if no attempt is live. It is safe to call at any time. */
   void advance() {
     long expiryMillis = expiryMillis();
+    if (mayTakeLien() && parties.room().isPaused(row.number())) {
+      takeLien();
+    }
     if (row.hasLock()) {
       setTimer(Timers.NEVER);
     } else if (!isOpen() || context.nowMillis() >= expiryMillis) {
@@ -63,8 +66,13 @@ final class Party implements Holder.Owner {
   }
 
   private void beginWhenAble(long expiryMillis) {
-    if (parties.waitIfStranded(row) || row.isShadowed()) {
+    boolean isStranded = parties.waitIfStranded(row);
+    takeLienIfAtRisk();
+    if (isStranded) {
       setTimer(expiryMillis);
+    } else if (row.isShadowed()) {
+      setTimer(expiryMillis);
+      limitLien();
     } else if (context.nowMillis() < row.restsUntilMillis()) {
       setTimer(Math.min(row.restsUntilMillis(), expiryMillis));
     } else {
@@ -72,6 +80,29 @@ final class Party implements Holder.Owner {
       if (parties.takeTurn(row)) {
         begin();
       }
+    }
+  }
+
+  /** The lowest priority has nobody to keep its funds from. */
+  private boolean mayTakeLien() {
+    return row.priority() > 0 && row.has(OUT) && row.giving() == Giving.OPEN && isWilling();
+  }
+
+  private void takeLien() {
+    parties.room().takeLien(row.number(), row.priority(), stake(OUT));
+  }
+
+  /** One that has never failed, on accounts where nobody waits, needs none. */
+  private void takeLienIfAtRisk() {
+    if (mayTakeLien() && (row.failures() > 0 || parties.room().isContested(stake(OUT)))) {
+      takeLien();
+    }
+  }
+
+  /** Once a party waits only for its counterparty, it may not hold others up for long. */
+  private void limitLien() {
+    if (row.priority() > 0) {
+      parties.room().limitLien(row.number(), Backoff.counterpartyMillis(row));
     }
   }
 
@@ -88,6 +119,7 @@ final class Party implements Holder.Owner {
   private void begin() {
     if (row.has(IN)) {
       Tag tag = row.tag();
+      limitLien();
       row.become(Getting.EXPECTING);
       send(new Message.Expect(row.hash(), row.terms(IN), tag));
       if (tag.isPresent()) {
@@ -189,6 +221,9 @@ final class Party implements Holder.Owner {
         Backoff.rest(row, parties.staggerMillis(row.tree(OUT)), context);
       }
       row.become(Giving.OPEN);
+      if (mayTakeLien()) {
+        takeLien();
+      }
       withdraw();
       // Rule 8: only now that its own lock is back may the party let the other leg go.
       Cutoff receiving = row.lockOf(IN);
@@ -299,6 +334,10 @@ final class Party implements Holder.Owner {
     if (next != row.priority()) {
       parties.room().prioritise(row.number(), next);
       row.setPriority(next);
+      if (row.getting() != Getting.OPEN && !parties.room().isShort(row.number())) {
+        takeLienIfAtRisk();
+        limitLien();
+      }
     }
     advance();
   }
