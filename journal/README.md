@@ -14,6 +14,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Pacing by lag](pacing-by-lag.md) | Can one mechanism replace the five controls on overload? |
 | [Liquidity lockup](liquidity-lockup.md) | When is a balance locked, and who gets it when there is too little? |
 | [The timing leak](timing-leak.md) | How long must a funded trade pause, so that it does not point to its credit? |
+| [Priority](priority.md) | How are funds kept for a higher priority through a pause, a refund or a back-off? |
 | [Gridlock](gridlock.md) | Can a ring of trades with no spare cash settle? No design that we tried keeps the promises. |
 | **The system** | |
 | [The shape of the ledger](shape-of-the-ledger.md) | How does one state machine play every role? |

@@ -142,7 +142,8 @@ class PriorityTest {
     Handle low = sale(10, 0);
     Handle high = sale(10, 0);
     credit(MAIN, SHARE, 10);
-    net.apply("alpha", new Control.Prioritise(CLIENT, high.first.reference(), HIGH, Revision.FIRST));
+    net.apply(
+        "alpha", new Control.Prioritise(CLIENT, high.first.reference(), HIGH, Revision.FIRST));
     assertWins(high, low);
   }
 
@@ -171,7 +172,8 @@ class PriorityTest {
     Amount ten = new Amount(10);
     credit(MAIN, SHARE, 10);
     Handle high =
-        offer(new Split(SHARE, List.of(new Allocation(OTHER, ten), new Allocation(MAIN, ten))), HIGH);
+        offer(
+            new Split(SHARE, List.of(new Allocation(OTHER, ten), new Allocation(MAIN, ten))), HIGH);
     net.buy("beta", high);
     credit(OTHER, SHARE, 10);
     assertWins(high, sale(10, 0));

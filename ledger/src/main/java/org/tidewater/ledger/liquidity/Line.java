@@ -14,8 +14,8 @@ import org.tidewater.protocol.wire.ByteReader;
 
 /**
  * The instructions that wait on one spot. Each is asleep, earmarked, or has the {@link Turn}. The
- * only way from asleep to an attempt is through a pause, which keeps its earmark or its turn.
- * Each priority has the use only of what the earmarks and {@link Liens} of higher ones leave.
+ * only way from asleep to an attempt is through a pause, which keeps its earmark or its turn. Each
+ * priority has the use only of what the earmarks and {@link Liens} of higher ones leave.
  */
 final class Line implements Comparable<Line> {
   /** How many of those next in line are looked at for a deadline that a pause would cost them. */
@@ -236,7 +236,11 @@ final class Line implements Comparable<Line> {
   }
 
   boolean isEmpty() {
-    return asleep.isEmpty() && earmarks.waiters().isEmpty() && turn == null && !hasPauses() && liens.waiters().isEmpty();
+    return asleep.isEmpty()
+        && earmarks.waiters().isEmpty()
+        && turn == null
+        && !hasPauses()
+        && liens.waiters().isEmpty();
   }
 
   Stream<Waiter> members() {

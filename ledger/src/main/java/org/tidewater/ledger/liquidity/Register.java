@@ -23,7 +23,8 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 final class Register {
   /** Something true of one line. */
-  sealed interface Fact permits Line.Head, Seniority.Standing, Earmarks.Earmark, Pauses.Pause, Liens.Lien {
+  sealed interface Fact
+      permits Line.Head, Seniority.Standing, Earmarks.Earmark, Pauses.Pause, Liens.Lien {
     /** The line's serial number. */
     long line();
 

@@ -110,7 +110,8 @@ public final class WaitingRoom implements Waiting {
   public void takeLien(long number, int priority, Stake stake) {
     dropLien(number);
     for (int share = 0; share < stake.shares(); share++) {
-      Place place = new Place(lineFor(stake, share), new Waiter(priority, stake.units(share), number));
+      Place place =
+          new Place(lineFor(stake, share), new Waiter(priority, stake.units(share), number));
       noteLien(place);
       setLapse(place, Agenda.NEVER);
     }
