@@ -28,8 +28,8 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 public final class ApplyCost {
   private static final long ZERO = 1_800_000_000_000L;
-  private static final java.lang.reflect.Method WARM =
-      java.util.Arrays.stream(Ledger.class.getMethods()).filter(m -> m.getName().equals("warm")).findAny().orElse(null);
+  private static final java.lang.reflect.Method APPLY_ALL =
+      java.util.Arrays.stream(Ledger.class.getMethods()).filter(m -> m.getName().equals("applyAll")).findAny().orElse(null);
   private static final ClientId CLIENT = new ClientId("replay");
   private static final AccountPath ISSUER = new AccountPath("issuer");
 
@@ -87,13 +87,8 @@ public final class ApplyCost {
       for (ByteReader in = new ByteReader(entry); in.remaining() > 0; ) {
         commands.add(CommandCodec.read(in));
       }
-      warm(commands);
-      for (Command command : commands) {
-        Result result = ledger.apply(nowMillis, command);
-        if (command instanceof Command.Request) {
-          results.add(result);
-        }
-      }
+      List<Result> all = applyAll(commands);
+      results.addAll(all.subList(all.size() - waiting.size(), all.size()));
       nanos.computeIfAbsent(ledger.config().role(), _ -> new long[1])[0] += System.nanoTime() - start;
       allocated += threads.getCurrentThreadAllocatedBytes();
       for (int i = 0; i < results.size(); i++) {
@@ -103,12 +98,13 @@ public final class ApplyCost {
       }
     }
 
-    /** By reflection, since the first release has no such step. */
-    void warm(List<Command> commands) {
+    /** By reflection, since the first release applies only one command at a time. */
+    @SuppressWarnings("unchecked")
+    List<Result> applyAll(List<Command> commands) {
       try {
-        if (WARM != null) {
-          WARM.invoke(ledger, commands);
-        }
+        return APPLY_ALL != null
+            ? (List<Result>) APPLY_ALL.invoke(ledger, nowMillis, commands)
+            : commands.stream().map(command -> ledger.apply(nowMillis, command)).toList();
       } catch (ReflectiveOperationException e) {
         throw new IllegalStateException(e);
       }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,6 +60,7 @@ import org.tidewater.ledger.view.Notices;
 import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.Scan;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageRun;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
@@ -76,6 +78,8 @@ public final class Ledger {
   /** With its header an array of a whole MiB would take two of the collector's regions. */
   private static final int CHUNK_BYTES = (1 << 20) - 1_024;
 
+  private static final Message[] NO_MESSAGES = {};
+
   private final RunningDigest digest = new RunningDigest();
   private final Context context;
   private final Links links;
@@ -89,6 +93,9 @@ public final class Ledger {
   private final Parties parties;
   private final Recovery recovery;
   private final Reception reception;
+
+  @SuppressWarnings("UnusedVariable") // See Lookahead.sum.
+  private long loaded;
 
   /** A ledger with no disk, whose history stays on the heap, and no secret salt. */
   public Ledger(LedgerConfig config) {
@@ -141,6 +148,38 @@ public final class Ledger {
 
   /** Runs the timers that are due, then the command. An exception means a broken invariant. */
   public Result apply(long timeMillis, Command command) {
+    return applyAll(timeMillis, List.of(command)).getFirst();
+  }
+
+  /** The same for each in turn, and much faster than one at a time. */
+  public List<Result> applyAll(long timeMillis, List<Command> commands) {
+    List<Lookahead.Step> steps = new ArrayList<>(commands.size());
+    for (Command command : commands) {
+      steps.add(
+          command instanceof Command.Deliver delivery
+              ? new Lookahead.Step(
+                  command,
+                  links.find(delivery.from()),
+                  MessageRun.of(delivery.messages()).decode(context.hasher()))
+              : new Lookahead.Step(command, null, NO_MESSAGES));
+    }
+    Lookahead ahead =
+        Lookahead.isWorthwhile(steps)
+            ? new Lookahead(steps, context, book, trees, parties, archive)
+            : null;
+    List<Result> results = new ArrayList<>(steps.size());
+    for (Lookahead.Step step : steps) {
+      if (ahead != null && step.sender() == null) {
+        ahead.next();
+      }
+      results.add(apply(timeMillis, step, ahead));
+    }
+    loaded += ahead == null ? 0 : ahead.sum();
+    return results;
+  }
+
+  private Result apply(long timeMillis, Lookahead.Step step, @Nullable Lookahead ahead) {
+    Command command = step.command();
     if (!recovery.admits(command)) {
       return new Result.Refused(Refusal.WITHHELD, Field.NONE);
     }
@@ -154,9 +193,9 @@ public final class Ledger {
     Result result = Result.DONE;
     switch (command) {
       case Command.Request request -> result = reception.serve(request);
-      case Command.Deliver delivery -> deliver(delivery);
+      case Command.Deliver delivery -> deliver(delivery, step, ahead);
       case Command.LinkState state -> changeLink(state);
-      case Command.Recovering step -> recovery.apply(step);
+      case Command.Recovering finding -> recovery.apply(finding);
       case Command.Tick _ -> {}
     }
     context.runErrands();
@@ -168,16 +207,22 @@ public final class Ledger {
     return result;
   }
 
-  private void deliver(Command.Deliver delivery) {
-    Link link = links.find(delivery.from());
+  private void deliver(Command.Deliver delivery, Lookahead.Step step, @Nullable Lookahead ahead) {
+    // The sender may have joined earlier in this same entry.
+    Link link = step.sender() != null ? step.sender() : links.find(delivery.from());
     if (link == null) {
       return;
     }
     link.acknowledge(delivery.acknowledged());
     long position = link.received();
-    for (Message message : link.accept(delivery).decode(context.hasher())) {
+    @Nullable Message[] messages = step.messages();
+    int fresh = link.accept(delivery.firstPosition(), messages.length);
+    for (int i = messages.length - fresh; i < messages.length; i++) {
+      if (ahead != null) {
+        ahead.next();
+      }
       context.setMessagePosition(++position);
-      trees.receive(link, message);
+      trees.receive(link, messages[i]);
       context.runErrands();
     }
   }

@@ -7,8 +7,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.value.LedgerName;
@@ -35,13 +37,19 @@ import org.tidewater.replica.wire.PacketCodec;
  * waits for them.
  */
 public final class Host implements AutoCloseable {
+  /**
+   * What followers apply before the host next reads the network, which is a millisecond or two of
+   * work. Leaders are waiting for its acknowledgements, and nobody for its followers' books.
+   */
+  private static final long APPLIED_BYTES_A_TURN = 32 << 10;
+
   private static final int SLOW_TURN_MILLIS = 500;
 
   private final Loop loop;
   private final List<HostedReplica> replicas = new ArrayList<>();
   private final Map<LedgerName, HostedReplica> byName = new HashMap<>();
   private final ArrayDeque<Runnable> callbacks = new ArrayDeque<>();
-  private final ArrayDeque<HostedReplica> unapplied = new ArrayDeque<>();
+  private final SequencedSet<HostedReplica> unapplied = new LinkedHashSet<>();
   private final ArrayDeque<byte[]> packetsToSelf = new ArrayDeque<>();
   private final RecentPeak longestSync = new RecentPeak();
   private final RecentPeak longestTurn = new RecentPeak();
@@ -173,7 +181,8 @@ public final class Host implements AutoCloseable {
       long upkeepStart = loop.nowMillis();
       loop.store().maintain();
       noteTimes(now, syncMillis, upkeepStart);
-      long due = packetsToSelf.isEmpty() ? loop.agenda().nextDueMillis(now) : now;
+      long due =
+          packetsToSelf.isEmpty() && unapplied.isEmpty() ? loop.agenda().nextDueMillis(now) : now;
       wantedMillis = Math.max(due, loop.nowMillis());
       return due;
     } catch (IOException | RuntimeException e) {
@@ -199,8 +208,12 @@ public final class Host implements AutoCloseable {
   }
 
   private void applyAtFollowers() {
-    while (!unapplied.isEmpty()) {
-      unapplied.remove().applyCommitted();
+    for (long left = APPLIED_BYTES_A_TURN; left > 0 && !unapplied.isEmpty(); ) {
+      HostedReplica replica = unapplied.getFirst();
+      left -= replica.applyCommitted(left);
+      if (!replica.hasUnapplied()) {
+        unapplied.removeFirst();
+      }
     }
     runCallbacks();
   }

@@ -236,10 +236,11 @@ final class HostedReplica implements Replica {
   }
 
   /** A follower's last part of a turn, once its acknowledgements have left. */
-  void applyCommitted() {
-    member.applyCommitted();
+  long applyCommitted(long enoughBytes) {
+    long bytes = member.applyCommitted(enoughBytes);
     uplink.meet(member.ledger().joined(), this::met);
     tellClients();
+    return bytes;
   }
 
   private void tellClients() {

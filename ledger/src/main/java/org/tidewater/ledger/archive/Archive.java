@@ -14,6 +14,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
@@ -101,6 +102,25 @@ public final class Archive {
   private Client clientCalled(ClientId id) {
     Client known = clients.get(id);
     return known != null ? known : clients.computeIfAbsent(id, _ -> new Client(clients.size()));
+  }
+
+  /** Notes the keys under which an instruction is, or will be, indexed. */
+  public void noteKeys(ClientId id, Reference reference, HashLock hash, Digests digests) {
+    Client client = clients.get(id);
+    if (client != null) {
+      digests.add(keys.ofReference(client.number, reference));
+      digests.add(keys.ofHash(hash, false));
+    }
+  }
+
+  /** Starts the loads that looking for these keys will need, and forgets them. */
+  public long touchAll(Digests digests) {
+    return recent.index().touch(digests, Integer.MAX_VALUE);
+  }
+
+  /** The same, for adding them. */
+  public long touchNewest(Digests digests) {
+    return recent.index().touch(digests, 1);
   }
 
   public @Nullable Instruction find(ClientId id, Reference reference) {

@@ -124,6 +124,10 @@ final class Outcomes {
     return spans.weight();
   }
 
+  PageIndex index() {
+    return index;
+  }
+
   Extent extent() {
     return tape.extent();
   }

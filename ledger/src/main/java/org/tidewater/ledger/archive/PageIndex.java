@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.table.Digests;
 
 /**
  * Finds the pages on which a key may be, from four bytes a key outside the heap. It never misses,
@@ -17,7 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class PageIndex {
   private static final int PAGE_BITS = 15;
   private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
-  private static final int FEWEST_SLOTS = 1 << 8;
+  private static final int FEWEST_SLOTS = 1 << 10;
+
+  /** A look-up misses the cache once in each table, so they grow sixteenfold. */
+  private static final int GROWTH = 32;
+
   private static final int MOST_SLOTS = 1 << 22;
 
   /** Oldest first. */
@@ -29,7 +34,7 @@ final class PageIndex {
   void add(long digest, long page) {
     if (tables.isEmpty() || !tables.getLast().hasRoomFor(page)) {
       tables.add(
-          new Table(Math.clamp(4 * Long.highestOneBit(keys), FEWEST_SLOTS, MOST_SLOTS), page));
+          new Table(Math.clamp(GROWTH * Long.highestOneBit(keys), FEWEST_SLOTS, MOST_SLOTS), page));
     }
     tables.getLast().add(digest, page);
     keys++;
@@ -47,6 +52,21 @@ final class PageIndex {
       found = tables.get(i).find(digest, search);
     }
     return found;
+  }
+
+  /** Starts these keys' loads in so many of the newest tables, and forgets the keys. */
+  long touch(Digests digests, int newest) {
+    long sum = 0;
+    for (int place = Math.max(0, tables.size() - newest);
+        digests.size() > 0 && place < tables.size();
+        place++) {
+      Table table = tables.get(place);
+      for (int i = 0; i < digests.size(); i++) {
+        sum += table.atHome(digests.get(i));
+      }
+    }
+    digests.clear();
+    return sum;
   }
 
   void forgetBefore(long page) {

@@ -6,6 +6,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Salt;
@@ -48,6 +49,8 @@ final class AccountNames {
   private long[] entries = {};
 
   private int size;
+  private @Nullable AccountPath lastPath;
+  private int lastAccount;
 
   AccountNames(Salt salt) {
     this.salt = salt;
@@ -59,29 +62,41 @@ final class AccountNames {
 
   /** The account with this name, or {@link #NONE}. */
   int find(AccountPath path) {
-    String name = path.value();
-    long digest = salt.of(name, 0);
+    // An instruction asks several times running, and mostly for one account.
+    if (path.equals(lastPath)) {
+      return lastAccount;
+    }
+    long digest = digestOf(path);
     Index index = indexOf(digest);
     for (int at = index.first(digest); at != Index.END; at = index.next(digest, at)) {
-      int address = index.slot(at);
-      if (isAt(address, name)) {
-        return (int) INT.get(page(address), start(address));
+      if (isAt(index.slot(at), path.value())) {
+        lastPath = path;
+        lastAccount = accountAt(index.slot(at));
+        return lastAccount;
       }
     }
     return NONE;
   }
 
-  long touch(AccountPath path) {
-    long digest = salt.of(path.value(), 0);
-    return indexOf(digest).touch(digest);
+  long digestOf(AccountPath path) {
+    return salt.of(path.value(), 0);
   }
 
-  private Index indexOf(long digest) {
+  int accountAt(int address) {
+    return (int) INT.get(page(address), start(address));
+  }
+
+  long touchName(int account) {
+    int address = (int) entries[account];
+    return page(address)[start(address) + NAME_AT];
+  }
+
+  Index indexOf(long digest) {
     return indexes[(int) digest & (indexes.length - 1)];
   }
 
   private void index(AccountPath path, int address) {
-    long digest = salt.of(path.value(), 0);
+    long digest = digestOf(path);
     indexOf(digest).add(digest, address);
   }
 

@@ -105,26 +105,8 @@ public final class Book {
     return account(account);
   }
 
-  /**
-   * Only starts the load that a look-up of this name begins with, so that the cache misses of a
-   * batch overlap. The caller keeps a sum of the results, or the loads are optimised away.
-   */
-  public long touch(AccountPath path) {
-    return accounts.names.touch(path);
-  }
-
-  /** The same, for all that a change to one holding reads. */
-  public long touch(int account, Asset asset) {
-    long key = Figure.HELD.of(asset);
-    return accounts.figures.touch(accounts.table(account), key)
-        + totals.touch(key)
-        + accounts.names.hash(account);
-  }
-
-  /** The same, by a name that may be no account's. It is best some time after touching the name. */
-  public long touch(AccountPath path, Asset asset) {
-    int account = accounts.names.find(path);
-    return account == AccountNames.NONE ? 0 : touch(account, asset);
+  public HoldingLookahead lookahead(int mostHoldings) {
+    return new HoldingLookahead(accounts, totals, mostHoldings);
   }
 
   /** The account that follows this one in order of path, or with null the first. */

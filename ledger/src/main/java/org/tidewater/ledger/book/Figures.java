@@ -76,6 +76,11 @@ final class Figures {
     return table[home(table, key)];
   }
 
+  /** One asset's rows lie together, so this takes in the next row too. */
+  static long touchAt(long[] table, int row) {
+    return table[row] + table[Math.min(row + 2 * WIDTH, table.length) - 1];
+  }
+
   /** Adds to a row's numbers. Returns the table, or the one that now takes its place. */
   long[] add(long[] before, long key, long firstBy, long secondBy) {
     long[] table = before;
@@ -158,7 +163,7 @@ final class Figures {
     return row;
   }
 
-  private int home(long[] table, long key) {
+  int home(long[] table, long key) {
     long spread = salt.of(Figure.stem(key), 0) >>> Integer.SIZE;
     return HEADER + WIDTH * (int) ((spread * capacity(table)) >>> Integer.SIZE);
   }

@@ -74,7 +74,11 @@ final class Totals {
     return figures.first(whole, Figure.HELD.of(asset));
   }
 
-  long touch(long key) {
+  long[] whole() {
+    return whole;
+  }
+
+  private long touch(long key) {
     return figures.touch(whole, key);
   }
 

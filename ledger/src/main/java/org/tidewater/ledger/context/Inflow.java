@@ -122,11 +122,6 @@ public final class Inflow {
     return NONE;
   }
 
-  /** Only starts the loads for a credit, so that the cache misses of a batch overlap. */
-  public long touch(Asset asset) {
-    return find(asset);
-  }
-
   private int widthOf(int row) {
     return TOTAL_BEFORE + (int) words[row + LENGTH];
   }

@@ -2,7 +2,6 @@ package org.tidewater.ledger.link;
 
 import java.util.Objects;
 import java.util.function.IntConsumer;
-import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.digest.RunningDigest;
 import org.tidewater.ledger.table.Frozen;
@@ -82,20 +81,24 @@ public final class Link {
     return outbox.copy((int) Objects.checkIndex(position - acknowledged, backlog() + 1L), limit);
   }
 
+  /** Only starts the loads that sending will need. */
+  public long touch() {
+    return outbox.touch();
+  }
+
   public void send(Message message) {
     outbox.add(message);
     digest.sent(neighbour, message);
   }
 
-  /** Returns the messages of a delivery that are new, and counts them as applied. */
-  public MessageRun accept(Command.Deliver delivery) {
-    MessageRun messages = MessageRun.of(delivery.messages());
-    long first = delivery.firstPosition();
-    if (first < 1 || first > received + 1 || received + 1 - first >= messages.size()) {
-      return MessageRun.EMPTY;
+  /** Returns how many of a delivery's messages, its last, are new, and counts them as applied. */
+  public int accept(long first, int count) {
+
+    if (first < 1 || first > received + 1 || received + 1 - first >= count) {
+      return 0;
     }
-    MessageRun fresh = messages.subList((int) (received + 1 - first), messages.size());
-    received += fresh.size();
+    int fresh = (int) (first + count - 1 - received);
+    received += fresh;
     return fresh;
   }
 

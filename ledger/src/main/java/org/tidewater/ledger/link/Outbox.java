@@ -33,6 +33,10 @@ final class Outbox {
     return count - spent;
   }
 
+  long touch() {
+    return (long) starts[count] + bytes.size();
+  }
+
   void add(Message message) {
     onGrowth.accept(1);
     MessageCodec.write(message, bytes);

@@ -8,61 +8,64 @@ final class CutoffCounts {
   private static final int FEWEST_SLOTS = 16;
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
-  /** Each cut-off plus one, so that zero is a free slot. One with no lock stays until a rebuild. */
-  private long[] keys = new long[FEWEST_SLOTS];
+  // A slot is two words, so that counting a lock touches one line of the cache.
+  private static final int KEY = 0;
+  private static final int COUNTS = 1;
+  private static final int WIDTH = 2;
 
-  private int[] locks = new int[FEWEST_SLOTS];
-  private int[] answered = new int[FEWEST_SLOTS];
+  /**
+   * Each cut-off plus one, so that zero is a free slot, then its locks above its answered ones. One
+   * with no lock stays until a rebuild.
+   */
+  private long[] words = new long[WIDTH * FEWEST_SLOTS];
+
   private int used;
 
   void add(long cutoffMillis, int moreLocks, int moreAnswered) {
-    int mask = keys.length - 1;
-    long key = cutoffMillis + 1;
-    int slot = (int) ((key * GOLDEN_RATIO) >>> 32) & mask;
-    while (keys[slot] != key && keys[slot] != 0) {
-      slot = (slot + 1) & mask;
-    }
-    used += keys[slot] == 0 ? 1 : 0;
-    keys[slot] = key;
-    locks[slot] += moreLocks;
-    answered[slot] += moreAnswered;
-    if (used > keys.length / 2) {
+    add(cutoffMillis + 1, ((long) moreLocks << Integer.SIZE) + moreAnswered);
+    if (used > words.length / WIDTH / 2) {
       rebuild();
     }
   }
 
-  private void rebuild() {
-    long[] oldKeys = keys;
-    int[] oldLocks = locks;
-    int[] oldAnswered = answered;
-    int live = 0;
-    for (int count : oldLocks) {
-      live += count > 0 ? 1 : 0;
+  private void add(long key, long counts) {
+    int mask = words.length - 1;
+    int at = (WIDTH * (int) ((key * GOLDEN_RATIO) >>> 32)) & mask;
+    while (words[at + KEY] != key && words[at + KEY] != 0) {
+      at = (at + WIDTH) & mask;
     }
-    int slots = Math.max(FEWEST_SLOTS, Integer.highestOneBit(live) * 8);
-    keys = new long[slots];
-    locks = new int[slots];
-    answered = new int[slots];
+    used += words[at + KEY] == 0 ? 1 : 0;
+    words[at + KEY] = key;
+    words[at + COUNTS] += counts;
+  }
+
+  private void rebuild() {
+    long[] old = words;
+    int live = 0;
+    for (int at = 0; at < old.length; at += WIDTH) {
+      live += old[at + COUNTS] != 0 ? 1 : 0;
+    }
+    words = new long[WIDTH * Math.max(FEWEST_SLOTS, Integer.highestOneBit(live) * 8)];
     used = 0;
-    for (int slot = 0; slot < oldKeys.length; slot++) {
-      if (oldLocks[slot] > 0) {
-        add(oldKeys[slot] - 1, oldLocks[slot], oldAnswered[slot]);
+    for (int at = 0; at < old.length; at += WIDTH) {
+      if (old[at + COUNTS] != 0) {
+        add(old[at + KEY], old[at + COUNTS]);
       }
     }
   }
 
   int locksBefore(long millis) {
     int count = 0;
-    for (int slot = 0; slot < keys.length; slot++) {
-      count += keys[slot] - 1 < millis ? locks[slot] : 0;
+    for (int at = 0; at < words.length; at += WIDTH) {
+      count += words[at + KEY] - 1 < millis ? (int) (words[at + COUNTS] >> Integer.SIZE) : 0;
     }
     return count;
   }
 
   long earliestAnsweredMillis() {
     long earliest = Long.MAX_VALUE;
-    for (int slot = 0; slot < keys.length; slot++) {
-      earliest = answered[slot] > 0 ? Math.min(earliest, keys[slot] - 1) : earliest;
+    for (int at = 0; at < words.length; at += WIDTH) {
+      earliest = (int) words[at + COUNTS] > 0 ? Math.min(earliest, words[at + KEY] - 1) : earliest;
     }
     return earliest;
   }

@@ -28,7 +28,7 @@ import org.tidewater.protocol.wire.ByteReader;
  */
 public final class Records {
   /** In a receiver's key, where an outgoing lock's has its cut-off. */
-  private static final long RECEIVER = -1;
+  static final long RECEIVER = -1;
 
   private final Rows<Void> rows = new Rows<>(OpenRecord.WIDTH);
   private final Index index = new Index();
@@ -71,7 +71,7 @@ public final class Records {
   }
 
   private @Nullable OpenRecord find(HashLock hash, long qualifier) {
-    long digest = salt.of(hash, qualifier);
+    long digest = digestOf(hash, qualifier);
     for (int place = index.first(digest); place != Index.END; place = index.next(digest, place)) {
       OpenRecord record = at(index.slot(place));
       if (record.hasHash(hash) && qualifierOf(record) == qualifier) {
@@ -79,6 +79,18 @@ public final class Records {
       }
     }
     return null;
+  }
+
+  long digestOf(HashLock hash, long qualifier) {
+    return salt.of(hash, qualifier);
+  }
+
+  Index index() {
+    return index;
+  }
+
+  long touch(int slot) {
+    return rows.touch(slot);
   }
 
   private static long qualifierOf(OpenRecord record) {
@@ -104,7 +116,7 @@ public final class Records {
     Invariant.check(find(hash, qualifier) == null, "the first record wins");
     OpenRecord record = at(rows.add());
     record.fill(++lastSerial, holder, hash, terms);
-    index.add(salt.of(hash, qualifier), record.slot());
+    index.add(digestOf(hash, qualifier), record.slot());
     return record;
   }
 
@@ -127,7 +139,7 @@ public final class Records {
   void remove(OpenRecord record) {
     unqueue(record);
     count(record, -1);
-    index.remove(salt.of(record.hash(), qualifierOf(record)), record.slot());
+    index.remove(digestOf(record.hash(), qualifierOf(record)), record.slot());
     rows.remove(record.slot());
   }
 

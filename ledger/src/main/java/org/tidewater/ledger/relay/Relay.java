@@ -9,6 +9,7 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.ledger.book.Stake;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.context.Context;
@@ -374,6 +375,10 @@ public final class Relay {
   /** What a record that is not this ledger's own locks in its child's omnibus. */
   public Stake stakeOfChild(OpenRecord record) {
     return children.at(record.holderSlot()).stake(record.leg());
+  }
+
+  public RecordLookahead lookahead(HoldingLookahead holdings, int mostKeys) {
+    return new RecordLookahead(records, children, holdings, mostKeys);
   }
 
   /** For this ledger's own venue, and for listing. */

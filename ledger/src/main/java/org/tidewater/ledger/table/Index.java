@@ -37,6 +37,12 @@ public final class Index {
     return entries[home(digest)];
   }
 
+  /** The slot that almost certainly holds this key, or {@link Rows#NONE}. */
+  public int guess(long digest) {
+    int at = first(digest);
+    return at == END ? Rows.NONE : slot(at);
+  }
+
   public void add(long digest, int slot) {
     if (++size > entries.length / 2) {
       resize(2 * entries.length);

@@ -20,6 +20,7 @@ public final class Rows<A> {
 
   private static final int PAGE_BITS = 6;
   private static final int PAGE_ROWS = 1 << PAGE_BITS;
+  private static final int WORDS_A_LINE = 8;
   private static final long[] NO_WORDS = {};
   private static final Object[] NO_OBJECTS = {};
 
@@ -128,6 +129,17 @@ public final class Rows<A> {
       objects[page] = new Object[PAGE_ROWS];
     }
     objects[page][slot & (PAGE_ROWS - 1)] = object;
+  }
+
+  /** Only starts the loads of a row that is in use, as {@link Index#touch} does. */
+  public long touch(int slot) {
+    long[] page = pages[slot >>> PAGE_BITS];
+    int start = startOf(slot);
+    long sum = page[start + width - 1];
+    for (int word = 0; word < width; word += WORDS_A_LINE) {
+      sum += page[start + word];
+    }
+    return sum;
   }
 
   /** The rows as they are now, for any one thread to read. It costs a few bytes a page. */

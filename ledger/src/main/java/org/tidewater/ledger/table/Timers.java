@@ -44,6 +44,11 @@ public final class Timers {
     first = dueMillis == NEVER ? first : slot;
   }
 
+  /** Only starts a load, as {@link Index#touch} does. */
+  public long touch(int slot) {
+    return 2 * slot < levels[0].length ? levels[0][2 * slot] : 0;
+  }
+
   public void clear(int slot) {
     if (2 * slot < levels[0].length) {
       set(slot, NEVER, 0);

@@ -14,6 +14,11 @@ import org.tidewater.ledger.command.ClientId;
 @SuppressWarnings("ArrayRecordComponent") // Never changed or compared.
 record Brief(
     ClientId client, byte[] stored, @Nullable Stake gives, @Nullable Stake gets, HoldState hold) {
+  /** Only starts the loads of its bytes. */
+  long touch() {
+    return (long) stored[stored.length / 2] + stored[stored.length - 1];
+  }
+
   Brief with(HoldState next) {
     return new Brief(client, stored, gives, gets, next);
   }

@@ -265,6 +265,10 @@ public final class Parties {
     }
   }
 
+  long touchTimer(int slot) {
+    return timers.touch(slot);
+  }
+
   Party party(PartyRow row) {
     return new Party(this, context, row);
   }

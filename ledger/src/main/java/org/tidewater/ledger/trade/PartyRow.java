@@ -266,7 +266,11 @@ final class PartyRow extends Row {
         && (notBeforeMillis() > get(INSTRUCTED) || !hold().revision().equals(Revision.FIRST));
   }
 
-  private Asset asset(Direction direction) {
+  int firstAccount(Direction direction) {
+    return (int) get(fieldsOf(direction).account());
+  }
+
+  Asset asset(Direction direction) {
     return new Asset(get(fieldsOf(direction).asset()));
   }
 
@@ -285,7 +289,7 @@ final class PartyRow extends Row {
     if (is(leg.block())) {
       return requireNonNull(direction == Direction.OUT ? brief().gives() : brief().gets());
     }
-    return Stake.of(book.account((int) get(leg.account())), terms(direction).leg());
+    return Stake.of(book.account(firstAccount(direction)), terms(direction).leg());
   }
 
   Direction directionOf(Leg leg) {

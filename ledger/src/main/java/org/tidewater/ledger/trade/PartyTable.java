@@ -4,6 +4,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Salt;
@@ -34,25 +35,25 @@ final class PartyTable {
   }
 
   void index(PartyRow row, Reference reference) {
-    byNumber.add(salt.of(row.number(), 0), row.slot());
+    byNumber.add(digestOf(row.number()), row.slot());
     if (!row.isFinished()) {
-      byReference.add(digest(row.client(), reference), row.slot());
-      byHash.add(salt.of(row.hash(), 0), row.slot());
+      byReference.add(digestOf(row.client(), reference), row.slot());
+      byHash.add(digestOf(row.hash()), row.slot());
     }
   }
 
   void finish(PartyRow row, Reference reference) {
-    byReference.remove(digest(row.client(), reference), row.slot());
-    byHash.remove(salt.of(row.hash(), 0), row.slot());
+    byReference.remove(digestOf(row.client(), reference), row.slot());
+    byHash.remove(digestOf(row.hash()), row.slot());
   }
 
   void remove(PartyRow row) {
-    byNumber.remove(salt.of(row.number(), 0), row.slot());
+    byNumber.remove(digestOf(row.number()), row.slot());
     rows.remove(row.slot());
   }
 
   @Nullable PartyRow find(long number) {
-    long digest = salt.of(number, 0);
+    long digest = digestOf(number);
     for (int place = byNumber.first(digest);
         place != Index.END;
         place = byNumber.next(digest, place)) {
@@ -65,7 +66,7 @@ final class PartyTable {
   }
 
   @Nullable PartyRow find(ClientId client, Reference reference) {
-    long digest = digest(client, reference);
+    long digest = digestOf(client, reference);
     for (int place = byReference.first(digest);
         place != Index.END;
         place = byReference.next(digest, place)) {
@@ -79,7 +80,7 @@ final class PartyTable {
 
   /** The oldest that plays this part and passes the test. Later ones are shadowed. */
   @Nullable PartyRow firstPlayer(HashLock hash, boolean holdsSecret, Predicate<PartyRow> wanted) {
-    long digest = salt.of(hash, 0);
+    long digest = digestOf(hash);
     PartyRow first = null;
     for (int place = byHash.first(digest); place != Index.END; place = byHash.next(digest, place)) {
       PartyRow row = at(byHash.slot(place));
@@ -92,7 +93,19 @@ final class PartyTable {
     return first;
   }
 
-  private long digest(ClientId client, Reference reference) {
+  long touch(Digests numbers, Digests references, Digests hashes) {
+    return numbers.touch(byNumber) + references.touch(byReference) + hashes.touch(byHash);
+  }
+
+  long digestOf(long number) {
+    return salt.of(number, 0);
+  }
+
+  long digestOf(HashLock hash) {
+    return salt.of(hash, 0);
+  }
+
+  long digestOf(ClientId client, Reference reference) {
     return salt.of(reference.value(), client.value().hashCode());
   }
 }

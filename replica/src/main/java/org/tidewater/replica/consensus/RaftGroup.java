@@ -303,6 +303,11 @@ public final class RaftGroup {
     return polled < committed;
   }
 
+  /** How many committed entries have yet to be applied. */
+  public long unpolled() {
+    return committed - polled;
+  }
+
   /** The next entry to apply. */
   public @Nullable Entry pollCommitted() {
     return hasCommitted() ? log.entry(++polled) : null;

@@ -25,6 +25,9 @@ public final class EntryBody {
     void applied(long submission, List<Result> results);
   }
 
+  /** A client's batch, and where it lies among an entry's commands. */
+  private record Submission(long id, int from, int to) {}
+
   private final ByteWriter out = new ByteWriter();
 
   /** The first entry of a term. It has no time, because no majority has agreed on one yet. */
@@ -59,12 +62,18 @@ public final class EntryBody {
     }
     ByteReader in = open(body, ledger);
     long timeMillis = in.readLong();
+    List<Command> commands = new ArrayList<>();
+    List<Submission> submissions = new ArrayList<>();
     while (in.remaining() > 0) {
       switch (in.readByte()) {
-        case COMMAND -> ledger.apply(timeMillis, CommandCodec.read(in));
-        case SUBMISSION -> listener.applied(in.readLong(), applyRequests(in, timeMillis, ledger));
+        case COMMAND -> commands.add(CommandCodec.read(in));
+        case SUBMISSION -> submissions.add(readSubmission(in, commands));
         default -> throw new MalformedException("unknown item in a log entry");
       }
+    }
+    List<Result> results = ledger.applyAll(timeMillis, commands);
+    for (Submission one : submissions) {
+      listener.applied(one.id(), results.subList(one.from(), one.to()));
     }
   }
 
@@ -90,13 +99,13 @@ public final class EntryBody {
     return in;
   }
 
-  private static List<Result> applyRequests(ByteReader in, long timeMillis, Ledger ledger) {
+  private static Submission readSubmission(ByteReader in, List<Command> commands) {
+    long id = in.readLong();
     int count = in.readCount();
     in.readInt(); // Their length in bytes, which decoding each in turn makes needless.
-    List<Result> results = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
-      results.add(ledger.apply(timeMillis, CommandCodec.read(in)));
+      commands.add(CommandCodec.read(in));
     }
-    return results;
+    return new Submission(id, commands.size() - count, commands.size());
   }
 }

@@ -38,6 +38,9 @@ import org.tidewater.replica.wire.Standing;
  * One replica's ledger and log: rejoins the group, follows or leads it, and applies what commits.
  */
 public final class Member {
+  /** A follower further behind than this catches up before it acknowledges any more. */
+  private static final int MOST_UNAPPLIED = 128;
+
   private static final int PROBE_MILLIS = 200;
 
   /** After a start, the others give the preferred leader this long to stand alone. */
@@ -278,15 +281,24 @@ public final class Member {
     return caughtUp && leader != Vote.NOBODY && leader != seat.self();
   }
 
-  /** Whether {@link #applyCommitted} must be called before this turn is over. */
+  /** Whether {@link #applyCommitted} has work. */
   public boolean hasUnapplied() {
     return raft.hasCommitted();
   }
 
   public void applyCommitted() {
-    for (Entry entry = raft.pollCommitted(); entry != null; entry = raft.pollCommitted()) {
+    var _ = applyCommitted(Long.MAX_VALUE);
+  }
+
+  /** Stops after the entry that brings their size to {@code enoughBytes}, and returns that size. */
+  public long applyCommitted(long enoughBytes) {
+    long bytes = 0;
+    while (raft.unpolled() > (bytes < enoughBytes ? 0 : MOST_UNAPPLIED)) {
+      Entry entry = Objects.requireNonNull(raft.pollCommitted());
       apply(entry);
+      bytes += entry.body().length;
     }
+    return bytes;
   }
 
   private void apply(Entry entry) {
