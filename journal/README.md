@@ -8,10 +8,12 @@ was first written down there, from a run on that code or on code shortly before 
 |---|---|
 | **The protocol** | |
 | [Who decides a trade](who-decides-a-trade.md) | Why does the cash root's log decide, and not each hop's clock? |
+| [A trade in four trips](four-trips.md) | Can the buyer lock first, and what does that cost in liquidity and privacy? |
 | [Quick retry](quick-retry.md) | How can a failed attempt be tried again before its cut-off? |
 | [Lost secrets](lost-secrets.md) | What if a ledger crashes just after it learns a secret? |
 | [Timeout squeeze](timeout-squeeze.md) | What does overload do to deadlines, and where is the excess refused? |
 | [Pacing by lag](pacing-by-lag.md) | Can one mechanism replace the five controls on overload? |
+| [Unmatched sales](unmatched-sales.md) | How are sales that nobody answers kept from stopping other people's trades? |
 | [Liquidity lockup](liquidity-lockup.md) | When is a balance locked, and who gets it when there is too little? |
 | [The timing leak](timing-leak.md) | How long must a funded trade pause, so that it does not point to its credit? |
 | [Priority](priority.md) | How are funds kept for a higher priority through a pause, a refund or a back-off? |
@@ -37,6 +39,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Desks on one ledger](desks.md) | Where is a credential checked, and what does a desk learn from a ticket that another has used? |
 | [Answers that were false](false-answers.md) | When must a look-up ask other ledgers, and whom can a restored ledger do without? |
 | [Roll-ups](roll-ups.md) | Which totals are kept running, and what do they cost a trade? |
+| [A flat ledger](flat-ledger.md) | How are open records and parties laid out, and what does loading ahead gain? |
 | [A flat book](flat-book.md) | How are balances and postings laid out, and how is a large book read without a pause? |
 | [Files](files.md) | Who reads a file, what becomes of its good rows, and how is a long account named? |
 | [A truthful console](console-truth.md) | How does a page add up, and know that its figures are old? |
@@ -48,7 +51,6 @@ was first written down there, from a run on that code or on code shortly before 
 | [First settlement](first-settlement.md) | Which commit is the baseline, and what did it do? |
 | [The client's path](client-path.md) | What does an instruction cost outside the ledger, and would a compact protocol pay? |
 | [Noisy readers](noisy-readers.md) | How are reads kept from delaying the trades that share their loop? |
-| [A trade in four trips](four-trips.md) | Can the buyer lock first, and what does that cost in liquidity and privacy? |
 | **The checks** | |
 | [The simulator](simulator.md) | Do its faults reach the dangerous states, and would its oracle notice? |
 | [Chaos runs](chaos.md) | How are real processes judged from what clients saw? |

@@ -11,7 +11,7 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 |---|---|
 | In one `scenario margins` run, packed processes lost all their leaders under overload. The cause was not found, though [elections that never ended](slow-disks.md#elections-never-ended) would explain it. | [Timeout squeeze](timeout-squeeze.md#margins) |
 | With 120 ms between a ledger's own replicas, about one simulated failover in ten outlasts the ladder's 1.5 s. Split votes are the likely cause, since followers stand only 30 ms apart. | [Replication](../docs/replication.md#entries-and-time) |
-| A long `simulate` slows to a third of its speed under the default collector. MicroRaft makes a thread group for each node that it builds, and threads queue to register them until a full collection clears the old ones. | [Simulator](../docs/simulator.md#the-latest-long-run) |
+| A long `simulate` slows to a third of its speed under the default collector. MicroRaft makes a thread group for each node that it builds, and threads queue to register them until a full collection clears the old ones. | [Simulator](simulator.md#the-long-run-of-010) |
 | `thin-market` falls under 99% of the ideal count on about one seed in thirty. So does the ideal settler, if instructions reach it up to 100 ms late. | [Liquidity lockup](liquidity-lockup.md#the-thin-market) |
 | A busy ledger reads 35,000 to 50,000 instructions a second from one connection. Sellers who offer more wait in their client, for up to 14 s in `scenario squeeze` on 16 cores. | [Timeout squeeze](timeout-squeeze.md#when-trades-became-cheaper) |
 | One deep overload of 108 machines told 57 parties after their deadline. It did not recur after the pacing changed, but its cause was not proved. | [Separate machines](separate-machines.md#too-few-machines) |

@@ -35,3 +35,11 @@ greeting was then refused by everybody, which would otherwise have passed as per
 
 No run broke a promise. One fault pointed to a bug: a leader that lost its neighbours but not its followers kept the lead, and
 only leaders spoke on links. We saw it keep the lead through cuts of up to 2.4 s. [Lost uplinks](lost-uplinks.md) has the fix.
+
+## Long runs of 0.1.0
+
+Seeds 991100 to 991119, two minutes each on its own 8-core virtual machine, all passed at commit `46b6fce`. Each made 0.7 to 1.0 million checks.
+
+Lost unsynced writes on real disks were tried in one separate run, at commit `7e4d5c6`. The full network ran on 27 machines at 5,000 trades a second for a minute
+under `bench --running`. Four machines lost power in turn, two of them holding the roots, and a fifth was cut off for six seconds. Every check
+passed, with 100% of the ideal count and a worst wait of 1.7 s.

@@ -46,3 +46,7 @@ The Java client gave a silent replica 1.2 s. A shorter wait would have sent ever
 - A follower kept too few entries to bring up the spare, so a new leader sent it a copy. Followers now keep at least a spare's batch.
 - An append leaves before the sync and a greeting after it. So the first append to a restarted follower overtook the greeting that let it answer, and cost 100 ms.
 - Tests that held a leader silent for 400 to 700 ms had relied on no election in that time. They now block the votes. A single sync of 700 ms, which a leader used to outlast, now costs it the lead.
+
+## Between sites
+
+Before [bids](four-trips.md), a lone trade on the deepest route took 0.9 s in the simulator with 20 ms between all replicas, and 2.6 s with 60 ms.

@@ -61,3 +61,20 @@ Refusing every unknown column would refuse most real exports. So only a title th
 letter counts only in a long name, or `ticker` would pass for `ticket`. A synonym, such as `Value Date`, is still skipped.
 
 A comma as the separator was taken to prove a decimal point, so a typed `2.500` became 2.50. It now takes another number, or the option, to prove it.
+
+## Uploads in 0.1.0
+
+These are wall times for sales with tickets returned, on `./tidewater up` with five ledgers (15 processes, fsync and TLS) and a 32-core machine.
+A cell is the median and range of three runs, each on a new network. The API was called with `curl`, and the command's time includes starting its JVM.
+
+| 100,000 rows | CSV, 8 MB | sese.023, 62 MB | Commit | Machine |
+|---|---|---|---|---|
+| `instruct --out`, by `experiments/files/run` | 6.4 s (6.0 to 7.2) | 8.4 s (8.4 to 8.8) | `e3b83a6` | Eight cores, shared with other work |
+| `instruct --out`, at worst | 10 s | 14 s | `482e612` | All cores busy |
+| The API, answering in CSV, or in 101 MB of sese.024 | 5.9 s (5.6 to 6.2) | 8.7 s (8.1 to 9.8) | `72cfaea` | Load average 30 to 42 |
+| The API, with the same file again | 3.3 s (3.0 to 3.7) | | `72cfaea` | The same |
+| A dry run of it, after that | 3.4 s (3.4 to 3.7) | | `72cfaea` | The same |
+| `instruct --check` | 2.4 s (1.9 to 3.3) | 3.5 s (2.7 to 4.2) | `72cfaea` | The same |
+
+Through the API, 100 rows took 0.3 s and 10,000 took 1.1 s, in single runs at commit `0229539` and a load average of over 100. A file that uses an alias took
+0.3 to 0.4 s on a ledger of 100,000 accounts. That time grows with the accounts that the credential can see, not with the rows.

@@ -81,3 +81,18 @@ know to be committed. If the leader loses the page and the follower then takes i
 
 Its seeds use pages of 256 to 1,024 bytes and often a keeping time of seconds, and end by auditing every replica against its parents. With the sync of
 pages before a snapshot removed, 10 of the first 25 seeds that ran failed.
+
+## Long histories in 0.1.0
+
+Recorded at commit `c7f4df0`, on a busy 32-core machine (load average 20 to 50), with the network of `./tidewater up`, whose processes use only the quick compiler.
+`alder` was given moves through `POST moves/batch`, each of which makes two postings.
+
+| | Result |
+|---|---|
+| The leader's heap after a full collection, at 0.5, 1, 1.5 and 2 million moves | 39, 41, 35 and 44 MB |
+| Its snapshot, at 2 million moves | 19 KB |
+| A statement of a million movements, by `./tidewater statement --out` | CSV, 109 MB: 4.1 s. JSON, 198 MB: 4.7 s. The replica's resident memory rose by 1.5 MB |
+| A statement of the last second, after 4 million postings with no checkpoint | 3.9 s |
+| `audit export` of a million postings; `audit verify` of 4.8 million | 1.5 s; 2.7 s |
+| A start with 2 million kept outcomes | 9 s |
+| A rejoin with an empty disk and 468 MiB of history | 7.2 s, in a process that peaked at 145 MB |

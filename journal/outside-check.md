@@ -5,7 +5,7 @@ there is one clock. So nothing outside the simulator had tried power loss, slow 
 
 ## What the runs found
 
-Every full run is here. A rehearsal plays the separate machines' faults on one machine: a preloaded library delays a process's syncs and shifts its clock,
+Every full run of 0.1.0 is here. A rehearsal plays the separate machines' faults on one machine: a preloaded library delays a process's syncs and shifts its clock,
 power loss is only a kill, and partitions are left out. A "one clock" run shifts the clock of one replica of every ledger in that way, throughout, and strikes nothing.
 
 | Run | Commit | Trades | Result |
@@ -58,14 +58,14 @@ With all three of a custodian's clocks set back 15 s, it twice refused a stateme
 every sound request to succeed or be told to try again. But a ledger's time is its log's, which stands still until a majority of clocks pass it again, so by
 that time the refusal was true. Eleven statements from replicas whose clock alone was behind, by 20 to 600 s, were all served.
 
-We changed the check. The first change allowed that refusal whenever a majority's clocks were struck. A review found it too wide, since it also covered clocks that
+We changed the check. The first change allowed that refusal whenever a majority's clocks were struck. That was too wide, since it also covered clocks that
 were ahead and periods of any age. Now the timeline records each clock's error, a majority must be behind, and the period may be no older than that error and the second to which a ledger knows its time.
-For a while we allowed the ladder's skew too, and began periods 2 s ago instead of 1. A second review showed that this excused a refusal with no fault at all, so both were taken back.
+For a while we allowed the ladder's skew too, and began periods 2 s ago instead of 1. But this excused a refusal with no fault at all, so both were taken back.
 It also asks for tomorrow's statement, which must be refused.
 
 ### One wrong clock
 
-We had concluded from those eleven statements that one clock changed nothing. That was wrong, and the review showed it in the code: a replica whose clock was fast marked an open period
+We had concluded from those eleven statements that one clock changed nothing. That was wrong, as reading the code showed: a replica whose clock was fast marked an open period
 final. The recorder seldom asked for an open period, and a clock is wrong for only seconds. It now asks every replica, and a new check judges the mark.
 With one clock of each ledger 120 s fast, `02eabb3` gave 133 wrong marks and 92 final statements that lacked movements. `2ac603f` fixed that.
 
@@ -132,3 +132,72 @@ the others. So we slowed only the followers, cut all three, and emptied the lead
 these machines finish a sync that has begun, so that the bug's window is only the moment before it.
 
 The power losses do drop unsynced writes. With `fsync` made to do nothing, one of them left a ledger behind its neighbours, and it raised that alarm. We ended that run before it was judged.
+
+## Runs of 0.2.0
+
+Each is a single run, on one machine.
+
+| Commit | Run | Result |
+|---|---|---|
+| `562e354` | Groups of five, on eight quiet cores: 130 s, 44,854 calls, seed 778579492 | **All 54 checks passed.** Seven failovers in turn took 2.4 s |
+| `bed8a94` | Groups of three, on eight quiet cores: 140 s, 58,120 calls, seed 901256813 | 53 passed, and one had no case, for which the cut of every link has since been reordered. The failovers took 2.2 s |
+| `b33f6a2` | Groups of five, on cores with a load average of about 100: 160 s, seed 680220860 | **Promise 2 failed:** 209 of 7,780 outcomes were late, and 190 of 2,405 funded trades expired. The failovers took 7.8 s, and the relays stalled for 110 s in all. The other promises held |
+
+## The last runs of 0.1.0
+
+These are of 0.1.0, whose consensus and storage have since been replaced. At commit `dca5943`, its 43 checks passed on 43 separate machines, and on one machine with groups of three and of five.
+They passed again on one machine at `9ee6a34`, after a change to the console and a stricter rule for refused statements.
+
+| | Separate machines | One machine | One machine, groups of five |
+|---|---|---|---|
+| Hardware | A one-core virtual machine for each replica, three spares, and four cores for the recorder | 32 shared cores, at a load average of about 25 | The same, at about 30 |
+| Command | `record --seconds 850`, seed 549956714 | `run`, seed 429200928 | `run --replicas 5`, seed 654205072 |
+| Calls; those with no reply, or told to try again | 334,140; 72,286 | 59,431; 1,968 | 69,660; 3,733 |
+| Settled, expired, cancelled. Many stories are meant to expire | 57,828; 11,881; 526 | 13,286; 1,684; 96 | 13,372; 1,786; 142 |
+
+| Cases judged | Separate machines | One machine | Groups of five |
+|---|---|---|---|
+| 1. Trades and transfers | 70,235 | 15,066 | 15,300 |
+| 2. Outcomes held to their deadline; to the end of an outage | 73,046; 64,149 | 7,996; 21,550 | 14,079; 15,938 |
+| 2. Funded trades; hopeless deadlines | 25,451; 341 | 2,707; 87 | 4,857; 90 |
+| 3. Acknowledged writes; recoveries | 142,553; 211 | 30,653; 58 | 31,188; 88 |
+| 4. Bookings; reads; comparisons with a parent | 355,570; 29,613; 35,371 | 82,414; 6,834; 8,234 | 83,246; 6,998; 8,749 |
+| 5. Fresh reads | 29,098 | 6,710 | 6,891 |
+| 6. Processes' files and memory; replies | 39; 283,743 | 39; 58,562 | 65; 68,716 |
+| Requests with several copies; late copies | 23,614; 832 | 4,033; 209 | 4,269; 192 |
+| Holds; cancels; dates | 3,945; 2,453; 1,411 | 798; 504; 327 | 851; 538; 327 |
+| Statements; audit exports | 4,602; 13 | 1,247; 13 | 1,636; 13 |
+| Calls out of scope; with a revoked token | 3,541; 3,605 | 705; 727 | 709; 1,140 |
+| Instructions during a drain; a suspension | 1,155; 618 | 135; 268 | 504; 163 |
+
+On the separate machines, each ledger's clocks were also off by up to 0.45 s throughout, which excuses nothing. Three to five ledgers were struck at a time, and most
+victims were first handed the lead. Every fault began under load, and each of these struck a root at least once:
+
+| Fault | One replica (of which leaders) | A whole ledger |
+|---|---|---|
+| Power loss, which drops unsynced writes | 9 (8) | 7, and once all 39 machines together |
+| Power loss while a follower's disk is slow | 2 (2) | |
+| Power loss while both followers' disks are slow, and the leader's disk is then lost | | 4 |
+| Disk emptied, and two power losses in the next 15 s | 2 (2) | |
+| An old copy of the disk put back, and not synced | 2 (2) | |
+| Machine destroyed, and [replaced](../docs/runbooks/replace-replica.md) with a new address and key | 3 (3) | |
+| Machine destroyed, and another started at its address with an empty disk | 3 (3) | |
+| Pause | 5 (5) | 3 |
+| Partition, of up to 25 s | 3 (3) | 4 |
+| One-way partition | 6 (6) | 6 |
+| Disk held to 10 to 50 operations a second | 5 (5) | 6 |
+| Disk filled for 15 s or more, which halted 8 of the 14 processes | 5 (4) | 3 |
+| Clock ahead or behind: one by 20 s to an hour, a whole ledger's by 3 to 15 s | 8 (7) | 6 |
+
+On one machine, groups of three had a replica struck 37 times and a whole ledger 5 times, with 21 operators' commands. Groups of five had 68, 4 and 15.
+
+## Planted bugs
+
+[Planted bugs](../docs/planted-bugs.md) were also built into the product, for runs of 20 to 80 s.
+
+| Planted bug | Commit | Result |
+|---|---|---|
+| `skip-sync`, `lock-while-held`, `settle-before-the-date`, `log-a-reference`, `honour-a-revoked-credential`, `leak-an-account-name` | `92ac1a1` | Planted together in groups of five, and each caught by its own check |
+| `look-up-without-asking`; never naming a leg to come; heartbeats for one header; a follower's patience of 1.6 s | `562e354` | Planted together, and each caught by its own check. The slow failovers also made five outcomes late |
+| `follow-the-leaders-clock` | Shortly before `e274a55` | Caught |
+| `acknowledge-before-sync` | Shortly before `e274a55` | **Missed,** through 11 power losses on whole ledgers. Only the simulator catches it |

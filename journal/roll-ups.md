@@ -44,3 +44,18 @@ With 200 fresh balance reads a second added, their p99 was 34, 58 and 81 ms. The
 
 The listing of open instructions has no index. Its order depends on the time and on the lines for funds, and its counts on the caller's
 sub-tree, so an index would be updated at every step of every trade and a desk's page would still need the pass.
+
+## Reads in 0.1.0
+
+These predate [the flat book](flat-book.md). `experiments/desk/run` timed reads through the Java client on three running replicas: 100,000 sub-accounts five levels deep, 41 reads of each kind.
+The balances are from commit `326eb08`, on a busy 32-core AMD EPYC machine, and the listings from `1ed6a5b`, on eight of its cores that were shared.
+
+| Read | Median | Worst |
+|---|---|---|
+| Their total, with one asset in each account | 2 ms | 62 ms |
+| Their total, with ten of 500 assets in each | 2 ms | 59 ms |
+| That, and the first page of groups one or three levels down | 4 ms | 6 ms |
+| The slowest page tried: 500 groups of 50 accounts with one asset | 23 ms | 35 ms |
+| 100 of 1,000 open instructions | 6 ms | 79 ms |
+| 100 of 20,000 | 17 ms | 24 ms |
+| 100 of 200,000, the default limit | 210 ms | 330 ms |

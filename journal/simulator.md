@@ -92,3 +92,8 @@ Each of these failed seeds on correct behaviour, and was replaced by an exact ch
   seconds, so the closing trade now waits that long.
 - That a client may pick a replica at random for each retry. It picked the same paused one three times,
   and missed its deadline.
+
+## The long run of 0.1.0
+
+Seeds 50,000,001 to 50,100,000, none used before, **all passed** at commit `dca5943`. They held 3.1 million settlements and 3.7 million refunds, and took
+30 minutes on a 32-core machine that had much other work.
