@@ -10,8 +10,11 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 | Fault | More |
 |---|---|
 | In one `scenario margins` run, packed processes lost all their leaders under overload. The cause was not found, though [elections that never ended](slow-disks.md#elections-never-ended) would explain it. | [Timeout squeeze](timeout-squeeze.md#margins) |
-| With 120 ms between a ledger's own replicas, about one simulated failover in ten outlasts the ladder's 1.5 s. Split votes are the likely cause, since followers stand only 30 ms apart. | [Replication](../docs/replication.md#entries-and-time) |
-| A long `simulate` slows to a third of its speed under the default collector. MicroRaft makes a thread group for each node that it builds, and threads queue to register them until a full collection clears the old ones. | [Simulator](simulator.md#the-long-run-of-010) |
+| Failovers outlast the ladder's allowance on hosts that are starved of processor time, and outcomes are then late. | [The outside check](outside-check.md#runs-of-020) |
+| `scenario lost-site` had a p99 of 16 s while the lost site caught up, on overloaded cores. | [Failover](failover.md#noticing) |
+| In one of two runs, a copy to an old disk held a large ledger's leader for 53 ms, against a bound of 50. Slow downloads can also keep pages that the memory limit does not count. | [Large ledgers](large-ledgers.md#the-scenario) |
+| One credit that funds a very long line wakes all of it in one command. | [A flat book](flat-book.md#left-as-it-is) |
+| TLS handshakes take no turns, so a client that reconnects for every read escapes the readers' share. | [Noisy readers](noisy-readers.md#what-is-left) |
 | `thin-market` falls under 99% of the ideal count on about one seed in thirty. So does the ideal settler, if instructions reach it up to 100 ms late. | [Liquidity lockup](liquidity-lockup.md#the-thin-market) |
 | A busy ledger reads 35,000 to 50,000 instructions a second from one connection. Sellers who offer more wait in their client, for up to 14 s in `scenario squeeze` on 16 cores. | [Timeout squeeze](timeout-squeeze.md#when-trades-became-cheaper) |
 | One deep overload of 108 machines told 57 parties after their deadline. It did not recur after the pacing changed, but its cause was not proved. | [Separate machines](separate-machines.md#too-few-machines) |

@@ -1,6 +1,6 @@
 # The consensus library
 
-*Figures other than the trial's were recorded between `6de7c12` and `a27c961`.*
+*Figures other than the trial's were recorded between `6de7c12` and `a27c961`. The library has since been [replaced](failover.md).*
 
 ## The problem
 

@@ -96,4 +96,5 @@ Each of these failed seeds on correct behaviour, and was replaced by an exact ch
 ## The long run of 0.1.0
 
 Seeds 50,000,001 to 50,100,000, none used before, **all passed** at commit `dca5943`. They held 3.1 million settlements and 3.7 million refunds, and took
-30 minutes on a 32-core machine that had much other work.
+30 minutes on a 32-core machine that had much other work. It ran under `-XX:+UseParallelGC -Xmx12g`: with the default collector, MicroRaft's thread groups
+piled up and slowed a long run to a third.
