@@ -41,13 +41,17 @@ class FailoversInTurnTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"PAUSE, 0", "POWER_CUT, 0", "ISOLATION, 0", "PAUSE, 20", "PAUSE, 60"})
-  void aRefundIsBookedByTheDeadline(Failure failure, int roundTripMillis) {
+  @CsvSource({
+    "PAUSE, 0, true", "POWER_CUT, 0, true", "ISOLATION, 0, true", "PAUSE, 20, true", "PAUSE, 60, true",
+    "PAUSE, 0, false", "POWER_CUT, 0, false", "ISOLATION, 0, false", "PAUSE, 20, false", "PAUSE, 60, false"
+  })
+  void aRefundIsBookedByTheDeadline(Failure failure, int roundTripMillis, boolean bids) {
     Simulation sim = deepest(roundTripMillis);
-    sim.clients().makeNoBids();
+    Scripts.choosePath(sim, bids);
     Deal trade = sell(sim);
     Attempt attempt = Scripts.awaitAttempt(sim);
-    Fault unpaid = Scripts.clog(sim, "bob", "bob-bank");
+    // A bid's cash is locked already, so there it is the claim that never arrives.
+    Fault unpaid = Scripts.clog(sim, bids ? "alice" : "bob", "bob-bank");
     sim.runUntilSent(Sketch.DEPOSITORY, Message.Locked.class);
     Scripts.runTo(sim, attempt.cutoff().epochMillis() - 1);
     assertThat(DESCENT.subList(1, DESCENT.size())).allMatch(name -> sim.health(name).locks() > 0);

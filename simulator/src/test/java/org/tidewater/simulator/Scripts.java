@@ -49,6 +49,13 @@ final class Scripts {
     return trade;
   }
 
+  /** A server's buyers bid. Without that, a first attempt takes the path of every retry. */
+  static void choosePath(Simulation sim, boolean bids) {
+    if (!bids) {
+      sim.clients().makeNoBids();
+    }
+  }
+
   /** Runs until the cash root opens an attempt. */
   static Attempt awaitAttempt(Simulation sim) {
     Message first =

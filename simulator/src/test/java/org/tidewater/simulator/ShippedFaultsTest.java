@@ -5,6 +5,7 @@ import static org.tidewater.simulator.Scripts.ONE_ATTEMPT_MILLIS;
 import static org.tidewater.simulator.Scripts.PRICE;
 import static org.tidewater.simulator.Scripts.QUANTITY;
 import static org.tidewater.simulator.Scripts.awaitAttempt;
+import static org.tidewater.simulator.Scripts.choosePath;
 import static org.tidewater.simulator.Scripts.clog;
 import static org.tidewater.simulator.Scripts.funded;
 import static org.tidewater.simulator.Scripts.runTo;
@@ -50,8 +51,10 @@ class ShippedFaultsTest {
   private final Simulation sim = funded();
   private final Faults faults = sim.faults();
 
-  @Test
-  void bolts1233_aMiddleLedgerThatRestartsWithTheSecretStillClaims() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void bolts1233_aMiddleLedgerThatRestartsWithTheSecretStillClaims(boolean bids) {
+    choosePath(sim, bids);
     Deal trade = sell(sim);
     sim.runUntilSent("alice-bank", Message.Locked.class);
     Fault parentUnreachable = faults.cut(sim.ledger("alice-bank"), sim.ledger(C));
@@ -64,8 +67,7 @@ class ShippedFaultsTest {
 
     sim.runUntil("Bob has his outcome", () -> trade.receiver().outcome().isPresent());
     assertThat(trade.receiver().isSettled()).isTrue();
-    assertThat(sent(sim, C, Message.Locked.class, trade)).hasSize(1);
-    assertThat(sent(sim, C, Message.Ready.class, trade)).isEmpty();
+    assertOneAttempt(sim, trade, bids);
     sim.finish();
   }
 
@@ -98,19 +100,23 @@ class ShippedFaultsTest {
     sim.finish();
   }
 
-  @Test
-  void lightning4649_healthyBranchesAreReleasedOnTimeWhenOneIsDead() {
-    sim.clients().makeNoBids();
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lightning4649_healthyBranchesAreReleasedOnTimeWhenOneIsDead(boolean bids) {
+    choosePath(sim, bids);
     Deal trade = sellInOneAttempt(sim);
     Attempt attempt = awaitAttempt(sim);
-    sim.runUntilSent("bob", Message.Lock.class);
+    sim.runUntilSent(bids ? "alice" : "bob", Message.Lock.class);
     faults.cutPower(sim.ledger("alice-bank"));
     runTo(sim, attempt.cutoff().epochMillis() - 1);
     assertThat(List.of(M, C, "alice", "bob")).allMatch(name -> sim.health(name).locks() > 0);
 
     runTo(sim, Ladder.DEFAULT.rungMillis(attempt.cutoff(), 1));
-    assertThat(List.of(M, C, "alice-custodian", "alice", "bob-custodian", "bob-bank", "bob"))
+    assertThat(List.of(M, C, "alice-custodian", "bob-custodian", "bob-bank", "bob"))
         .allMatch(name -> sim.health(name).locks() == 0);
+    // Alice has her shares back. Only her dead bank can end her record of a bid that it passed on.
+    assertThat(sent(sim, "alice-custodian", Message.Refunded.class, trade)).hasSize(1);
+    assertThat(sim.health("alice").locks()).isEqualTo(bids ? 1 : 0);
     assertThat(trade.receiver().outcome()).contains(Status.EXPIRED);
     sim.finish();
   }
@@ -131,13 +137,14 @@ class ShippedFaultsTest {
     sim.finish();
   }
 
-  @Test
-  void eclair3357_unrelatedLocksUnderALiveHashAreNeverTakenForTheTrade() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void eclair3357_unrelatedLocksUnderALiveHashAreNeverTakenForTheTrade(boolean bids) {
     Simulation net = new Simulation(Layout.of(Sketch.ofInstitutions("alice", "bob", "mallory")), 1);
     Cheater mallory = new Cheater(net, net.ledger("mallory"));
     funded(net).fund("mallory", SHARES, QUANTITY);
     net.fund("mallory", CASH, PRICE);
-    net.clients().makeNoBids();
+    choosePath(net, bids);
     Deal trade = sell(net);
     Attempt attempt = awaitAttempt(net);
     Fault slowSeller = clog(net, "alice", "alice-custodian");
@@ -158,17 +165,19 @@ class ShippedFaultsTest {
 
     net.finish();
     assertThat(trade.isSettled()).isTrue();
-    assertThat(sent(net, C, Message.Ready.class, trade)).hasSize(1);
+    assertOneAttempt(net, trade, bids);
     assertThat(net.balance("mallory", CASH)).isEqualTo(PRICE);
   }
 
-  @Test
-  void lnd7683_aRefundDelayedPastItsRungStopsNothingElse() {
-    sim.clients().makeNoBids();
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lnd7683_aRefundDelayedPastItsRungStopsNothingElse(boolean bids) {
+    choosePath(sim, bids);
     sim.fund("bob-custodian", SHARES, 7);
     Deal trade = sellInOneAttempt(sim);
     Attempt attempt = awaitAttempt(sim);
-    clog(sim, "bob", "bob-bank");
+    String silent = bids ? "alice" : "bob";
+    clog(sim, silent, silent + "-bank");
     sim.runUntilSent(M, Message.Locked.class);
     clog(sim, "alice-custodian", "alice");
     runTo(sim, Ladder.DEFAULT.rungMillis(attempt.cutoff(), Ladder.MAX_ROUTE) + 1);
@@ -182,11 +191,18 @@ class ShippedFaultsTest {
     assertThat(trade.deliverer().outcome()).contains(Status.EXPIRED);
   }
 
-  @Test
-  void lnd7683_nothingIsRefundedPastItsRungWhileAClaimCanSucceed() {
-    sim.clients().makeNoBids();
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lnd7683_nothingIsRefundedPastItsRungWhileAClaimCanSucceed(boolean bids) {
+    choosePath(sim, bids);
     Deal trade = sellInOneAttempt(sim);
-    sim.runUntilSent("alice-bank", Message.Claim.class);
+    // A bid's claim can succeed only once MATCHED has crossed.
+    sim.runUntilSent("alice-bank", Message.Locked.class);
+    Fault slowClaim = clog(sim, "alice-bank", C);
+    sim.runFor(200);
+    assertThat(sent(sim, "alice-bank", Message.Claim.class, trade)).hasSize(1);
+    assertThat(sent(sim, C, Message.Decided.class, trade)).isEmpty();
+    slowClaim.heal();
     faults.cut(sim.ledger(M), sim.ledger(C));
     sim.runFor(3 * ONE_ATTEMPT_MILLIS);
 
@@ -197,10 +213,27 @@ class ShippedFaultsTest {
   }
 
   @Test
-  void panurus1538_replicasWhoseClocksDifferAtTheCutoffGiveOneVerdict() {
+  void lnd7683_aClaimWhoseMatchedIsCutOffPaysNothingAndTheBuyerLetsTheSharesGo() {
+    Deal trade = sellInOneAttempt(sim);
+    sim.runUntilSent("alice", Message.Lock.class);
+    faults.cut(sim.ledger(M), sim.ledger(C));
+    sim.runFor(3 * ONE_ATTEMPT_MILLIS);
+
+    assertThat(sent(sim, M, Message.Matched.class, trade)).hasSize(1);
+    assertThat(sent(sim, "bob", Message.Decline.class, trade)).hasSize(1);
+    assertThat(List.of(M, C, "alice", "bob")).allMatch(name -> sim.health(name).locks() == 0);
+    sim.finish();
+    assertThat(trade.deliverer().outcome()).contains(Status.EXPIRED);
+    assertThat(trade.receiver().outcome()).contains(Status.EXPIRED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void panurus1538_replicasWhoseClocksDifferAtTheCutoffGiveOneVerdict(boolean bids) {
     Set<Boolean> verdicts = new HashSet<>();
     for (int lateMillis = -2_500; lateMillis <= 1_500; lateMillis += 500) {
       Simulation net = funded();
+      choosePath(net, bids);
       net.faults().shiftClock(net.leader(C), 1_000);
       net.faults().shiftClock(net.followers(C).getFirst(), -1_000);
       Deal trade = sellInOneAttempt(net);
@@ -239,11 +272,14 @@ class ShippedFaultsTest {
     sim.finish();
   }
 
-  @Test
-  void corda4104_aLateReplyFromASilentCounterpartySpendsNothing() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void corda4104_aLateReplyFromASilentCounterpartySpendsNothing(boolean bids) {
+    choosePath(sim, bids);
     Fault silence = clog(sim, "bob", "bob-bank");
     Deal trade = sellInOneAttempt(sim);
     sim.runUntilSent("bob", Message.Lock.class);
+    assertThat(sim.health("alice").locks()).isEqualTo(bids ? 0 : 1);
     sim.runUntil("Alice has her outcome", () -> trade.deliverer().outcome().isPresent());
     assertThat(sim.health("alice").locks()).isZero();
 
@@ -274,6 +310,11 @@ class ShippedFaultsTest {
     assertThat(trade.isSettled()).isTrue();
     assertThat(sent(sim, "alice", Message.Expect.class, trade)).hasSize(1);
     assertThat(sim.balance("alice", SHARES)).isEqualTo(QUANTITY);
+  }
+
+  private static void assertOneAttempt(Simulation net, Deal trade, boolean bids) {
+    assertThat(sent(net, C, Message.Locked.class, trade)).hasSize(1);
+    assertThat(sent(net, C, Message.Ready.class, trade)).hasSize(bids ? 0 : 1);
   }
 
   /** Cuts the power to every replica at the leader's n-th operation, and restarts them. */

@@ -6,6 +6,7 @@ import static org.tidewater.harness.generate.StalledBranch.CLIENTS;
 import static org.tidewater.harness.generate.StalledBranch.CUSTODIAN;
 import static org.tidewater.harness.generate.StalledBranch.END_MILLIS;
 import static org.tidewater.harness.generate.StalledBranch.HELD_MILLIS;
+import static org.tidewater.harness.generate.StalledBranch.LATE_SELLER;
 import static org.tidewater.harness.generate.StalledBranch.QUIET_MILLIS;
 import static org.tidewater.harness.generate.StalledBranch.RESUME_MILLIS;
 import static org.tidewater.harness.generate.StalledBranch.STALL_MILLIS;
@@ -16,9 +17,18 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.tidewater.api.client.Connector;
+import org.tidewater.api.client.InstructionFilter;
+import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.InstructionPage;
+import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.LedgerStatus.Work;
+import org.tidewater.api.json.Timeline;
 import org.tidewater.cli.bench.Summary;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.rig.LocalNetwork;
@@ -41,11 +51,12 @@ import picocli.CommandLine.Option;
 final class StalledCustodian extends Subcommand {
   private static final int MIN_LOCKS = 100;
   private static final int MAX_LOCKS = 200_000;
+  private static final int PAGE_ROWS = 1_000;
   private static final long P99_MILLIS = 1_000;
   private static final double LEAST_SHARE_OF_RATE = 0.95;
 
   /**
-   * One look at the stalled branch. Any attempt into it would change one of these.
+   * One look at the stalled branch. An attempt that reached it, or lapsed, would change one of these.
    *
    * @param refunds at the clients
    * @param lapses at the cash root. The roots' refunds would not do: other trades' bids can fail.
@@ -74,6 +85,7 @@ final class StalledCustodian extends Subcommand {
   int rate = 500;
 
   private final List<Sample> samples = new ArrayList<>();
+  private final List<Timeline> lateSales = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -97,6 +109,7 @@ final class StalledCustodian extends Subcommand {
         sleepUntil(zero.plusMillis(millis));
         samples.add(sample(network, cashRoot));
       }
+      readLateSales(network);
       sleepUntil(zero.plusMillis(RESUME_MILLIS));
     } finally {
       stage.say("  resuming " + CUSTODIAN);
@@ -116,6 +129,21 @@ final class StalledCustodian extends Subcommand {
         sum(clients, Work::expects),
         sum(clients, Work::refundedLocks),
         sum(work(network, List.of(cashRoot)), Work::lapsedAttempts));
+  }
+
+  /** A lock made outside for a stalled buyer shows only here, until its cut-off. */
+  private void readLateSales(LocalNetwork network) throws IOException {
+    InstructionFilter sales =
+        new InstructionFilter(Set.of(), LATE_SELLER.path(), null, InstructionRequest.Side.DELIVER, null);
+    try (Connector connector = new Connector(1)) {
+      LedgerClient seller = connector.client(network.profile(LATE_SELLER.ledger()));
+      String cursor = null;
+      do {
+        InstructionPage page = seller.desk().open(sales, cursor, PAGE_ROWS, Consistency.AS_IT_STANDS).join();
+        page.instructions().forEach(sale -> lateSales.add(Objects.requireNonNull(sale.timeline())));
+        cursor = page.next();
+      } while (cursor != null);
+    }
   }
 
   private static List<Work> work(LocalNetwork network, List<LedgerName> ledgers) {
@@ -144,6 +172,10 @@ final class StalledCustodian extends Subcommand {
     stage.check(held.isUnharmed(), "other trades kept their rate, with a p99 wait within 1 s");
     List<Sample> distinct = samples.stream().distinct().toList();
     stage.check(distinct.size() == 1, "attempts into the branch stopped: " + distinct);
+    stage.check(
+        !lateSales.isEmpty() && lateSales.stream().allMatch(sale -> sale.attempts() == 0),
+        "none of %d sales to the branch locked, though %d became ready during the stall"
+            .formatted(lateSales.size(), lateSales.stream().filter(sale -> sale.fundedAt() != null).count()));
     stage.check(answers.settledTrades() == trades.size(), "every trade settled in the end");
   }
 

@@ -41,6 +41,11 @@ public final class StalledBranch {
   public static final long RESUME_MILLIS = 45_000;
   public static final long END_MILLIS = 50_000;
 
+  private static final long LATE_RELEASE_MILLIS = QUIET_MILLIS + 1_000;
+
+  /** Outside the branch. It sells only to the clients, and is short until the stall is old. */
+  public static final Account LATE_SELLER = sellerShortUntil(LATE_RELEASE_MILLIS);
+
   private static final long DEADLINE_MILLIS = 120_000;
   private static final int ACCOUNTS_A_LEDGER = 20;
   private static final Asset ISIN = Instruments.first(1).getFirst();
@@ -70,7 +75,7 @@ public final class StalledBranch {
     int wave = Math.ceilDiv(locks, CLIENTS.size());
     branch.salesThatLock(wave + wave / 10);
     branch.purchasesReleasedAt(STALL_MILLIS + 500, wave / 2);
-    branch.purchasesReleasedAt(QUIET_MILLIS + 1_000, wave / 2);
+    branch.purchasesReleasedAt(LATE_RELEASE_MILLIS, wave / 2);
     branch.salesAt(HELD_MILLIS, wave);
     branch.stream(new Load(rate, (int) (END_MILLIS / 1_000)));
     return branch.draft.build();
@@ -106,7 +111,7 @@ public final class StalledBranch {
 
   /** The clients are already waiting to buy when their seller, outside, gets its shares. */
   private void purchasesReleasedAt(long atMillis, int count) {
-    Account seller = new Account(others.getFirst(), "short-until-" + atMillis);
+    Account seller = sellerShortUntil(atMillis);
     draft.hold(new Position(seller, ISIN), 0);
     for (int purchase = 0; purchase < count; purchase++) {
       long millis = earlyMillis();
@@ -116,6 +121,10 @@ public final class StalledBranch {
     Lot all = new Lot(ISIN, count * LOT.quantity(), count * LOT.amount());
     Timing timing = new Timing(atMillis, atMillis, DEADLINE_MILLIS);
     draft.fundedTrade(new Account(others.getLast(), "lender"), seller, all, timing);
+  }
+
+  private static Account sellerShortUntil(long millis) {
+    return new Account(Networks.small().names(LedgerKind.INSTITUTION).getFirst(), "short-until-" + millis);
   }
 
   private void stream(Load load) {

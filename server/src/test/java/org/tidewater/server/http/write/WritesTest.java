@@ -3,6 +3,7 @@ package org.tidewater.server.http.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tidewater.ledger.command.AccountPath;
@@ -27,6 +28,21 @@ class WritesTest {
                 .limit(3)
                 .map(writes -> writes.instruct(new ClientId("desk"), new Reference("r"), order)))
         .extracting(command -> command.entropy())
+        .doesNotHaveDuplicates();
+  }
+
+  /** A tag goes up both trees, and the entropy behind the pauses must never leave the ledger. */
+  @Test
+  void aPurchaseHasAFreshTagThatIsNoOnesEntropy() {
+    Split cash = Split.of(Asset.of("EUR"), new Amount(1), new AccountPath("main"));
+    Split shares = Split.of(Asset.of("US0378331005"), new Amount(1), new AccountPath("main"));
+    Order order = new Order.Settle(Side.RECEIVE, shares, cash, new Deadline(1), Scope.NETWORK, 0, null);
+    Writes writes = new Writes();
+    assertThat(
+            Stream.generate(() -> writes.instruct(new ClientId("desk"), new Reference("r"), order))
+                .limit(1_000)
+                .flatMap(command -> Stream.of(command.tag().bits(), command.entropy())))
+        .doesNotContain(0L)
         .doesNotHaveDuplicates();
   }
 }
