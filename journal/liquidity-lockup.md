@@ -146,3 +146,22 @@ from a bug in the attempt window (`8765710`). Five runs on idle machines all pas
 
 In run 5 unrelated work took the processors: the nodes got half their usual CPU time from the 40th second on. Run 2 slowed for
 three seconds, and its scheduling was not recorded. The check on the wait needs a machine with cores to spare.
+
+## Runs before pauses and bids
+
+### A declined attempt
+
+On `declined`, without pauses (one run of `bench --unpacked` with seed 7304 on a busy 32-core machine, recorded at commit `e3d2cd9`) the depository refunded 848 attempts among 4,002 trades. Every
+trade settled. The median wait was 123 ms and the worst 363 ms, against a cut-off about 6 s away.
+
+### A stalled custodian
+
+Three runs on eight cores of a busy 32-core machine, at commit `2110c82`, all passed. Each held 22,000 locks, made no
+attempt into the branch once it was known to be stalled, and settled everything. The other trades were offered at about 500 a second.
+
+| The other trades | Settled a second | p99 wait |
+|---|---|---|
+| Before the stall | 491–503 | 46–73 ms |
+| While the locks piled up | 498–509 | 59–82 ms |
+| While they were held | 497–509 | 43–60 ms |
+| As the backlog cleared | 495–507 | 508–609 ms |

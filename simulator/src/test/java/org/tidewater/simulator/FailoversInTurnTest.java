@@ -42,8 +42,10 @@ class FailoversInTurnTest {
 
   @ParameterizedTest
   @CsvSource({
-    "PAUSE, 0, true", "POWER_CUT, 0, true", "ISOLATION, 0, true", "PAUSE, 20, true", "PAUSE, 60, true",
-    "PAUSE, 0, false", "POWER_CUT, 0, false", "ISOLATION, 0, false", "PAUSE, 20, false", "PAUSE, 60, false"
+    "PAUSE, 0, true", "POWER_CUT, 0, true", "ISOLATION, 0, true", "PAUSE, 20, true",
+        "PAUSE, 60, true",
+    "PAUSE, 0, false", "POWER_CUT, 0, false", "ISOLATION, 0, false", "PAUSE, 20, false",
+        "PAUSE, 60, false"
   })
   void aRefundIsBookedByTheDeadline(Failure failure, int roundTripMillis, boolean bids) {
     Simulation sim = deepest(roundTripMillis);

@@ -56,7 +56,8 @@ final class StalledCustodian extends Subcommand {
   private static final double LEAST_SHARE_OF_RATE = 0.95;
 
   /**
-   * One look at the stalled branch. An attempt that reached it, or lapsed, would change one of these.
+   * One look at the stalled branch. An attempt that reached it, or lapsed, would change one of
+   * these.
    *
    * @param refunds at the clients
    * @param lapses at the cash root. The roots' refunds would not do: other trades' bids can fail.
@@ -134,12 +135,14 @@ final class StalledCustodian extends Subcommand {
   /** A lock made outside for a stalled buyer shows only here, until its cut-off. */
   private void readLateSales(LocalNetwork network) throws IOException {
     InstructionFilter sales =
-        new InstructionFilter(Set.of(), LATE_SELLER.path(), null, InstructionRequest.Side.DELIVER, null);
+        new InstructionFilter(
+            Set.of(), LATE_SELLER.path(), null, InstructionRequest.Side.DELIVER, null);
     try (Connector connector = new Connector(1)) {
       LedgerClient seller = connector.client(network.profile(LATE_SELLER.ledger()));
       String cursor = null;
       do {
-        InstructionPage page = seller.desk().open(sales, cursor, PAGE_ROWS, Consistency.AS_IT_STANDS).join();
+        InstructionPage page =
+            seller.desk().open(sales, cursor, PAGE_ROWS, Consistency.AS_IT_STANDS).join();
         page.instructions().forEach(sale -> lateSales.add(Objects.requireNonNull(sale.timeline())));
         cursor = page.next();
       } while (cursor != null);
@@ -175,7 +178,9 @@ final class StalledCustodian extends Subcommand {
     stage.check(
         !lateSales.isEmpty() && lateSales.stream().allMatch(sale -> sale.attempts() == 0),
         "none of %d sales to the branch locked, though %d became ready during the stall"
-            .formatted(lateSales.size(), lateSales.stream().filter(sale -> sale.fundedAt() != null).count()));
+            .formatted(
+                lateSales.size(),
+                lateSales.stream().filter(sale -> sale.fundedAt() != null).count()));
     stage.check(answers.settledTrades() == trades.size(), "every trade settled in the end");
   }
 

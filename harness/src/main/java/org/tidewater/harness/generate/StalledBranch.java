@@ -124,7 +124,8 @@ public final class StalledBranch {
   }
 
   private static Account sellerShortUntil(long millis) {
-    return new Account(Networks.small().names(LedgerKind.INSTITUTION).getFirst(), "short-until-" + millis);
+    return new Account(
+        Networks.small().names(LedgerKind.INSTITUTION).getFirst(), "short-until-" + millis);
   }
 
   private void stream(Load load) {

@@ -36,7 +36,8 @@ class WritesTest {
   void aPurchaseHasAFreshTagThatIsNoOnesEntropy() {
     Split cash = Split.of(Asset.of("EUR"), new Amount(1), new AccountPath("main"));
     Split shares = Split.of(Asset.of("US0378331005"), new Amount(1), new AccountPath("main"));
-    Order order = new Order.Settle(Side.RECEIVE, shares, cash, new Deadline(1), Scope.NETWORK, 0, null);
+    Order order =
+        new Order.Settle(Side.RECEIVE, shares, cash, new Deadline(1), Scope.NETWORK, 0, null);
     Writes writes = new Writes();
     assertThat(
             Stream.generate(() -> writes.instruct(new ClientId("desk"), new Reference("r"), order))
