@@ -138,3 +138,4 @@ These were found by reading our code against [its sources](../docs/assumptions.m
 | A torn write ruined synced batches on its page, and a rotted last batch passed for a torn one. A replica that held what a vouch had lost spun for ever. | Damaging real files; `DamagedTailTest`, `RejoinTest` | `a229343` |
 | A start replayed the log under whatever code was running, and a changed constant silently lost acknowledged sales. | [Changing one constant](changing-the-rules.md); `RulesTest`, `StoredBooksTest` | `02eafb1` |
 | A lower priority took the funds of a higher one that was paused, refunded or backing off. | `BusyDayTest`; `PriorityTest` | [Liens](priority.md) |
+| Once idle connections had no heartbeat, a hung neighbour counted as connected for ever, in the console and the metrics. Asking now sends a probe. | `ConsoleTest` | [Pacing commits](pacing-commits.md) |

@@ -91,7 +91,9 @@ public record Metrics(
   private void addLinks(Page page, LedgerName ledger, Health health) {
     Map<LedgerName, List<HostId>> neighbours = new LinkedHashMap<>(directory.circle(ledger));
     boolean leads = Objects.requireNonNull(host.replica(ledger)).status().isLeader();
-    page.gauge("replicas.connected", connected(Objects.requireNonNull(neighbours.remove(ledger))));
+    List<HostId> group = Objects.requireNonNull(neighbours.remove(ledger));
+    group.forEach(network::dial);
+    page.gauge("replicas.connected", connected(group));
     neighbours.forEach((neighbour, hosts) -> {
       String[] tag = {"neighbour", neighbour.value()};
       if (leads) {

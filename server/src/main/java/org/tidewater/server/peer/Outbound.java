@@ -118,6 +118,10 @@ final class Outbound {
     return up != null && receipts.isAccepted() && !receipts.isOverdue(loop.nowMillis());
   }
 
+  boolean isLatelyProved() {
+    return isUp() && !receipts.isStale(loop.nowMillis());
+  }
+
   /** The peer has just dialled us, so there is no reason to wait before dialling it. */
   void peerIsBack() {
     backoffMillis = 0;

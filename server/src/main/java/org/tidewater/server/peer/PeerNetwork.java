@@ -158,10 +158,14 @@ public final class PeerNetwork implements Network {
     return host.equals(self) || (connection != null && connection.isUp());
   }
 
-  /** A host dials only when it has something to send, so an idle link would look down for ever. */
+  /**
+   * A host dials, and is owed a receipt, only when it has something to send. Without this an idle
+   * link would look down for ever, or up for ever after its other end had hung.
+   */
   public void dial(HostId host) {
-    if (!reaches(host)) {
-      send(host, PacketCodec.encode(List.of()));
+    Outbound connection = connectionTo(host);
+    if (connection != null && !connection.isLatelyProved()) {
+      connection.send(PacketCodec.encode(List.of()));
     }
   }
 

@@ -30,6 +30,11 @@ final class Receipts {
     }
   }
 
+  /** Whether the last receipt is old and none is owed, so that a hang would go unnoticed. */
+  boolean isStale(long nowMillis) {
+    return nowMillis >= nextOwedFromMillis && overdueMillis == NEVER;
+  }
+
   boolean isOverdue(long nowMillis) {
     return nowMillis >= overdueMillis;
   }

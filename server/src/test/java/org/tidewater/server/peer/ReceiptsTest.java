@@ -27,6 +27,17 @@ class ReceiptsTest {
   }
 
   @Test
+  void anIdleConnectionNeedsOneProbeWhichMustBeAnswered() {
+    receipts.received(0);
+    assertThat(receipts.isStale(Receipts.GAP_MILLIS)).isFalse();
+    assertThat(receipts.isStale(60_000)).isTrue();
+
+    receipts.sent(60_000);
+    assertThat(receipts.isStale(60_001)).isFalse();
+    assertThat(receipts.isOverdue(62_500)).isTrue();
+  }
+
+  @Test
   void aGreetingMustBeAnswered() {
     receipts.sent(0);
 
