@@ -95,11 +95,6 @@ final class LoadModel {
 
   /** Institution n is "i" + n, below the custodian and the bank numbered n modulo 3. */
   LoadModel(int institutions, Bottleneck bottleneck, int capacity, long beatMillis) {
-    this(institutions, bottleneck, capacity, beatMillis, true);
-  }
-
-  /** Without bids every trade waits for READY, as a date's crowd does, and takes more inputs. */
-  LoadModel(int institutions, Bottleneck bottleneck, int capacity, long beatMillis, boolean bids) {
     this.institutions = institutions;
     this.bottleneck = bottleneck;
     this.beatMillis = beatMillis;
@@ -120,7 +115,7 @@ final class LoadModel {
     net.ledgers.keySet().forEach(name -> requests.put(name, new ArrayDeque<>()));
     net.ledgers.keySet().forEach(name -> unsent.put(name, new ArrayList<>()));
     zeroMillis = net.nowMillis;
-    net.bids = bids;
+    net.bids = true;
     inputsABeat = beatMillis * capacity * inputsATrade() / 1_000;
   }
 

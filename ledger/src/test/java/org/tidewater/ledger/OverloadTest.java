@@ -62,7 +62,7 @@ class OverloadTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void aDateOpensNearCapacityAndOtherTradesStayQuick(int pairs) {
-    LoadModel model = new LoadModel(6, Bottleneck.ALL_PROCESSORS, CAPACITY, 15, false);
+    LoadModel model = model(Bottleneck.ALL_PROCESSORS);
     List<Trade> dated = model.openDate(8 * CAPACITY, pairs, CAPACITY / 50, 10_000);
 
     assertThat(model.trades).allMatch(Trade::isSettled);

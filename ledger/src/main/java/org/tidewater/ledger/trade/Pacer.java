@@ -22,13 +22,13 @@ final class Pacer {
   private static final long KEPT_MILLIS = 2_000;
 
   /** Low, because every ledger's throttle may start in the same instant. */
-  private static final long FIRST_A_SECOND = 100;
+  private static final long FIRST_A_SECOND = 200;
 
   /** A sale with less time than this would only expire on its way. */
   private static final long LAGS_A_TRADE = 8;
 
-  /** A trade makes about ten round trips, so a fifth of a margin on each is half a second. */
-  private static final long DEFERRED_AIMS_A_MARGIN = 5;
+  /** A trade makes about ten round trips, so a third of a margin on each is under a second. */
+  private static final long DEFERRED_AIMS_A_MARGIN = 3;
 
   private static final int VERSION_ONE_BYTES = 64;
 
@@ -45,8 +45,9 @@ final class Pacer {
   Pacer(Context context, LongSupplier lagMillis) {
     this.context = context;
     this.lagMillis = lagMillis;
-    this.sales = new Throttle(context.ladder().hopMillis());
-    this.deferred = new Throttle(context.ladder().hopMillis() / DEFERRED_AIMS_A_MARGIN);
+    long marginMillis = context.ladder().hopMillis();
+    this.sales = new Throttle(marginMillis, marginMillis);
+    this.deferred = new Throttle(marginMillis / DEFERRED_AIMS_A_MARGIN, marginMillis);
   }
 
   /** {@code neededASecond} is the least rate at which the deferred instructions should start. */

@@ -15,16 +15,15 @@ final class Throttle {
   private static final long SLOWEST = 4 * A_SECOND;
   private static final long FASTEST = 1_000_000 * A_SECOND;
 
-  /**
-   * Every ledger gains this much in each aim's time, and loses in proportion, so shares even out.
-   */
+  /** Every ledger gains this much in a hop's margin, and loses in proportion, so shares even out. */
   private static final long EQUAL_GAIN = 8 * A_SECOND;
 
   /** So many may always be saved up, because a light ledger's work comes in lumps. */
   private static final long FEW = 32 * START;
 
   /**
-   * How many aims it takes the rate to answer in full. Quicker would swing, as trades take time.
+   * How many margins it takes the rate to answer in full. A start makes most of its work some round
+   * trips later, however low the aim, so anything quicker would swing.
    */
   private static final long LEARNING = 8;
 
@@ -32,6 +31,11 @@ final class Throttle {
   private static final long REST_MILLIS = 1_000;
 
   private final long aimMillis;
+  private final long marginMillis;
+
+  /** Until the lag first passes the aim, the rate is only a guess, and answers in one margin. */
+  private boolean searching;
+
   private long rate;
   private long pace;
   private long credit;
@@ -39,13 +43,15 @@ final class Throttle {
 
   private long tightMillis;
 
-  Throttle(long aimMillis) {
+  Throttle(long aimMillis, long marginMillis) {
+    this.marginMillis = Math.max(1, marginMillis);
     this.aimMillis = Math.max(1, aimMillis);
   }
 
   void restart(long startsASecond, long spare, long nowMillis) {
     rate = Math.clamp(startsASecond * A_SECOND, SLOWEST, FASTEST);
     pace = rate;
+    searching = true;
     credit = Math.max(most(), spare * START);
     atMillis = nowMillis;
   }
@@ -59,16 +65,20 @@ final class Throttle {
     tightMillis = isTight() ? nowMillis : tightMillis;
     credit = creditAt(nowMillis);
     atMillis = nowMillis;
+    searching &= lagMillis <= aimMillis;
     if (lagMillis > aimMillis || nowMillis - tightMillis < REST_MILLIS) {
       long roomMillis = Math.max(aimMillis - lagMillis, -aimMillis);
+      long margins = searching ? 1 : 2 * lagMillis < aimMillis ? LEARNING / 2 : LEARNING;
       long gain =
-          rate * roomMillis / aimMillis / (2 * lagMillis < aimMillis ? LEARNING / 2 : LEARNING)
-              + EQUAL_GAIN;
-      rate = Math.clamp(rate + gain * stepMillis / aimMillis, SLOWEST, FASTEST);
+          rate * roomMillis / aimMillis * stepMillis / (margins * marginMillis)
+              + EQUAL_GAIN * stepMillis / marginMillis;
+      rate = Math.clamp(rate + gain, SLOWEST, FASTEST);
     }
-    // Four times the rate with no lag, and a quarter of it at three times the aim.
-    long spanMillis = lagMillis + aimMillis;
-    pace = Math.max(SLOWEST, 4 * rate * aimMillis / spanMillis * aimMillis / spanMillis);
+    // With no lag, four times the rate while searching, and then a little over twice.
+    long easeMillis = searching ? aimMillis : 2 * aimMillis;
+    long atAimMillis = aimMillis + easeMillis;
+    long spanMillis = lagMillis + easeMillis;
+    pace = Math.max(SLOWEST, rate * atAimMillis / spanMillis * atAimMillis / spanMillis);
   }
 
   /** Whether work is coming as fast as the credit. */
@@ -96,7 +106,7 @@ final class Throttle {
 
   void write(ByteWriter out) {
     out.writeLong(rate).writeLong(pace).writeLong(credit).writeLong(atMillis);
-    out.writeLong(tightMillis);
+    out.writeLong(tightMillis).writeBoolean(searching);
   }
 
   void restore(ByteReader in) {
@@ -105,5 +115,6 @@ final class Throttle {
     credit = in.readLong();
     atMillis = in.readLong();
     tightMillis = in.readLong();
+    searching = in.readBoolean();
   }
 }
