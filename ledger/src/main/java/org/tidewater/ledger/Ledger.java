@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -384,9 +385,12 @@ public final class Ledger {
     return book.paths(top, after, limit);
   }
 
-  /** The places of the requests that would be refused as overloaded, if they were logged now. */
-  public BitSet wouldPutOff(List<? extends Command.Request> requests, long wallMillis) {
-    return reception.wouldPutOff(requests, Math.max(wallMillis, nowMillis()));
+  /**
+   * The places of the requests that would be refused as overloaded, if they were logged now. A paced
+   * sale that has credit must also satisfy {@code mayPass}, which is given the pace a second.
+   */
+  public BitSet wouldPutOff(List<? extends Command.Request> requests, long wallMillis, LongPredicate mayPass) {
+    return reception.wouldPutOff(requests, Math.max(wallMillis, nowMillis()), mayPass);
   }
 
   /** The places of all the requests that overload may put off. */

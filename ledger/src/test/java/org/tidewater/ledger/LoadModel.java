@@ -241,7 +241,7 @@ final class LoadModel {
     BitSet screened =
         !waiting.isEmpty() && now() - waiting.element().sentMillis() >= SWAMPED_MILLIS
             ? ledger.newSales(sales)
-            : ledger.wouldPutOff(sales, net.nowMillis);
+            : ledger.wouldPutOff(sales, net.nowMillis, _ -> true);
     for (int place = 0; place < batch.size(); place++) {
       Trade trade = batch.get(place);
       Command.Instruct sale = sales.get(place);

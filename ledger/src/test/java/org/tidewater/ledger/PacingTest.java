@@ -146,7 +146,7 @@ class PacingTest {
             .toList();
 
     List<Integer> foreseen =
-        net.ledgers.get("alpha").wouldPutOff(batch, net.nowMillis).stream().boxed().toList();
+        net.ledgers.get("alpha").wouldPutOff(batch, net.nowMillis, _ -> true).stream().boxed().toList();
 
     assertThat(foreseen)
         .isNotEmpty()
@@ -156,6 +156,20 @@ class PacingTest {
                 .boxed()
                 .toList())
         .doesNotContain(200);
+  }
+
+  @Test
+  void theScreenCanHoldBackASaleThatHasCreditButNeverARepeat() {
+    Handle earlier = net.sell("alpha", 1, 1);
+    lagAlpha(600);
+    List<Command.Instruct> batch =
+        List.of(
+            request(new Reference("new"), sale(60_000)),
+            request(earlier.first.reference(), earlier.first.order()));
+    Ledger alpha = net.ledgers.get("alpha");
+
+    assertThat(alpha.wouldPutOff(batch, net.nowMillis, pace -> pace > 0).stream()).isEmpty();
+    assertThat(alpha.wouldPutOff(batch, net.nowMillis, _ -> false).stream()).containsExactly(0);
   }
 
   @Test

@@ -97,6 +97,10 @@ final class Pacer {
     return leftMillis >= neededMillis && sales.allows(others, nowMillis);
   }
 
+  long salesASecond() {
+    return sales.paceASecond();
+  }
+
   boolean admits(Order.Settle order) {
     return !paces(order, context.nowMillis()) || hasRoom(order, 0, context.nowMillis());
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
@@ -109,14 +110,14 @@ public final class Reception {
     return row != null ? parties.views().of(row) : archive.find(client, reference);
   }
 
-  public BitSet wouldPutOff(List<? extends Command.Request> requests, long nowMillis) {
+  public BitSet wouldPutOff(List<? extends Command.Request> requests, long nowMillis, LongPredicate mayPass) {
     BitSet places = new BitSet();
     int taken = 0;
     for (int place = 0; place < requests.size(); place++) {
       if (Access.unsigned(requests.get(place)) instanceof Command.Instruct request
           && request.order() instanceof Order.Settle order
           && parties.pacer().paces(order, nowMillis)) {
-        if (parties.pacer().hasRoom(order, taken, nowMillis)) {
+        if (parties.pacer().hasRoom(order, taken, nowMillis) && mayPass.test(parties.pacer().salesASecond())) {
           taken++;
         } else if (lookUp(request.client(), request.reference()) == null) {
           places.set(place);

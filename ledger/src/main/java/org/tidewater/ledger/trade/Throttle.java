@@ -81,6 +81,10 @@ final class Throttle {
     pace = Math.max(SLOWEST, rate * atAimMillis / spanMillis * atAimMillis / spanMillis);
   }
 
+  long paceASecond() {
+    return pace / A_SECOND;
+  }
+
   /** Whether work is coming as fast as the credit. */
   boolean isTight() {
     return 2 * credit < most();
