@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -386,10 +386,11 @@ public final class Ledger {
   }
 
   /**
-   * The places of the requests that would be refused as overloaded, if they were logged now. A paced
-   * sale that has credit must also satisfy {@code mayPass}, which is given the pace a second.
+   * The places of the requests that would be refused as overloaded, if they were logged now. A
+   * paced sale that has credit must also satisfy {@code mayPass}, which is given the pace a second.
    */
-  public BitSet wouldPutOff(List<? extends Command.Request> requests, long wallMillis, LongPredicate mayPass) {
+  public BitSet wouldPutOff(
+      List<? extends Command.Request> requests, long wallMillis, LongPredicate mayPass) {
     return reception.wouldPutOff(requests, Math.max(wallMillis, nowMillis()), mayPass);
   }
 

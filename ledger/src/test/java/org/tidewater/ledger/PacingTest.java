@@ -146,7 +146,9 @@ class PacingTest {
             .toList();
 
     List<Integer> foreseen =
-        net.ledgers.get("alpha").wouldPutOff(batch, net.nowMillis, _ -> true).stream().boxed().toList();
+        net.ledgers.get("alpha").wouldPutOff(batch, net.nowMillis, _ -> true).stream()
+            .boxed()
+            .toList();
 
     assertThat(foreseen)
         .isNotEmpty()

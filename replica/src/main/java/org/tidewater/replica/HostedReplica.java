@@ -281,7 +281,12 @@ final class HostedReplica implements Replica {
       Screen.submit(
           submissions.isSwamped(nowMillis)
               ? member.ledger().newSales(requests)
-              : member.ledger().wouldPutOff(requests, loop.ports().clock().wallMillis(), pace -> meter.tryPass(pace, nowMillis)),
+              : member
+                  .ledger()
+                  .wouldPutOff(
+                      requests,
+                      loop.ports().clock().wallMillis(),
+                      pace -> meter.tryPass(pace, nowMillis)),
           requests,
           held,
           (rest, answered) ->

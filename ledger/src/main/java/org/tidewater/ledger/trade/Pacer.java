@@ -22,13 +22,13 @@ final class Pacer {
   private static final long KEPT_MILLIS = 2_000;
 
   /** Low, because every ledger's throttle may start in the same instant. */
-  private static final long FIRST_A_SECOND = 200;
+  private static final long FIRST_A_SECOND = 250;
 
   /** A sale with less time than this would only expire on its way. */
   private static final long LAGS_A_TRADE = 8;
 
-  /** A trade makes about ten round trips, so a third of a margin on each is under a second. */
-  private static final long DEFERRED_AIMS_A_MARGIN = 3;
+  /** A trade makes about ten round trips, so a quarter of a margin on each is 625 ms. */
+  private static final long DEFERRED_AIMS_A_MARGIN = 4;
 
   private static final int VERSION_ONE_BYTES = 64;
 

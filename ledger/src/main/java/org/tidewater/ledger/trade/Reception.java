@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.access.Warden;
@@ -110,14 +110,16 @@ public final class Reception {
     return row != null ? parties.views().of(row) : archive.find(client, reference);
   }
 
-  public BitSet wouldPutOff(List<? extends Command.Request> requests, long nowMillis, LongPredicate mayPass) {
+  public BitSet wouldPutOff(
+      List<? extends Command.Request> requests, long nowMillis, LongPredicate mayPass) {
     BitSet places = new BitSet();
     int taken = 0;
     for (int place = 0; place < requests.size(); place++) {
       if (Access.unsigned(requests.get(place)) instanceof Command.Instruct request
           && request.order() instanceof Order.Settle order
           && parties.pacer().paces(order, nowMillis)) {
-        if (parties.pacer().hasRoom(order, taken, nowMillis) && mayPass.test(parties.pacer().salesASecond())) {
+        if (parties.pacer().hasRoom(order, taken, nowMillis)
+            && mayPass.test(parties.pacer().salesASecond())) {
           taken++;
         } else if (lookUp(request.client(), request.reference()) == null) {
           places.set(place);

@@ -15,7 +15,9 @@ final class Throttle {
   private static final long SLOWEST = 4 * A_SECOND;
   private static final long FASTEST = 1_000_000 * A_SECOND;
 
-  /** Every ledger gains this much in a hop's margin, and loses in proportion, so shares even out. */
+  /**
+   * Every ledger gains this much in a hop's margin, and loses in proportion, so shares even out.
+   */
   private static final long EQUAL_GAIN = 8 * A_SECOND;
 
   /** So many may always be saved up, because a light ledger's work comes in lumps. */
@@ -74,11 +76,9 @@ final class Throttle {
               + EQUAL_GAIN * stepMillis / marginMillis;
       rate = Math.clamp(rate + gain, SLOWEST, FASTEST);
     }
-    // With no lag, four times the rate while searching, and then a little over twice.
-    long easeMillis = searching ? aimMillis : 2 * aimMillis;
-    long atAimMillis = aimMillis + easeMillis;
-    long spanMillis = lagMillis + easeMillis;
-    pace = Math.max(SLOWEST, rate * atAimMillis / spanMillis * atAimMillis / spanMillis);
+    // Over twice the rate with no lag, and a quarter of it at four times the aim.
+    long spanMillis = lagMillis + 2 * aimMillis;
+    pace = Math.max(SLOWEST, 9 * rate * aimMillis / spanMillis * aimMillis / spanMillis);
   }
 
   long paceASecond() {
