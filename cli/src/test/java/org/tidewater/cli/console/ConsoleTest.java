@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -264,23 +265,12 @@ class ConsoleTest {
   @Test
   void aLedgerThatIsCutOffSaysSoAndShowsItsLocks() throws IOException, InterruptedException {
     signIn(ALDER, live.network().profile(ALDER).token());
-    browser.click("#accounts", "background");
     List<NodeProcess> custodian = live.network().processesOf(HARBOR);
     try (Trading trading = live.trade(ALDER, BIRCH)) {
-      while (!pauseCatchesALock(custodian)) {
+      while (!pauseCatchesALock(custodian) || !cutOffPageShowsAnUndecidedLock()) {
         resume(custodian);
         trading.awaitMoreSettled();
       }
-
-      browser.sees("#detail", "Locks", "As they stand", Trading.REFERENCE, SHARES.code());
-      browser.sees("#accounts", "As they stand", "background");
-      browser.sees("#health", "Trades through harbor are held up");
-      browser.sees("#instructions", "As they stand");
-      browser.sees("#instructions tbody", "Overdue", Trading.REFERENCE);
-      browser.click("#instructions", browser.text("#instructions tbody .link"));
-      browser.sees("#detail", "Overdue", "As they stand", "Cut-off", "Rung");
-      browser.eventually(() ->
-          assertThat(browser.text("#detail")).containsAnyOf("Locked for", "leg is still to come"));
       browser.photograph("cut-off");
     } finally {
       resume(custodian);
@@ -555,6 +545,33 @@ class ConsoleTest {
     Thread.sleep(1_000);
     BalanceRequest shares = BalanceRequest.TOTALS.withAsset(SHARES.code()).asItStands();
     return !live.client(ALDER).desk().locks(shares).join().locks().isEmpty();
+  }
+
+  /** Checks each overdue trade. One that is decided is in no doubt, so it bears no mark. */
+  private static boolean cutOffPageShowsAnUndecidedLock() {
+    browser.click("#accounts", "background");
+    browser.sees("#detail", "Locks", "As they stand", Trading.REFERENCE, SHARES.code());
+    browser.sees("#accounts", "As they stand", "background");
+    browser.sees("#health", "Trades through harbor are held up");
+    browser.sees("#instructions", "As they stand");
+    browser.sees("#instructions tbody", "Overdue", Trading.REFERENCE);
+    List<String> overdue =
+        Pattern.compile("Overdue\\s+(" + Trading.REFERENCE + "[0-9a-f-]+)")
+            .matcher(browser.text("#instructions tbody"))
+            .results()
+            .map(row -> row.group(1))
+            .toList();
+    assertThat(overdue).isNotEmpty();
+    for (String reference : overdue) {
+      browser.click("#instructions", reference);
+      browser.sees("#detail", reference, "Overdue", "Cut-off", "Rung");
+      if (!browser.text("#detail").contains("leg is still to come")) {
+        browser.sees("#detail", "Overdue", "As they stand", "Cut-off", "Rung", "Locked for");
+        return true;
+      }
+      browser.eventually(() -> assertThat(browser.text("#detail")).doesNotContain("As they stand"));
+    }
+    return false;
   }
 
   private static void resume(List<NodeProcess> processes) throws IOException {
