@@ -157,7 +157,9 @@ public final class JvmOptions {
             "-Xmx" + heapMib(process) + "m",
             "-Xmn" + initialMib / 2 + "m",
             "-XX:MaxTenuringThreshold=1");
-    return onHugePages(large ? join(options, List.of("-XX:+AlwaysPreTouch")) : options);
+    // G1 would answer long pauses with a larger heap, which cannot shorten them here, and under
+    // overload the first touch of it took half of the processors. Not tried on a large network.
+    return onHugePages(join(options, List.of(large ? "-XX:+AlwaysPreTouch" : "-XX:GCTimeRatio=1")));
   }
 
   private static List<String> onHugePages(List<String> options) {

@@ -124,6 +124,14 @@ class MachinesTest {
   }
 
   @Test
+  void aPackedHeapDoesNotGrowJustBecauseItsPausesAreLong() {
+    ProcessPlan process = machines(FLEET).place().processes().getFirst();
+
+    assertThat(new JvmOptions(machine(0, 2), List.of(process), _ -> 1).packed(process))
+        .contains("-XX:GCTimeRatio=1");
+  }
+
+  @Test
   void tooLittleMemoryIsRefused() {
     assertThatThrownBy(() -> machines(FLEET.subList(6, 30)).place())
         .hasMessageContaining("no host has memory left");
