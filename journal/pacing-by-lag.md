@@ -56,8 +56,41 @@ A `due-at-once` of the first version on four shared cores gave 955 and 1,579 ms.
 - **Letting go once the lag was low collapsed**, to 67% in the model, because all the refused sales came back at once.
 - **An aim of 125 ms for sales swung** between 30% and 160% of capacity in the model.
 
+## A date's crowd swung
+
+With bids the model's crowd took 10.3 to 11.1 s for eight seconds' work, and its rate swung between 20% and 135% of capacity every 1.5 s. The rate learnt in eight aims, which
+for a crowd was 400 ms: no longer than a start takes to make its work. It now learns in eight margins, after a quick search, and the pace answers the lag less steeply.
+
+| Aim; first rate; pace with no lag | Model: the slowest of four crowds; bystanders' worst p99 | Real, all and then a pair: rate, bystanders' p99 |
+|---|---|---|
+| 50 ms; 100; 4 times, as it was | 11.1 s; 885 ms | 67%, 1,360 ms; 111%, 690 ms |
+| The same, with slower learning alone | 10.8 s; 705 ms | |
+| 62 ms; 200; 2.25 times | | 79%, 488 ms; 74%, 732 ms |
+| 83 ms; 200; 4 times while searching | About 9.6 s; 660 ms | 77%, 951 ms; 191%, 1,547 ms |
+| The same, searching for at least 1.5 s | | 87%, 1,326 ms; 93%, 802 ms |
+| 62 ms; 250; 2.25 times, learning twice as fast below half the aim (chosen) | Passes `OverloadTest` | 94%, 576 ms; 130%, 965 ms |
+
+Each real figure is one run, and the measured capacity ranged from 12,000 to 31,000 a second, so the rates say little. We chose by the bystanders.
+
+## Where `squeeze` went
+
+We had guessed at the cost of refusing. A profile put reading and answering the excess, driver included, at about a tenth of the processors. Counters and the collector's log showed two more things.
+
+- **Most refusals went through the log**, 30,000 to 50,000 a second, because batches in flight were each screened against the same credit. `write.Meter` cut that to about 10,000.
+  By itself it did not move the result.
+- **Every run had some seconds at a fifth to a third of capacity.** In the run that we logged, the kernel then took 30% to 60% of the cores, against 9% otherwise, while G1 grew each heap from 4 GB to as much as 10 GB
+  for about 1 GB of live data. Its pauses reached 400 ms, and leaders changed. With a fixed young generation a larger heap cannot help, so `-XX:GCTimeRatio=1` now stops that, and the heaps stayed at 4 GB.
+
+| Version | Share of capacity |
+|---|---|
+| `c42c09f`, with a profiler for part of the round | 72% |
+| The damped throttle, with counters | 70% |
+| With the meter, with counters | 74% |
+| With the chosen throttle, with a profiler; capacity rose from 25,175 to 35,703 during the run | 60% |
+| With `-XX:GCTimeRatio=1`, and no profiler; two rounds, where the others had one | 100% |
+
 ## Still open
 
-- `squeeze` misses 90%. At least a second of work was open at most readings, and the rate rose to 110% of capacity as the offer stopped, so the loss looks like the cost of refusing
-  60,000 sales a second on the same cores. We have not profiled it. Batches in flight are each screened against the same credit, so some refusals still go through the log.
-- A crowd among all institutions misses 80%. It loses two seconds in starting, and takes the longer path through READY. Its bystanders' p99 passed 1 s in two runs of three.
+- The heap option is untried on the full network, and was not tried without the meter and the damping.
+- A crowd loses about two seconds in starting, and takes the longer path through READY.
+- After `brief-stall` the last slow trade was due at 1.6 s, 4.0 s and 7.6 s in three runs on successive versions. The damped throttle may recover more slowly, though the model shows no change (1.8 s).

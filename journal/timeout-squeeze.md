@@ -17,6 +17,28 @@ simulator's seeds the narrow ladder half-did one trade in 5,700 even then.
 Our first count showed half-done trades under our own protocol too. The count was wrong: the simulator gives some tickets to
 two buyers, and it compared the seller with the loser. It now groups parties by hash, and the oracle had passed those seeds.
 
+### The textbook ladder
+
+```sh
+experiments/textbook-ladder/run 1 600
+```
+
+The figures are from commit `86c549f`. This runs the same [simulator](../docs/simulator.md) seeds under our protocol and under the textbook one, in which each hop pays when
+it sees the secret and refunds on its own clock. The textbook exists only as a patch, compiled in a scratch copy. Seeds with
+cheaters are left out. The secret passes 22 rungs, tried at one hop's margin each, which is about our own descent, and at a
+failover, the skew and a hop each, which adds a minute to every deadline.
+
+| Faults | Protocol | Settled | Half-done | Seeds with any | A party's time locked: mean, p50, p99 |
+|---|---|---|---|---|---|
+| Minorities only, 124 seeds | Tidewater | 4,857 | 0 | 0 | 143 ms, 102 ms, 1.2 s |
+| | Textbook, 250 ms rungs | 4,863 | 0 | 0 | 153 ms, 100 ms, 1.3 s |
+| | Textbook, 2,750 ms rungs | 4,863 | 0 | 0 | 153 ms, 100 ms, 1.3 s |
+| Long and whole-ledger, 303 seeds | Tidewater | 8,661 | 0 | 0 | 1,054 ms, 124 ms, 22.8 s |
+| | Textbook, 250 ms rungs | 8,520 | 124 | 45 | 773 ms, 129 ms, 12.7 s |
+| | Textbook, 2,750 ms rungs | 8,633 | 23 | 12 | 963 ms, 129 ms, 22.7 s |
+
+The textbook keeps our matching, retries and early refunds, so only the way an attempt ends differs.
+
 ## Overload
 
 With three times its capacity, the network stayed safe and stopped working: most attempts locked a leg, missed their cut-off
