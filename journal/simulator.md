@@ -92,6 +92,9 @@ Each of these failed seeds on correct behaviour, and was replaced by an exact ch
   seconds, so the closing trade now waits that long.
 - That a client may pick a replica at random for each retry. It picked the same paused one three times,
   and missed its deadline.
+- That a network at rest has no request still to come. The deaf leader's entries plan repeats up to 26 s ahead. In one seed a refused
+  redemption was sent again 77 ms after the closing read, and rightly settled, so the read seemed too high by its amount.
+  A run now ends only when all that was planned has happened (`FinishTest`).
 
 ## The long run of 0.1.0
 

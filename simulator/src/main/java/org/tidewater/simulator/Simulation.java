@@ -69,6 +69,7 @@ public final class Simulation {
   private final Oracle oracle;
   private final Clients clients;
   private final Faults faults;
+  private int plannedActions;
 
   /** Builds the network with every machine still off, so that watchers can be added first. */
   public Simulation(Layout layout, long seed) {
@@ -246,7 +247,15 @@ public final class Simulation {
 
   /** Schedules an action, for when time next passes. */
   public void after(long millis, Runnable action) {
-    world.timeline().afterMillis(millis, action);
+    plannedActions++;
+    world
+        .timeline()
+        .afterMillis(
+            millis,
+            () -> {
+              plannedActions--;
+              action.run();
+            });
   }
 
   public void runFor(long millis) {
@@ -285,9 +294,14 @@ public final class Simulation {
     oracle.awaitRest();
   }
 
-  /** Heals, reads every ledger, and judges the whole run. */
+  /** Runs all that is still planned, heals, reads every ledger, and judges the whole run. */
   public void finish() {
     heal();
+    // Time passes while the oracle judges, and a request sent then would outdate the closing reads.
+    while (plannedActions > 0) {
+      runUntil("all that was planned has happened", () -> plannedActions == 0);
+      heal();
+    }
     List<Reading> closing =
         cluster.topology().names().stream()
             .filter(oracle.trust()::protects)

@@ -1,0 +1,39 @@
+package org.tidewater.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.simulator.layout.Sketch.SHARES;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.simulator.client.Party;
+import org.tidewater.simulator.layout.Layout;
+import org.tidewater.simulator.layout.Sketch;
+
+/** The closing reads are compared with every outcome, so nothing may be sent after they begin. */
+class FinishTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 5_000})
+  void aPlannedRepeatOfARefusedRequestIsSentAndJudged(long delayMillis) {
+    Simulation sim = Simulation.start(Layout.of(Sketch.ofInstitutions("alice", "bob")), 1);
+    LedgerName root = sim.ledger(Sketch.DEPOSITORY);
+    AccountPath account = Simulation.mainAccount(root);
+    Leg leg = new Leg(SHARES, new Amount(100));
+    Party redemption = sim.clients().prepare(root, new Order.Redeem(account, leg));
+    sim.clients().instruct(redemption);
+    sim.heal();
+    assertThat(redemption.refusal()).contains(Refusal.INSUFFICIENT_BALANCE);
+    sim.clients().instruct(sim.clients().prepare(root, new Order.Issue(account, leg)));
+    sim.heal();
+
+    sim.after(delayMillis, () -> sim.clients().instruct(redemption));
+    sim.finish();
+
+    assertThat(redemption.isSettled()).isTrue();
+  }
+}
