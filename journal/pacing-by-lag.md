@@ -87,7 +87,7 @@ We had guessed at the cost of refusing. A profile put reading and answering the 
 | The damped throttle, with counters | 70% |
 | With the meter, with counters | 74% |
 | With the chosen throttle, with a profiler; capacity rose from 25,175 to 35,703 during the run | 60% |
-| With `-XX:GCTimeRatio=1`, and no profiler; two rounds, where the others had one | 100% |
+| With `-XX:GCTimeRatio=1`, and no profiler; two rounds, where the others had one | 100% and 104% |
 
 ## Still open
 
