@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tidewater.api.text.AssetCodes;
@@ -79,9 +80,17 @@ public final class WarmUp {
             .filter(trade -> isInstitution(trade.seller()) && isInstitution(trade.buyer()))
             .toList();
     long spanMillis = models.stream().mapToLong(Trade::sellerAtMillis).max().orElse(0);
-    target =
-        Math.clamp(
-            1_000L * stride * models.size() / Math.max(5_000, spanMillis), FIRST_RATE, MAX_RATE);
+    long average = 1_000L * stride * models.size() / Math.max(5_000, spanMillis);
+    long peak =
+        stride
+            * models.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        trade -> trade.sellerAtMillis() / 1_000, Collectors.counting()))
+                .values()
+                .stream()
+                .reduce(0L, Math::max);
+    target = Math.clamp(Math.min(peak, 2 * average), FIRST_RATE, MAX_RATE);
     Set<Asset> used = workload.holdings().parallelStream().map(Holding::asset).collect(toSet());
     isin =
         firstUnused(IntStream.iterate(999_999_999, n -> n - 1).mapToObj(Instruments::isin), used);
@@ -98,7 +107,7 @@ public final class WarmUp {
     return Duration.ofSeconds(trades >= LONG_RUN_TRADES ? 30 : Math.clamp(trades / 500, 2, 20));
   }
 
-  /** Doubles the rate after each round that keeps up, until it is the workload's. */
+  /** Doubles the rate after each round that keeps up, until it is the workload's highest. */
   public void run(Duration duration, Consumer<String> progress) throws InterruptedException {
     if (duration.isZero() || models.isEmpty()) {
       return;

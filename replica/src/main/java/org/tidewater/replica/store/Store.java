@@ -41,6 +41,10 @@ public final class Store implements Closeable {
   private final double budgetShare;
 
   private long budgetBytes;
+
+  /** How much had been logged when the latest snapshot's turn came. */
+  private long turnBytes;
+
   private boolean reviewDue = true;
 
   /** Recovers. Damage is reported and survived, but a disk meant for another reader is refused. */
@@ -184,9 +188,11 @@ public final class Store implements Closeable {
       return;
     }
     long snapshotBytes = 0;
+    int holders = 0;
     ReplicaStore holder = null;
     for (ReplicaStore replica : replicas.values()) {
       snapshotBytes += replica.snapshotBytes();
+      holders += replica.oldestNeededSegment() <= wal.segment() ? 1 : 0;
       if (replica.oldestNeededSegment() <= oldest) {
         holder = replica;
       }
@@ -194,9 +200,24 @@ public final class Store implements Closeable {
     budgetBytes = budgetFor(snapshotBytes);
     if (holder == null) {
       wal.releaseOldest(budgetBytes);
-    } else if (snapshots.isIdle() && wal.earlierBytes() > budgetBytes * budgetShare) {
+    } else if (snapshots.isIdle() && isTurnDue(holders)) {
       holder.compact();
     }
+  }
+
+  /**
+   * Replicas take evenly spaced turns, one each while a budget's worth is logged. Left until the
+   * log was full, all of them would sync their history and write their snapshots in one rush.
+   */
+  private boolean isTurnDue(int holders) {
+    long roundBytes = (long) (budgetBytes * budgetShare);
+    long nextTurnBytes = turnBytes + roundBytes / holders;
+    if (wal.earlierBytes() <= roundBytes && wal.writtenBytes() < nextTurnBytes) {
+      return false;
+    }
+    turnBytes =
+        Math.clamp(nextTurnBytes, wal.writtenBytes() - tuning.segmentBytes(), wal.writtenBytes());
+    return true;
   }
 
   /** Never less than the snapshots, which keeps their share of all writing to about half. */
