@@ -162,6 +162,10 @@ public final class DiskShelf implements Shelf {
     return lost.getAndSet(null);
   }
 
+  public long unsyncedBytes() {
+    return pageBytes * unsynced.stream().mapToLong(run -> run.end() - run.first()).sum();
+  }
+
   /** What has been written since the last call, to be made durable on any thread. */
   public Unsynced takeUnsynced() {
     Unsynced taken = new Unsynced(List.copyOf(unsynced));
@@ -175,6 +179,13 @@ public final class DiskShelf implements Shelf {
 
     private Unsynced(List<Extent> pages) {
       this.pages = pages;
+    }
+
+    public void syncAll() throws IOException {
+      syncFiles(pages);
+      for (Extent run : pages) {
+        readBack(run.series(), run.first(), run.end());
+      }
     }
 
     /** Throws unless those of them that a snapshot names are now durable. */

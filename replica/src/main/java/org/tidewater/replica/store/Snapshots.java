@@ -37,7 +37,7 @@ final class Snapshots {
       Supplier<T> prepare,
       BiConsumer<T, Long> done) {
     DiskShelf.Unsynced pages = shelf.takeUnsynced();
-    queue.add(() ->
+    enqueue(() ->
         chores.run(
             () -> {
               T prepared = prepare.get();
@@ -49,16 +49,33 @@ final class Snapshots {
               return new Written<>(prepared, bytes);
             },
             result -> {
+              written++;
               startNext();
               done.accept(result.prepared(), result.bytes());
             }));
+  }
+
+  /** In the same line as the snapshots, since a later one relies on these pages being durable. */
+  void syncAhead(List<DiskShelf.Unsynced> shelves) {
+    enqueue(() ->
+        chores.run(
+            () -> {
+              for (DiskShelf.Unsynced pages : shelves) {
+                pages.syncAll();
+              }
+              return shelves;
+            },
+            _ -> startNext()));
+  }
+
+  private void enqueue(Runnable start) {
+    queue.add(start);
     if (queue.size() == 1) {
-      queue.element().run();
+      start.run();
     }
   }
 
   private void startNext() {
-    written++;
     queue.remove();
     if (!queue.isEmpty()) {
       queue.element().run();

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -24,6 +25,9 @@ import org.tidewater.replica.port.Ports;
 public final class Store implements Closeable {
   /** A log this many times its budget means that snapshots are not keeping up. */
   private static final int OVERRUN = 4;
+
+  /** A ledger's history is synced once this part of a segment's size is waiting. */
+  private static final int SEGMENT_PER_UNSYNCED = 16;
 
   /** A byte of snapshot costs about twice a byte of log, so at this ratio they add a sixteenth. */
   private static final int LOG_PER_SNAPSHOT_BYTE = 32;
@@ -172,6 +176,26 @@ public final class Store implements Closeable {
     if (reviewDue) {
       reviewDue = false;
       compact();
+      syncHistoryAhead();
+    }
+  }
+
+  /**
+   * Left to the kernel or the next snapshot, a busy host's history is written in gigabytes at once,
+   * and the log's syncs wait behind it.
+   */
+  private void syncHistoryAhead() {
+    if (snapshots.isIdle()) {
+      List<DiskShelf.Unsynced> due =
+          replicas.values().stream()
+              .map(ReplicaStore::shelf)
+              .filter(
+                  shelf -> shelf.unsyncedBytes() >= tuning.segmentBytes() / SEGMENT_PER_UNSYNCED)
+              .map(DiskShelf::takeUnsynced)
+              .toList();
+      if (!due.isEmpty()) {
+        snapshots.syncAhead(due);
+      }
     }
   }
 
