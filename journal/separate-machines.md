@@ -99,7 +99,82 @@ After [sellers began to pace themselves](timeout-squeeze.md#the-busiest-loop) an
 One run does not show that the fault is gone. It did show what makes the cliff between 162 machines and 108: `provision` evens out work for each core, which there puts 27 to 33
 processes on each 4-core machine, the roots among them. Keeping the roots alone is the next thing to try.
 
+## Several drivers
+
+With one driver, 26,000 a second left the largest institution's trades waiting a minute, and `--every 5` alone raised p99 from 490 to 1,872 ms.
+
+| Option | Why, or why not |
+|---|---|
+| Split the trades | Every driver would call every ledger and hear every outcome, which changes the load |
+| One replay, with other machines as relays | Every instruction would still pass through one machine |
+| **Split the ledgers** | Each ledger still has one client. Only tickets and answers pass through `bench`: 38 Mbit/s in and 0.6 cores at 40,000 a second |
+
+**Two bugs that one machine hid.** Each driver took deadlines from its own clock, so every buyer whose seller was on another driver was refused; on loopback the clocks had agreed to the millisecond.
+And sending 12 million trades after the warm-up left the network idle for 39 s. They now go during the funding.
+
+`--every` had each node build its whole page of metrics on its loop, and lines queued behind the scrape. It now asks for three figures, and a line waits three quarters of a period at most.
+All the runs below use it. We did not repeat one without it.
+
+## The compiler, again
+
+Six kinds of JVM ran side by side in one slice: 48 institutions at 3,000 a second, on 28 machines (`caf9711`). The figures are a loop's CPU after three minutes, from a fit that allows for the machine, the ledger and who led.
+
+| JVM, all with the serial collector | Loop's CPU | Compiling, s | Resident, MB |
+|---|---|---|---|
+| **Quick compiler** | 1 | 2.0 | 111 |
+| With huge pages | 1.04 | 1.9 | 116 |
+| With huge pages and three times the young generation | 0.96 | 2.1 | 149 |
+| With huge pages and deeper inlining | 0.93 | 3.6 | 126 |
+| Both compilers, with less inlining and no loop work | 0.68 | 8.2 | 136 |
+| Both compilers | 0.59 | 16.9 | 148 |
+
+**A wrong guess.** Plain means first said that the larger young generation doubled the cost. Those processes had started first and so led, and a leader takes about 3.4 times a follower's CPU.
+
+**Another.** We shipped the lean optimiser on that table, and took it out after two full runs. A quiet leaf makes 25 entries a second, so its methods take minutes to get hot.
+At 40,000 a second, compiling took 108 cores as the replay began, and p99 was over 2 s for 40 s. Four minutes later the nodes used about 90 cores, where the quick compiler's use 117 on later code.
+A real day is quiet until its burst, which is just when that storm would come.
+
+**First touch.** These virtual machines take 4 to 4.7 s over a fresh gigabyte, or 0.5 to 1.7 s in huge pages. In the same slice, the busy processes' pauses of 40 ms or more were 37 (2.3 s in all) with a heap that grew,
+64 (4.9 s) with huge pages, and 5 (0.3 s) with huge pages touched at the start. So hubs take their heaps at once. Loading classes and compiling also set off full collections of 200 to 350 ms in the small JVMs, which two thresholds removed.
+
+## Beats and priorities
+
+One run at 40,000 a second (`ff167dd`, eight trips) changed these every 20 or 30 s. The optimiser was still warming, so compare only neighbouring rows.
+
+| A hub's beat, a leaf's | Leaves at a lower priority | p50, ms | p99, ms | Cores |
+|---|---|---|---|---|
+| 4, 40 | No | 533 to 572 | 996 to 1,110 | 135 to 149 |
+| 12, 40 | No | 654 to 741 | 1,193 to 1,258 | 120 to 125 |
+| 12, 40 | Yes | 557 to 691 | 966 to 1,221 | 116 to 118 |
+| 4, 40 | Yes | 546 to 575 | 1,045 to 1,083 | 110 to 114 |
+| 4, 20 | Yes | 572 to 588 | 1,118 to 1,177 | 132 to 135 |
+| 4, 60 | Yes | 533 to 543 | 943 to 1,019 | 87 to 96 |
+| 4, 40 | No | 491 to 511 | 922 to 954 | 95 to 98 |
+| 12, 40 | No | 529 to 535 | 939 to 964 | 87 to 91 |
+
+A hub's beat became 6 ms, and priorities were dropped. A slower leaf looks nearly free, and is the next thing to try for fewer cores.
+The roots got machines of their own on the evidence of the 108-machine run above; that change was not measured alone.
+
 ## Earlier runs
+
+The first release's runs on 216 machines, with one driver:
+
+| Workload | Between neighbouring operators | Commit | Settled a second | Wait: p50, p99, worst | Reads: p50, p99 |
+|---|---|---|---|---|---|
+| `full`, 5,000 a second for 600 s | 2 ms | `7842c5f` | 4,795 | 194, 331, 683 ms | 50, 112 ms |
+| `full`, 5,000 a second for 60 s | 20 ms | `7842c5f` | 4,723 | 366, 614, 813 ms | 95, 193 ms |
+| `full`, 12,600 a second for 90 s | 2 ms | `1689856` | 12,010 | 304, 787, 2,246 ms | 103, 324 ms |
+| `full-spikes`, 12,600 a second for 120 s | 2 ms | `1689856` | 12,031 | 328, **1,111**, 2,788 ms | 107, 460 ms |
+
+Its `full-stairs --rate 22000 --seconds 100`, as p99 in seconds:
+
+| Machines | Commit | 4,000 offered | 8,000 | 12,000 | 16,000 | 20,000 | 24,000 | 28,000 | 32,000 | 36,000 | 40,000 | Most settled a second |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 108 | `1689856` | 0.70 | 2.3 | 3.9 | 13 | 16 | 21 | 20 | 6.1 | 12 | 13 | 19,981 |
+| 162 | `7842c5f` | 0.37 | 0.55 | 0.75 | 0.86 | 0.97 | 1.7 | 2.1 | 2.4 | 5.9 | 6.9 | 30,668 |
+| 216 | `7842c5f` | 0.25 | 0.36 | 0.43 | 0.64 | 0.76 | 0.98 | 1.1 | 4.0 | 5.8 | 7.3 | 33,875 |
+| 216 | `7842c5f` | 0.22 | 0.30 | 0.37 | 0.68 | 0.96 | 1.7 | 1.9 | 1.8 | 5.2 | 6.8 | 34,992 |
+| 216 | `1689856` | 0.25 | 0.37 | 1.2 | 1.0 | 1.7 | 1.7 | 1.7 | 2.1 | 1.4 | 2.9 | 33,611 |
 
 On 157 machines with 332 cores (`52394a3`), 5,000 a second held for 270 s with a p99 of 316 ms, and the p99 passed 1 s between 10,000 and 15,000.
 
