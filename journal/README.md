@@ -33,6 +33,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Membership](membership.md) | How do children join, machines move and keys change, with nobody in charge? |
 | [Overlapping the sync](overlapping-the-sync.md) | Which frames may leave before the sync, and how is the collector sized? |
 | [Where the speed stops](speed.md) | What did fewer loops, more machines and overlapped applying gain? |
+| [The speed of 0.1.0](speed-of-0.1.md) | What did the first release hold on one machine? |
 | [Cheaper commits](cheaper-commits.md) | Which work can a commit do without, and which designs did not pay? |
 | [Leading together](leading-together.md) | Where does a turn go, and which ledgers should share a loop? |
 | [Client connections](client-connections.md) | How does a client tell a paused replica from a slow one? |

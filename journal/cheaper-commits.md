@@ -2,7 +2,7 @@
 
 **Problem.** A profile of `medium` at 15,000/s had 55% of the servers' CPU in applying entries, most of it in cache misses.
 In `full` that was 33%, with about as much again in sockets and syncs. Every commit cost three syncs and four to six frames,
-and a killed leader cost a second. Machines A and B are those of [the manual](../docs/performance.md). A was busy
+and a killed leader cost a second. Machines A and B are those of [the manual](speed-of-0.1.md). A was busy
 throughout, and B's hosts took back anything from nothing to 10 cores, so only large differences mean anything. Figures that name no commit were
 recorded at `3c249ec`, from builds on either side of the design's own commit.
 

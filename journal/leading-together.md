@@ -3,7 +3,7 @@
 **Problem.** The full network held 25,000 trades a second within a second on machine A and not on B, and was no faster than
 `first-settlement`. Profiles were flat, so we timed the parts of each loop's turn instead. Offered 28,000/s on B, a loop turned 260 times a second:
 44% of its time went on input, 9% on stepping, and 37% on waiting for its sync. Every loop led a third of its ledgers, so each wrote to all
-32 others and synced in every turn, and each acknowledgement queued behind other ledgers' work. The machines are those of [the manual](../docs/performance.md).
+32 others and synced in every turn, and each acknowledgement queued behind other ledgers' work. The machines are those of [the manual](speed-of-0.1.md).
 
 We had suspected history's writes and snapshots. In runs of 16 s, snapshots took about 1% of a loop's time.
 
@@ -80,7 +80,7 @@ custodians and banks turned 450 times. The new weight gives institutions a large
 | 3, 9 | Work to the power of 0.7 | 559–883 |
 | 4, 10 (kept) | Work to the power of 0.7 | 508–632 |
 
-**A wrong guess.** We took 36,000/s to be within reach. [A run of a minute](../docs/performance.md#the-highest-rate) fell over after 20 s.
+**A wrong guess.** We took 36,000/s to be within reach. [A run of a minute](speed-of-0.1.md#the-highest-rate) fell over after 20 s.
 
 ## All together, and what it costs
 

@@ -3,7 +3,7 @@
 **Problem.** We aimed at 25,000 trades a second on one 32-core machine and 50,000 on several, with a p99
 wait within a second, and reached the first on one of two machines. This page has what we tried after
 [overlapping the sync](overlapping-the-sync.md). The current figures are in
-[the manual](../docs/performance.md).
+[the manual](speed-of-0.1.md).
 
 All runs are of `full`, passed every check and settled 100% of the ideal count. The first two tables each
 come from one otherwise idle 32-core AMD EPYC virtual machine, with the two builds taking turns and a

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""Draws docs/wait-against-load.svg from the CSV file beside it."""
+"""Draws journal/wait-against-load.svg from the CSV file beside it."""
 import csv
 import itertools
 import pathlib
 
-DATA = pathlib.Path(__file__).resolve().parents[2] / "docs" / "wait-against-load.csv"
+DATA = pathlib.Path(__file__).resolve().parents[2] / "journal" / "wait-against-load.csv"
 COLOURS = ["#b3261e", "#1f6fb2", "#2e7d32"]
 
 

@@ -1,7 +1,7 @@
-# Performance
+# The speed of 0.1.0
 
-Figures for one machine. [Benchmarks](benchmarks.md) defines the workloads, checks and figures, and
-[separate machines and footprint](scale.md) has the rest.
+These were the figures for one machine when 0.1.0 was released, and [the manual](../docs/performance.md) has today's. [Benchmarks](../docs/benchmarks.md) defines the workloads, checks and figures, and
+[separate machines and footprint](../docs/scale.md) has the rest.
 
 Every run went through the public API with three replicas, fsync and TLS, and passed every check. All but the one
 [at 36,000 a second](#the-highest-rate) settled 100% of the ideal count. The rate is below the offer because about 4% of trades cannot settle, and because
@@ -36,7 +36,7 @@ the shorter one, and beside all of the longer one, at a load average of 45 to 85
 | Reads: p50, p99 | 26 ms, 89 ms | 37 ms, 227 ms |
 | CPU a trade | 2.87 ms | 2.65 ms |
 | Elections | 0 | 0 |
-| Disk, over all replicas | 1.63 GB a minute, once the logs are full | 1.63 GB a minute, which is the [history](history.md#sizing) |
+| Disk, over all replicas | 1.63 GB a minute, once the logs are full | 1.63 GB a minute, which is the [history](../docs/history.md#sizing) |
 | Heaps after collection, first and last minute | 4.0 and 6.2 GB, as most trades open a new balance | 3.3 and 3.8 GB |
 
 The ten minutes just miss the goal of 250 ms, which the same run met with 187 ms on an idle B at `2110c82`. Reads miss theirs of 50 ms.
@@ -60,13 +60,13 @@ new/tidewater bench --workload work/full --out work/new --warm-up 12
 
 | Commit | Settled a second | p50, ms | p99, ms | Worst, ms | CPU a trade, ms |
 |---|---|---|---|---|---|
-| `a9e14cc`, the [first settlement](../journal/first-settlement.md) | 26,407 (25,633–26,416) | 675 (633–2,124) | 1,235 (1,200–3,469) | 1,905 (1,876–4,417) | 0.93 (0.89–0.93) |
+| `a9e14cc`, the [first settlement](first-settlement.md) | 26,407 (25,633–26,416) | 675 (633–2,124) | 1,235 (1,200–3,469) | 1,905 (1,876–4,417) | 0.93 (0.89–0.93) |
 | `0aed63f` | 26,535 (26,519–26,540) | 237 (233–308) | 441 (440–671) | 711 (662–1,084) | 0.85 (0.83–0.85) |
 
 `0aed63f` met the goal of 25,000 a second within a second in every run, and `a9e14cc` in none. The host took back
 0.6 cores during the slowest run of `a9e14cc`, and at most 0.2 during the other five.
 
-Each build packs the network in its own way, and most of the gain is from [how ledgers share loops](../journal/leading-together.md).
+Each build packs the network in its own way, and most of the gain is from [how ledgers share loops](leading-together.md).
 It does not carry over to a network in which each replica has a process.
 
 The fixes since then cost nothing that shows. These two also took turns on a B, with a fresh seed for every run. An untimed run of each came first,
@@ -91,7 +91,7 @@ The highest rate that has lasted is the one above. One run of `full` was offered
 | 50 to 60 | 42,000 | 17,919 | 22.4 |
 
 It settled 93.9% of the ideal count, with no election. The cause is not known. The processors went idle, which points to the disk or
-to [admission](overload.md), and the fall began about when the logs first fill and snapshots start.
+to [admission](../docs/overload.md), and the fall began about when the logs first fill and snapshots start.
 
 ## Shapes of traffic
 
@@ -128,7 +128,7 @@ from [the data](wait-against-load.csv).
 
 One run of `full` at 5,000/s for 56 s, on B at `0aed63f`, with
 `--kill-leader depository,central-bank,largest-custodian`. Ten full seconds of load followed each kill, and no trade was lost. A killed process's connections close,
-which starts an [election](replication.md#entries-and-time) at once. A machine that loses power or is cut off
+which starts an [election](../docs/replication.md#failover) at once. A machine that loses power or is cut off
 costs about a second more, and is not measured here.
 
 | Leader of | p50 over the next 10 s, ms | p99, ms | Worst, ms |
@@ -168,7 +168,7 @@ The goal of twice the single database is missed: it would leave 0.30 ms of CPU f
 | `485d62e` | 18,154 (18,144–18,293) | 427 (404–499) | 804 (782–1,072) | 1,180 (1,108–1,609) | 1.21 (1.21–1.23) |
 
 At this load the rate is 1.1% lower (0.3 to 1.5% by pair), and CPU a trade is the same within its range. That is net of the
-[cheaper commits](../journal/cheaper-commits.md), which `485d62e` also has. Its young generation was a quarter of today's. Both commits are older than the present packing.
+[cheaper commits](cheaper-commits.md), which `485d62e` also has. Its young generation was a quarter of today's. Both commits are older than the present packing.
 
 ## The bottleneck
 
@@ -197,4 +197,4 @@ That is 6,670 ledgers, 20 million sub-accounts and 50,000 trades a second. None 
 | Attempts in flight | 50,000 at a wait of 1 s | Half of the default limit of 100,000 |
 | Used attempts, which a root keeps for 10 s | 500,000 | About 20 MB. A snapshot serialises them on the loop with the book, and would have to be taken in parts |
 
-The journal has the designs that were tried: [cheaper commits](../journal/cheaper-commits.md) and [leading together](../journal/leading-together.md).
+The journal has the designs that were tried: [cheaper commits](cheaper-commits.md) and [leading together](leading-together.md).
