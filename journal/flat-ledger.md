@@ -62,8 +62,19 @@ Each row is one 25 s run of `full-spikes` at 58,000 a second on 32 cores, before
 At 70,000 a second of `full`, the parallel collector took 368 µs against G1's 376 to 397, but its tail was far worse. Six processes in place of fifteen saved a tenth of the CPU, in compiling, and lengthened the tail.
 Both are gains of packing, and neither was kept.
 
-**Snapshots came in a rush.** A two-minute run at 50,000 a second was steady until its 55th second, and then fell behind for 40 s, for a p99 of 12 s. By our arithmetic every host's log reached its budget
-about then, and each snapshotted its sixty ledgers back to back. Replicas now take evenly spaced turns. The warm-up also stopped at the average rate, and now reaches the peak.
+**A stall after a minute, which is not explained.** Long runs of `full-spikes` were steady until about their 55th second, and then fell behind. Each row is one run, on a machine of its own.
+
+| Build | Offered | The whole run's p99 | The worst five seconds before the stall |
+|---|---|---|---|
+| As above, with bids | 50,000 for 120 s | 12.1 s | 1,371 ms |
+| Snapshots at evenly spaced turns, and a warm-up that reaches the peak rate | 48,000 for 120 s | 10.6 s | 1,037 ms |
+| That, and history synced in the background | 48,000 for 75 s | 2.8 s | 1,567 ms |
+
+We first guessed that every host's log reached its budget together, and that their snapshots came in a rush. Spacing them did not move the stall. During it the processors waited for the disk
+a third of the time, against an eighth before, so we guessed at history piling up unsynced. Syncing it early held the dirty pages to 1.3 GB, and the stall was shorter but came at the same moment.
+The disk's time spent on discards also rose just then. What is left is the trimming of replaced files, or a limit in the virtual disk's host after some 35 GB. Both changes were kept, and neither was timed alone more than once.
+
+Pacing makes it worse: a stall of a few seconds starts the throttle, and the sales that it refuses wait up to 17 s.
 
 ## Where the rest goes
 
