@@ -16,6 +16,7 @@ public enum Recipe {
   TINY(20, 5, "6 ledgers, to try things out"),
   SMALL(500, 60, "15 ledgers, with six-deep routes, funds and internal trades"),
   MEDIUM(5_000, 60, "30 ledgers"),
+  MEDIUM_HOT(5_000, 60, "medium, with the spikes, the instrument and the dealer of full-hot"),
   FULL(5_000, 60, "667 ledgers, 2 million sub-accounts, 5,000 instruments"),
   FULL_SPIKES(5_000, 60, "full, with one second in ten at twice the rate"),
   FULL_RAMP(5_000, 60, "full-spikes, climbing to a closing burst"),
@@ -85,8 +86,8 @@ public enum Recipe {
     return switch (this) {
       case TINY -> steady(new Market(on.apply(Networks.tiny()), 20, 10, random), load);
       case SMALL -> steady(new Market(on.apply(Networks.small()), 5_000, 2_000, random), load);
-      case MEDIUM ->
-          steady(new Market(on.apply(Networks.medium(random)), 100_000, 2_000, random), load);
+      case MEDIUM -> steady(medium(on, random), load);
+      case MEDIUM_HOT -> medium(on, random).trade(load, Pace.SPIKES, Focus.HOT_SPOTS);
       case FULL -> steady(full(on, random), load);
       case FULL_SPIKES -> full(on, random).trade(load, Pace.SPIKES, Focus.NONE);
       case FULL_RAMP -> full(on, random).trade(load, Pace.RAMP, Focus.NONE);
@@ -107,6 +108,10 @@ public enum Recipe {
       case DECLINED -> new Scarcity(load, random).declined();
       case GRIDLOCK -> new Scarcity(load, random).gridlock();
     };
+  }
+
+  private static Market medium(UnaryOperator<Topology> on, RandomGenerator random) {
+    return new Market(on.apply(Networks.medium(random)), 100_000, 2_000, random);
   }
 
   private static Market full(UnaryOperator<Topology> on, RandomGenerator random) {
