@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,9 @@ import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.tls.NodeTls;
 
 /**
- * The connection to one peer. It dials when there is something to send, and drops packets rather
- * than hold more than a fixed amount for a peer that is slow, paused or gone.
+ * The connection to one peer. It dials at once when there is something to send, and otherwise at
+ * leisure. It drops packets rather than hold more than a fixed amount for a peer that is slow,
+ * paused or gone.
  */
 final class Outbound {
   private static final Logger LOG = LoggerFactory.getLogger(Outbound.class);
@@ -35,6 +37,10 @@ final class Outbound {
   private static final int MAX_WAITING_BYTES = 256 << 10;
   private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
   private static final long REDIAL_MILLIS = 1_000;
+
+  /** Hundreds of hosts may dial one hub, which takes milliseconds over each handshake. */
+  private static final long LEISURE_MILLIS = 10_000;
+
   private static final long FIRST_BACKOFF_MILLIS = 50;
   private static final long LONGEST_BACKOFF_MILLIS = 500;
 
@@ -86,6 +92,19 @@ final class Outbound {
     if (!dialling) {
       dialling = true;
       backoff = loop.executor().schedule(this::dial, backoffMillis, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Dials within a few seconds, unless it is connected by then. */
+  void openAtLeisure() {
+    if (!redialling && !loop.executor().isShuttingDown()) {
+      redialling = true;
+      // A peer that is down may come back without its cards, and with no reason to dial us.
+      long waitMillis =
+          cards.isEmpty()
+              ? ThreadLocalRandom.current().nextLong(REDIAL_MILLIS, LEISURE_MILLIS)
+              : REDIAL_MILLIS;
+      var _ = loop.executor().schedule(this::redial, waitMillis, TimeUnit.MILLISECONDS);
     }
   }
 
@@ -189,11 +208,7 @@ final class Outbound {
     waiting.clear();
     waitingBytes = 0;
     backoffMillis = Math.clamp(2 * backoffMillis, FIRST_BACKOFF_MILLIS, LONGEST_BACKOFF_MILLIS);
-    // A peer that is down may come back without its cards, and with no reason to dial us.
-    if (!cards.isEmpty() && !redialling && !loop.executor().isShuttingDown()) {
-      redialling = true;
-      var _ = loop.executor().schedule(this::redial, REDIAL_MILLIS, TimeUnit.MILLISECONDS);
-    }
+    openAtLeisure();
   }
 
   private void redial() {

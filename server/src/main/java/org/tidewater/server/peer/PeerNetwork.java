@@ -78,7 +78,7 @@ public final class PeerNetwork implements Network {
 
   /** Hands each packet to {@code receiver}, with the host that its connection proved to be. */
   public void listen(Address address, BiConsumer<HostId, byte[]> receiver) throws IOException {
-    loop.executor().submit(this::spreadCards).syncUninterruptibly();
+    loop.executor().submit(this::reachAll).syncUninterruptibly();
     loop.listen(address, channel -> accept(channel, receiver));
   }
 
@@ -104,7 +104,7 @@ public final class PeerNetwork implements Network {
     } catch (JacksonException | IllegalArgumentException e) {
       LOG.warn("{}: the contact or the card of {} is unsound", parent, child.name());
     }
-    spreadCards();
+    reachAll();
   }
 
   /** Closes each connection that an operator's new edition no longer allows, and passes it on. */
@@ -122,6 +122,20 @@ public final class PeerNetwork implements Network {
       }
     }
     spreadCards();
+  }
+
+  /**
+   * A follower has nothing to say to neighbours until it is elected. By then it is too late to
+   * dial: a hub would spend seconds on handshakes, with every trade of its branch waiting.
+   */
+  private void reachAll() {
+    spreadCards();
+    for (HostId host : directory.hostsInCircles()) {
+      Outbound connection = connectionTo(host);
+      if (connection != null) {
+        connection.openAtLeisure();
+      }
+    }
   }
 
   private void spreadCards() {
@@ -159,8 +173,8 @@ public final class PeerNetwork implements Network {
   }
 
   /**
-   * A host dials, and is owed a receipt, only when it has something to send. Without this an idle
-   * link would look down for ever, or up for ever after its other end had hung.
+   * A host is owed a receipt only when it has something to send. Without this an idle link would
+   * look up for ever after its other end had hung.
    */
   public void dial(HostId host) {
     Outbound connection = connectionTo(host);

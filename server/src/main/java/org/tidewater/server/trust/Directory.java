@@ -175,6 +175,14 @@ public final class Directory {
     return Collections.unmodifiableMap(requireNonNull(circles.get(ledger)));
   }
 
+  /** Every host of a ledger here, or of one of its neighbours. */
+  public Set<HostId> hostsInCircles() {
+    return circles.values().stream()
+        .flatMap(circle -> circle.values().stream())
+        .flatMap(List::stream)
+        .collect(Collectors.toSet());
+  }
+
   public Contact contact(LedgerName ledger) {
     List<Contact.Host> hosts =
         requireNonNull(circle(ledger).get(ledger)).stream()

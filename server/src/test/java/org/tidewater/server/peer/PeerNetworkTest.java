@@ -252,6 +252,18 @@ class PeerNetworkTest {
     assertThat(sender.sendUntilReceived(400)).isEqualTo("harbor-1 sent 1 bytes");
   }
 
+  @Test
+  void aHostWithNothingToSayIsConnectedBeforeItHas() throws Exception {
+    Sender quiet = new Sender("harbor-0");
+
+    quiet.network.listen(freePort(), (_, _) -> {});
+
+    while (!quiet.loop.executor().submit(() -> quiet.network.reaches(quiet.to)).get()) {
+      Thread.sleep(50);
+    }
+    assertThat(received).isEmpty();
+  }
+
   private final class Sender {
     private final EventLoop loop = newLoop();
     private final HostId to;
