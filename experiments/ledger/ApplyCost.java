@@ -28,13 +28,11 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 public final class ApplyCost {
   private static final long ZERO = 1_800_000_000_000L;
-  private static final java.lang.reflect.Method APPLY_ALL =
-      java.util.Arrays.stream(Ledger.class.getMethods()).filter(m -> m.getName().equals("applyAll")).findAny().orElse(null);
   private static final ClientId CLIENT = new ClientId("replay");
   private static final AccountPath ISSUER = new AccountPath("issuer");
 
   private final Map<LedgerName, Node> nodes = new LinkedHashMap<>();
-  private final Map<Role, long[]> nanos = new TreeMap<>();
+  private final Map<Role, Cost> costs = new TreeMap<>();
   private final com.sun.management.ThreadMXBean threads =
       (com.sun.management.ThreadMXBean) java.lang.management.ManagementFactory.getThreadMXBean();
   private final Random random = new Random(1);
@@ -42,8 +40,14 @@ public final class ApplyCost {
   private final int stepMillis;
   private long nowMillis = ZERO - 20_000;
   private long references;
-  private long allocated;
   private long logged;
+
+  private static final class Cost {
+    long nanos;
+    long bytes;
+    long entries;
+    long inputs;
+  }
 
   private final class Node {
     final Ledger ledger;
@@ -62,8 +66,10 @@ public final class ApplyCost {
     }
 
     void instruct(Order order, java.util.function.Consumer<Ticket> then) {
-      var secret = new Secret(random.nextLong(), random.nextLong(), 0, 0);
-      request(new Command.Instruct(CLIENT, new Reference("T" + references++), order, secret), then);
+      var settle = order instanceof Order.Settle it ? it : null;
+      var secret = settle != null && settle.holdsSecret() ? new Secret(random.nextLong(), random.nextLong(), 0, 0) : null;
+      var tag = settle != null && settle.mayBid() ? new Tag(random.nextLong()) : Tag.NONE;
+      request(new Command.Instruct(CLIENT, new Reference("T" + references++), order, secret, random.nextLong(), tag), then);
     }
 
     void commit() {
@@ -78,19 +84,20 @@ public final class ApplyCost {
       }
       byte[] entry = out.toArray();
       var waiting = List.copyOf(callbacks);
+      Cost cost = costs.computeIfAbsent(ledger.config().role(), _ -> new Cost());
+      cost.entries++;
+      cost.inputs += requests.size();
+      deliveries.forEach(one -> cost.inputs += ((Command.Deliver) one).messages().size());
       List.of(requests, callbacks, deliveries).forEach(List::clear);
-      List<Result> results = new ArrayList<>();
       logged += entry.length;
-      allocated -= threads.getCurrentThreadAllocatedBytes();
+
+      cost.bytes -= threads.getCurrentThreadAllocatedBytes();
       long start = System.nanoTime();
-      commands.clear();
-      for (ByteReader in = new ByteReader(entry); in.remaining() > 0; ) {
-        commands.add(CommandCodec.read(in));
-      }
-      List<Result> all = applyAll(commands);
-      results.addAll(all.subList(all.size() - waiting.size(), all.size()));
-      nanos.computeIfAbsent(ledger.config().role(), _ -> new long[1])[0] += System.nanoTime() - start;
-      allocated += threads.getCurrentThreadAllocatedBytes();
+      List<Result> all = decodeAndApply(entry);
+      cost.nanos += System.nanoTime() - start;
+      cost.bytes += threads.getCurrentThreadAllocatedBytes();
+
+      List<Result> results = all.subList(all.size() - waiting.size(), all.size());
       for (int i = 0; i < results.size(); i++) {
         if (results.get(i) instanceof Result.Accepted accepted) {
           waiting.get(i).accept(accepted.instruction().ticket());
@@ -98,16 +105,13 @@ public final class ApplyCost {
       }
     }
 
-    /** By reflection, since the first release applies only one command at a time. */
-    @SuppressWarnings("unchecked")
-    List<Result> applyAll(List<Command> commands) {
-      try {
-        return APPLY_ALL != null
-            ? (List<Result>) APPLY_ALL.invoke(ledger, nowMillis, commands)
-            : commands.stream().map(command -> ledger.apply(nowMillis, command)).toList();
-      } catch (ReflectiveOperationException e) {
-        throw new IllegalStateException(e);
+    /** What is timed. */
+    List<Result> decodeAndApply(byte[] entry) {
+      List<Command> commands = new ArrayList<>();
+      for (ByteReader in = new ByteReader(entry); in.remaining() > 0; ) {
+        commands.add(CommandCodec.read(in));
       }
+      return ledger.applyAll(nowMillis, commands);
     }
 
     void send() {
@@ -202,15 +206,39 @@ public final class ApplyCost {
   /** The first half only warms up. */
   private void replay(List<Trade> trades) {
     TreeMap<Long, List<Runnable>> buyers = new TreeMap<>();
-    int next = 0;
-    int timedFrom = 0;
-    while (next < trades.size()) {
-      if (timedFrom == 0 && next >= trades.size() / 2) {
-        timedFrom = next;
-        nanos.clear();
-        allocated = 0;
-        logged = 0;
-      }
+    offer(trades.subList(0, trades.size() / 2), buyers);
+    measure(trades.subList(trades.size() / 2, trades.size()), buyers);
+    for (long end = nowMillis + 26_000; nowMillis < end; ) {
+      stepWith(buyers);
+    }
+  }
+
+  private void measure(List<Trade> trades, TreeMap<Long, List<Runnable>> buyers) {
+    costs.clear();
+    logged = 0;
+    offer(trades, buyers);
+    double count = trades.size();
+    Cost all = new Cost();
+    System.out.printf("%-12s %7s %7s %7s %7s, a trade%n", "", "us", "KB", "inputs", "entries");
+    costs.forEach((role, cost) -> {
+      print(role.name(), cost, count);
+      all.nanos += cost.nanos;
+      all.bytes += cost.bytes;
+      all.inputs += cost.inputs;
+      all.entries += cost.entries;
+    });
+    print("all", all, count);
+    System.out.printf("%.0f bytes logged a trade%n", logged / count);
+  }
+
+  private static void print(String name, Cost cost, double trades) {
+    System.out.printf(
+        "%-12s %7.2f %7.2f %7.2f %7.2f%n",
+        name, cost.nanos / trades / 1e3, cost.bytes / trades / 1e3, cost.inputs / trades, cost.entries / trades);
+  }
+
+  private void offer(List<Trade> trades, TreeMap<Long, List<Runnable>> buyers) {
+    for (int next = 0; next < trades.size(); stepWith(buyers)) {
       for (; next < trades.size() && ZERO + trades.get(next).sellerAtMillis() <= nowMillis; next++) {
         Trade trade = trades.get(next);
         instruct(trade, null, ticket -> {
@@ -220,15 +248,6 @@ public final class ApplyCost {
           }
         });
       }
-      stepWith(buyers);
-    }
-    double timed = next - timedFrom;
-    nanos.forEach((role, sum) -> System.out.printf("%s %.2f, ", role, sum[0] / timed / 1e3));
-    System.out.printf(
-        "all %.2f us a trade; %.1f KB allocated, %.0f bytes logged%n",
-        nanos.values().stream().mapToLong(sum -> sum[0]).sum() / timed / 1e3, allocated / timed / 1e3, logged / timed);
-    for (long end = nowMillis + 26_000; nowMillis < end; ) {
-      stepWith(buyers);
     }
   }
 
@@ -257,7 +276,8 @@ public final class ApplyCost {
         }
       }
     }
-    System.out.printf("%d instructions settled; digest %016x%n", settled, digest);
+    long running = nodes.values().stream().mapToLong(node -> node.ledger.digest()).sum();
+    System.out.printf("%d instructions settled; digest %016x; running digests %016x%n", settled, digest, running);
   }
 
   public static void main(String[] args) {
