@@ -1,0 +1,88 @@
+package org.tidewater.ledger;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.book.Account;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.digest.RunningDigest;
+import org.tidewater.ledger.link.Lag;
+import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.ledger.operate.Restrictions;
+import org.tidewater.ledger.posting.Journal;
+import org.tidewater.ledger.relay.Holder;
+import org.tidewater.ledger.roster.Roster;
+import org.tidewater.ledger.table.Salt;
+import org.tidewater.ledger.tape.Extent;
+import org.tidewater.ledger.tape.Shelf;
+import org.tidewater.ledger.trade.Parties;
+import org.tidewater.ledger.trade.Reception;
+import org.tidewater.protocol.value.Asset;
+
+/** A ledger's parts, wired together. Every role has the same, and some stay empty. */
+final class Parts {
+  final RunningDigest digest = new RunningDigest();
+  final Context context;
+  final Links links;
+  final Lag lag;
+  final Book book;
+  final Trees trees;
+  final Roster roster;
+  final Shelf shelf;
+  final Journal journal;
+  final Archive archive;
+  final Parties parties;
+  final Recovery recovery;
+  final Reception reception;
+
+  Parts(LedgerConfig config, Shelf shelf, Salt salt) {
+    this.shelf = shelf;
+    context = new Context(config, salt);
+    links = new Links(config.neighbours(), digest);
+    lag = new Lag(context, links);
+    book = new Book(salt, this::freed, this::posted);
+    journal = new Journal(context, book, shelf);
+    trees = new Trees(context, links, lag, book, this::owner);
+    archive = new Archive(context, shelf);
+    parties = new Parties(context, book, archive, trees::relay, lag::millis);
+    roster =
+        new Roster(config, links, (tree, child) -> trees.relay(tree).addChild(links.get(child)));
+    recovery = new Recovery(context, links, trees, this::confirmed);
+    Restrictions restrictions = new Restrictions(context, links, recovery, trees::withdrawExpects);
+    reception = new Reception(context, restrictions, book, parties, archive, roster);
+    context.memory().measureBy(this::usedBytes);
+  }
+
+  long usedBytes() {
+    return book.heapBytes()
+        + parties.heapBytes()
+        + trees.heapBytes()
+        + links.heapBytes()
+        + archive.indexBytes();
+  }
+
+  List<Extent> extents() {
+    return Stream.concat(archive.extents().stream(), Stream.of(journal.extent())).toList();
+  }
+
+  private Holder.Owner owner(int slot) {
+    return parties.at(slot);
+  }
+
+  private void confirmed() {
+    reception.distrustPast();
+  }
+
+  private void freed(Account account, Asset asset) {
+    parties.room().freed(account, asset);
+  }
+
+  private void posted(Account account, Asset asset, long amount, Cause cause) {
+    journal.post(account, asset, amount, cause);
+    digest.posted(account.pathHash(), asset, amount);
+  }
+}
