@@ -97,7 +97,7 @@ class DamagedTailTest {
     byte[] before = holder.disk.get(log);
     rig.submit(
         leader,
-        IntStream.range(0, 100)
+        IntStream.range(0, 200)
             .mapToObj(i -> Orders.issue("kept" + i, Orders.SHARE))
             .toArray(Command.Request[]::new));
     leader.cutPower();

@@ -23,6 +23,19 @@ import org.tidewater.protocol.wire.ByteWriter;
 record Outcome(int client, Instruction instruction) {
   private static final Status[] STATUSES = Status.values();
 
+  // The byte after the order. Release 0.1 had a boolean there.
+  private static final int STATUS = 0x0f;
+  private static final int CANCEL_REQUESTED = 0x10;
+  private static final int VERSION_TWO = 0x80;
+
+  /** What follows the order. */
+  private record End(
+      @Nullable HashLock hash,
+      Status status,
+      boolean cancelRequested,
+      long finishedMillis,
+      @Nullable Timeline timeline) {}
+
   /** Chooses among records by their first three fields. */
   interface Filter {
     boolean wants(int client, long event, String reference);
@@ -45,15 +58,30 @@ record Outcome(int client, Instruction instruction) {
     Compact.writeNumber(client, out);
     Compact.writeNumber(event, out);
     out.writeRaw(ending.stored(), 0, ending.stored().length);
-    boolean impliesTicket = ending.hash() != null && !ending.heldSecret();
-    out.writeNullable(ending.hash(), HashLock::write).writeBoolean(impliesTicket);
-    out.writeEnum(ending.status()).writeBoolean(ending.cancelRequested());
-    Compact.writeNumber(finishedMillis, out);
-    Timeline timeline = ending.timeline();
-    out.writeBoolean(timeline != null);
-    if (timeline != null) {
-      write(timeline, finishedMillis, out);
+    out.writeByte(flags(ending));
+    Compact.writeNear(finishedMillis, ending.deadlineMillis(), out);
+    if (ending.hash() != null) {
+      ending.hash().write(out);
+      write(requireNonNull(ending.timeline()), finishedMillis, ending.deadlineMillis(), out);
     }
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Statuses are only ever appended.
+  private static int flags(Ending ending) {
+    return VERSION_TWO
+        | (ending.cancelRequested() ? CANCEL_REQUESTED : 0)
+        | ending.status().ordinal();
+  }
+
+  /** Each time is given by its distance from the one that is usually nearest. */
+  private static void write(Timeline times, long finishedMillis, long deadline, ByteWriter out) {
+    Compact.writeNear(times.instructedMillis(), finishedMillis, out);
+    Compact.writeNear(times.expiryMillis(), deadline, out);
+    Compact.writeNear(times.fundedMillis(), times.instructedMillis(), out);
+    Compact.writeNumber(times.attempts(), out);
+    Compact.writeNear(times.lockedMillis(), times.attempts() == 0 ? 0 : finishedMillis, out);
+    Compact.writeNear(times.cutoffMillis(), times.lockedMillis(), out);
+    Compact.writeNear(times.rungMillis(), times.cutoffMillis(), out);
   }
 
   static @Nullable Outcome read(ByteReader in, Filter filter) {
@@ -64,41 +92,61 @@ record Outcome(int client, Instruction instruction) {
       return null;
     }
     Order order = OrderCodec.read(in);
-    HashLock hash = in.readNullable(HashLock::read);
-    if (in.readBoolean()) {
-      Order.Settle settle = (Order.Settle) order;
-      order = settle.withTicket(settle.ticketFor(requireNonNull(hash)));
+    End end = (in.peekByte(0) & VERSION_TWO) != 0 ? readEnd(order, in) : readVersionOneEnd(in);
+    if (order instanceof Order.Settle settle && !settle.holdsSecret() && settle.ticket() == null) {
+      order = settle.withTicket(settle.ticketFor(requireNonNull(end.hash())));
     }
-    Status status = in.readEnum(STATUSES);
-    boolean cancelRequested = in.readBoolean();
-    long finishedMillis = Compact.readNumber(in);
-    Timeline timeline = in.readNullable(_ -> readTimeline(in, finishedMillis));
     return new Outcome(
         client,
         new Instruction(
             new Reference(reference),
             order,
-            hash,
-            status,
-            cancelRequested,
+            end.hash(),
+            end.status(),
+            end.cancelRequested(),
             0,
             event,
-            finishedMillis,
-            timeline,
+            end.finishedMillis(),
+            end.timeline(),
             null));
   }
 
-  private static void write(Timeline timeline, long finishedMillis, ByteWriter out) {
-    Compact.writeNear(timeline.instructedMillis(), finishedMillis, out);
-    Compact.writeNear(timeline.expiryMillis(), finishedMillis, out);
-    Compact.writeNear(timeline.fundedMillis(), finishedMillis, out);
-    Compact.writeNumber(timeline.attempts(), out);
-    Compact.writeNear(timeline.lockedMillis(), finishedMillis, out);
-    Compact.writeNear(timeline.cutoffMillis(), finishedMillis, out);
-    Compact.writeNear(timeline.rungMillis(), finishedMillis, out);
+  private static End readEnd(Order order, ByteReader in) {
+    int flags = in.readByte();
+    Status status = STATUSES[flags & STATUS];
+    boolean cancelRequested = (flags & CANCEL_REQUESTED) != 0;
+    if (!(order instanceof Order.Settle settle)) {
+      return new End(null, status, cancelRequested, Compact.readNear(in, 0), null);
+    }
+    long deadlineMillis = settle.deadline().epochMillis();
+    long finishedMillis = Compact.readNear(in, deadlineMillis);
+    HashLock hash = HashLock.read(in);
+    Timeline timeline = readTimeline(in, finishedMillis, deadlineMillis);
+    return new End(hash, status, cancelRequested, finishedMillis, timeline);
   }
 
-  private static Timeline readTimeline(ByteReader in, long finishedMillis) {
+  private static Timeline readTimeline(ByteReader in, long finishedMillis, long deadlineMillis) {
+    long instructed = Compact.readNear(in, finishedMillis);
+    long expiry = Compact.readNear(in, deadlineMillis);
+    long funded = Compact.readNear(in, instructed);
+    int attempts = (int) Compact.readNumber(in);
+    long locked = Compact.readNear(in, attempts == 0 ? 0 : finishedMillis);
+    long cutoff = Compact.readNear(in, locked);
+    long rung = Compact.readNear(in, cutoff);
+    return new Timeline(instructed, expiry, funded, attempts, locked, cutoff, rung);
+  }
+
+  private static End readVersionOneEnd(ByteReader in) {
+    HashLock hash = in.readNullable(HashLock::read);
+    var _ = in.readBoolean(); // Whether it had a ticket, which follows from the order.
+    Status status = in.readEnum(STATUSES);
+    boolean cancelRequested = in.readBoolean();
+    long finishedMillis = Compact.readNumber(in);
+    Timeline timeline = in.readNullable(_ -> readVersionOneTimeline(in, finishedMillis));
+    return new End(hash, status, cancelRequested, finishedMillis, timeline);
+  }
+
+  private static Timeline readVersionOneTimeline(ByteReader in, long finishedMillis) {
     return new Timeline(
         Compact.readNear(in, finishedMillis),
         Compact.readNear(in, finishedMillis),

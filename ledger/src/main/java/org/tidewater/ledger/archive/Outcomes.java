@@ -20,7 +20,7 @@ import org.tidewater.protocol.wire.ByteWriter;
 /** One tape of outcomes, with its index. Every hit in the index is confirmed on the tape. */
 final class Outcomes {
   /** No record is shorter, which bounds how many can start on one page. */
-  private static final int LEAST_RECORD_BYTES = 24;
+  private static final int LEAST_RECORD_BYTES = 14;
 
   private final Tape tape;
   private final Keys keys;

@@ -19,8 +19,11 @@ public final class StoredOrder {
   public static byte[] encode(Reference reference, Order order, ByteWriter scratch) {
     scratch.clear();
     Compact.writeText(reference.value(), scratch);
-    OrderCodec.write(
-        order instanceof Order.Settle settle ? settle.withTicket(null) : order, scratch);
+    if (order instanceof Order.Settle settle) {
+      OrderCodec.write(settle, null, scratch);
+    } else {
+      OrderCodec.write(order, scratch);
+    }
     return scratch.toArray();
   }
 

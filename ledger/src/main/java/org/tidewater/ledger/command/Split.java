@@ -4,8 +4,6 @@ import java.util.List;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Leg;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /** A leg as its owner sees it: shared among accounts. Only the sum ever leaves the ledger. */
 public record Split(Asset asset, List<Allocation> allocations) {
@@ -37,14 +35,5 @@ public record Split(Asset asset, List<Allocation> allocations) {
       sum = sum.plus(allocation.amount());
     }
     return sum;
-  }
-
-  public void write(ByteWriter out) {
-    asset.write(out);
-    out.writeList(allocations, Allocation::write);
-  }
-
-  public static Split read(ByteReader in) {
-    return new Split(Asset.read(in), in.readList(Allocation::read));
   }
 }

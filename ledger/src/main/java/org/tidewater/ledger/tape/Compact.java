@@ -48,6 +48,6 @@ public final class Compact {
   }
 
   public static String readText(ByteReader in) {
-    return new String(in.readRaw((int) readNumber(in)), StandardCharsets.UTF_8);
+    return in.readString((int) readNumber(in));
   }
 }

@@ -105,7 +105,11 @@ public final class ByteReader {
   }
 
   public String readString() {
-    int length = readInt();
+    return readString(readInt());
+  }
+
+  /** So many bytes of UTF-8. */
+  public String readString(int length) {
     int at = take(length);
     return new String(bytes, at, length, StandardCharsets.UTF_8);
   }

@@ -1,0 +1,42 @@
+package org.tidewater.ledger.command;
+
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Ticket;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.MalformedException;
+
+/** Reads the orders that release 0.1 left in its snapshots and outcomes. */
+final class VersionOneOrders {
+  private static final Side[] SIDES = Side.values();
+
+  private VersionOneOrders() {}
+
+  static Order read(int tag, ByteReader in) {
+    return switch (tag) {
+      case 1 ->
+          new Order.Settle(
+              in.readEnum(SIDES),
+              in.readNullable(VersionOneOrders::readSplit),
+              in.readNullable(VersionOneOrders::readSplit),
+              Deadline.read(in),
+              Scope.read(in),
+              in.readByte(),
+              in.readNullable(Ticket::read),
+              in.readLong(),
+              in.readBoolean());
+      case 2 -> new Order.Move(AccountPath.read(in), AccountPath.read(in), Leg.read(in));
+      case 3 -> new Order.Issue(AccountPath.read(in), Leg.read(in));
+      case 4 -> new Order.Redeem(AccountPath.read(in), Leg.read(in));
+      default -> throw new MalformedException("no such order: " + tag);
+    };
+  }
+
+  private static Split readSplit(ByteReader in) {
+    return new Split(
+        Asset.read(in), in.readList(_ -> new Allocation(AccountPath.read(in), Amount.read(in))));
+  }
+}
