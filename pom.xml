@@ -15,9 +15,11 @@
     <module>api</module>
     <module>files</module>
     <module>server</module>
+    <module>network</module>
     <module>harness</module>
     <module>simulator</module>
     <module>cli</module>
+    <module>rigs</module>
   </modules>
 
   <properties>
@@ -57,6 +59,16 @@
       <dependency>
         <groupId>org.tidewater</groupId>
         <artifactId>tidewater-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tidewater</groupId>
+        <artifactId>tidewater-network</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tidewater</groupId>
+        <artifactId>tidewater-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -253,6 +265,14 @@
         <version>3.5.1</version>
       </plugin>
     </plugins>
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <artifactId>maven-shade-plugin</artifactId>
+          <version>3.6.2</version>
+        </plugin>
+      </plugins>
+    </pluginManagement>
   </build>
 
   <profiles>

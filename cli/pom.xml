@@ -8,7 +8,7 @@
     <version>0.2.0-SNAPSHOT</version>
   </parent>
   <artifactId>tidewater-cli</artifactId>
-  <description>The tidewater command</description>
+  <description>The node, and the commands of desks and operators</description>
 
   <properties>
     <!-- These tests mostly wait for real processes, so a large machine runs several at once. -->
@@ -22,11 +22,7 @@
     </dependency>
     <dependency>
       <groupId>org.tidewater</groupId>
-      <artifactId>tidewater-simulator</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.tidewater</groupId>
-      <artifactId>tidewater-harness</artifactId>
+      <artifactId>tidewater-network</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -42,8 +38,8 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
+      <groupId>org.tidewater</groupId>
+      <artifactId>tidewater-harness</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -58,7 +54,6 @@
       <plugin>
         <!-- One jar, which a running process keeps open however often the project is rebuilt. -->
         <artifactId>maven-shade-plugin</artifactId>
-        <version>3.6.2</version>
         <executions>
           <execution>
             <goals>
@@ -105,34 +100,22 @@
           </execution>
         </executions>
       </plugin>
+      <plugin>
+        <!-- The release's test, in rigs, follows a runbook as these tests do. -->
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>org/tidewater/cli/manual/**</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
     </plugins>
   </build>
-
-  <profiles>
-    <profile>
-      <!-- The tests named *IT need the finished jar. They are left out when -Dtest picks others. -->
-      <id>finished-jar</id>
-      <activation>
-        <property>
-          <name>!test</name>
-        </property>
-      </activation>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-failsafe-plugin</artifactId>
-            <version>3.6.1</version>
-            <executions>
-              <execution>
-                <goals>
-                  <goal>integration-test</goal>
-                  <goal>verify</goal>
-                </goals>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-  </profiles>
 </project>

@@ -13,15 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>org.tidewater</groupId>
-      <artifactId>tidewater-api</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.tidewater</groupId>
-      <artifactId>tidewater-files</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>commons-validator</groupId>
-      <artifactId>commons-validator</artifactId>
+      <artifactId>tidewater-network</artifactId>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>

@@ -108,7 +108,7 @@ The spread is in the workload. Some 380 large trades of 4,000 can never settle, 
 the ideal settler a little late, and scored it against itself on 1,000 seeds:
 
 ```sh
-"$(./tidewater --java-home)/bin/java" -cp cli/target/launch/tidewater.jar experiments/liquidity/LateIdeal.java thin-market 20 1000 1 5 20 100
+"$(./tidewater --java-home)/bin/java" -cp cli/target/launch/tidewater-rigs.jar experiments/liquidity/LateIdeal.java thin-market 20 1000 1 5 20 100
 ```
 
 | Late by up to | Mean | Deviation | Worst | Seeds under 99% |

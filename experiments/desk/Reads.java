@@ -14,7 +14,7 @@ import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.SupplyRequest;
-import org.tidewater.harness.generate.Instruments;
+import org.tidewater.network.holding.Instruments;
 
 /** Fills a running depository, and times a desk's reads through the Java client. */
 public final class Reads {

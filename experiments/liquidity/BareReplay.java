@@ -1,9 +1,11 @@
+import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.Holding;
 import module java.base;
 import org.tidewater.harness.audit.*;
 import org.tidewater.harness.generate.*;
 import org.tidewater.harness.ideal.*;
 import org.tidewater.harness.replay.*;
-import org.tidewater.harness.topology.*;
+import org.tidewater.network.topology.*;
 import org.tidewater.harness.workload.*;
 import org.tidewater.ledger.*;
 import org.tidewater.ledger.command.*;

@@ -1,12 +1,9 @@
 package org.tidewater.cli;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.ServiceLoader;
 import org.tidewater.cli.audit.AuditCommand;
-import org.tidewater.cli.bench.BenchCommand;
-import org.tidewater.cli.bench.DriverCommand;
-import org.tidewater.cli.bench.WorkloadCommand;
-import org.tidewater.cli.chaos.ChaosCommand;
-import org.tidewater.cli.chaos.CheckCommand;
 import org.tidewater.cli.client.AdviceCommand;
 import org.tidewater.cli.client.AliasCommand;
 import org.tidewater.cli.client.BalancesCommand;
@@ -55,17 +52,15 @@ import org.tidewater.cli.operate.SuspendCommand;
 import org.tidewater.cli.operate.UpgradeCommand;
 import org.tidewater.cli.operate.VouchCommand;
 import org.tidewater.cli.release.PackageCommand;
-import org.tidewater.cli.scenario.ScenarioCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help;
 import picocli.CommandLine.Model.UsageMessageSpec;
 
 /** Every command, under the headings that {@code --help} shows. */
 final class Commands {
   private static final int HELP_WIDTH = 100;
 
-  private record Group(String heading, List<Class<?>> commands) {}
+  private record Group(String heading, List<Class<?>> commands) implements CommandGroup {}
 
   private static final List<Group> GROUPS =
       List.of(
@@ -134,30 +129,22 @@ final class Commands {
                   ProvisionCommand.class,
                   HostCommand.class,
                   UpgradeCommand.class,
-                  NodeCommand.class)),
-          new Group(
-              "Measure and check",
-              List.of(
-                  WorkloadCommand.class,
-                  BenchCommand.class,
-                  DriverCommand.class,
-                  ScenarioCommand.class,
-                  SimulateCommand.class,
-                  ChaosCommand.class,
-                  CheckCommand.class)));
+                  NodeCommand.class)));
 
   private Commands() {}
 
   static CommandLine addTo(CommandLine root) {
+    List<CommandGroup> groups = new ArrayList<>(GROUPS);
+    ServiceLoader.load(CommandGroup.class).forEach(groups::add);
     root.getHelpSectionMap().remove(UsageMessageSpec.SECTION_KEY_COMMAND_LIST_HEADING);
-    root.getHelpSectionMap().put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST, Commands::list);
-    GROUPS.forEach(group -> group.commands().forEach(root::addSubcommand));
+    root.getHelpSectionMap().put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST, _ -> list(groups));
+    groups.forEach(group -> group.commands().forEach(root::addSubcommand));
     return root.setUsageHelpWidth(HELP_WIDTH);
   }
 
-  private static String list(Help help) {
+  private static String list(List<CommandGroup> groups) {
     StringBuilder text = new StringBuilder();
-    for (Group group : GROUPS) {
+    for (CommandGroup group : groups) {
       text.append("%n%s:%n".formatted(group.heading()));
       for (Class<?> type : group.commands()) {
         Command command = type.getAnnotation(Command.class);

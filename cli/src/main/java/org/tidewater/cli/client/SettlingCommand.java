@@ -17,7 +17,7 @@ import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.text.SettlementDay;
 import org.tidewater.api.text.Times;
-import org.tidewater.cli.rig.Patience;
+import org.tidewater.cli.local.Patience;
 import org.tidewater.protocol.value.Ticket;
 import picocli.CommandLine.Option;
 

@@ -5,7 +5,7 @@ import java.util.Map;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
 import org.tidewater.api.client.LedgerClient;
-import org.tidewater.cli.rig.LocalNetwork;
+import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.protocol.value.LedgerName;
 
 /** A client for each party, with that party's own credential. */

@@ -1,17 +1,17 @@
 package org.tidewater.cli.demo;
 
-import static org.tidewater.harness.topology.LedgerKind.BANK;
-import static org.tidewater.harness.topology.LedgerKind.CENTRAL_BANK;
-import static org.tidewater.harness.topology.LedgerKind.CUSTODIAN;
-import static org.tidewater.harness.topology.LedgerKind.DEPOSITORY;
-import static org.tidewater.harness.topology.LedgerKind.INSTITUTION;
+import static org.tidewater.network.topology.LedgerKind.BANK;
+import static org.tidewater.network.topology.LedgerKind.CENTRAL_BANK;
+import static org.tidewater.network.topology.LedgerKind.CUSTODIAN;
+import static org.tidewater.network.topology.LedgerKind.DEPOSITORY;
+import static org.tidewater.network.topology.LedgerKind.INSTITUTION;
 
 import java.util.List;
-import org.tidewater.harness.generate.Instruments;
-import org.tidewater.harness.topology.Member;
-import org.tidewater.harness.topology.Topology;
-import org.tidewater.harness.workload.Account;
-import org.tidewater.harness.workload.Holding;
+import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.Holding;
+import org.tidewater.network.holding.Instruments;
+import org.tidewater.network.topology.Member;
+import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 

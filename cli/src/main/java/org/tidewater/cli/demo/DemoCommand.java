@@ -8,7 +8,7 @@ import org.tidewater.api.client.Connector;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
-import org.tidewater.cli.rig.LocalNetwork;
+import org.tidewater.cli.local.LocalNetwork;
 import picocli.CommandLine.Command;
 
 /** {@code tidewater demo}. */

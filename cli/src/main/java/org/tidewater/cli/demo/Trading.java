@@ -24,10 +24,10 @@ import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.text.Decimals;
-import org.tidewater.cli.rig.LocalNetwork;
-import org.tidewater.cli.rig.NodeProcess;
-import org.tidewater.cli.rig.Patience;
-import org.tidewater.harness.workload.Account;
+import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.cli.local.NodeProcess;
+import org.tidewater.cli.local.Patience;
+import org.tidewater.network.holding.Account;
 import org.tidewater.protocol.value.LedgerName;
 
 /**

@@ -27,11 +27,11 @@ import org.tidewater.api.client.BalanceRequest;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.ErrorCode;
-import org.tidewater.cli.rig.LocalNetwork;
-import org.tidewater.cli.rig.NodeProcess;
-import org.tidewater.harness.topology.Member;
-import org.tidewater.harness.workload.Account;
-import org.tidewater.harness.workload.Position;
+import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.cli.local.NodeProcess;
+import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.Position;
+import org.tidewater.network.topology.Member;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 

@@ -3,9 +3,9 @@ package org.tidewater.cli.layout;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.tidewater.harness.topology.LedgerKind;
-import org.tidewater.harness.topology.Topology;
-import org.tidewater.harness.workload.Trade;
+import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.network.topology.Topology;
+import org.tidewater.network.topology.TrafficSample;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 
@@ -32,17 +32,10 @@ public final class Traffic {
     return traffic;
   }
 
-  public static Traffic of(Topology topology, List<Trade> trades) {
-    Map<LedgerName, Long> counts = new HashMap<>();
-    long lastMillis = 1_000;
-    for (Trade trade : trades) {
-      lastMillis = Math.max(lastMillis, trade.sellerAtMillis());
-      counts.merge(trade.seller().ledger(), 1L, Long::sum);
-      counts.merge(trade.buyer().ledger(), 1L, Long::sum);
-    }
+  public static Traffic of(Topology topology, TrafficSample sample) {
     Traffic traffic = even(topology);
-    counts.forEach(traffic::add);
-    traffic.seconds = lastMillis / 1e3;
+    sample.sides().forEach(traffic::add);
+    traffic.seconds = sample.seconds();
     return traffic;
   }
 

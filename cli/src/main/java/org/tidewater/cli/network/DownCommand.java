@@ -3,7 +3,7 @@ package org.tidewater.cli.network;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.tidewater.cli.layout.NetworkFolder;
-import org.tidewater.cli.rig.LocalNetwork;
+import org.tidewater.cli.local.LocalNetwork;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 

@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.tidewater.cli.layout.NetworkFolder;
-import org.tidewater.harness.generate.Instruments;
-import org.tidewater.harness.topology.LedgerKind;
-import org.tidewater.harness.topology.Topology;
-import org.tidewater.harness.workload.Account;
-import org.tidewater.harness.workload.Holding;
+import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.Holding;
+import org.tidewater.network.holding.Instruments;
+import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 

@@ -24,9 +24,9 @@ import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.layout.Traffic;
 import org.tidewater.files.csv.CsvOutput;
 import org.tidewater.files.csv.CsvTable;
-import org.tidewater.harness.topology.Topology;
-import org.tidewater.harness.topology.TopologyFile;
-import org.tidewater.harness.workload.WorkloadFiles;
+import org.tidewater.network.topology.Topology;
+import org.tidewater.network.topology.TopologyFile;
+import org.tidewater.network.topology.TrafficSample;
 import org.tidewater.server.config.Address;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -127,7 +127,7 @@ public final class ProvisionCommand extends Subcommand {
     Traffic traffic =
         sample == null
             ? Traffic.even(topology)
-            : Traffic.of(topology, WorkloadFiles.readTrades(sample, topology));
+            : Traffic.of(topology, TrafficSample.read(sample, topology));
     Packing packing =
         cores == null
             ? Packing.unpacked(topology, replicas)

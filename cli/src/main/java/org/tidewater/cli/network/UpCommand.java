@@ -13,10 +13,9 @@ import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.layout.Traffic;
-import org.tidewater.cli.rig.LocalNetwork;
-import org.tidewater.harness.generate.Networks;
-import org.tidewater.harness.topology.Topology;
-import org.tidewater.harness.topology.TopologyFile;
+import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.network.topology.Topology;
+import org.tidewater.network.topology.TopologyFile;
 import org.tidewater.server.upgrade.Upgrade;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -97,7 +96,7 @@ public final class UpCommand implements Callable<Integer> {
   }
 
   private LocalNetwork create() throws IOException {
-    Topology topology = shape == null ? Networks.tiny() : TopologyFile.read(shape);
+    Topology topology = shape == null ? Topology.example() : TopologyFile.read(shape);
     int count = replicas == null ? 3 : replicas;
     int cores = Runtime.getRuntime().availableProcessors();
     Packing packing =

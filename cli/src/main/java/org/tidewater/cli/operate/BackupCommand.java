@@ -12,7 +12,7 @@ import org.tidewater.api.client.Connector;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.disk.WholeFile;
 import org.tidewater.cli.client.LedgerCommand;
-import org.tidewater.cli.rig.Patience;
+import org.tidewater.cli.local.Patience;
 import org.tidewater.replica.backup.BackupReader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -10,7 +10,7 @@ import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Condition;
 import org.tidewater.cli.client.LedgerCommand;
 import org.tidewater.cli.client.Lines;
-import org.tidewater.cli.rig.Patience;
+import org.tidewater.cli.local.Patience;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

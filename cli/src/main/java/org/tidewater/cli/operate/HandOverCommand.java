@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Done;
 import org.tidewater.cli.client.LedgerCommand;
-import org.tidewater.cli.rig.Patience;
+import org.tidewater.cli.local.Patience;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

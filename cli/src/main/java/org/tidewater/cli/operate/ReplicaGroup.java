@@ -18,9 +18,9 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Condition;
 import org.tidewater.api.json.LedgerStatus;
-import org.tidewater.cli.rig.GroupStatus;
-import org.tidewater.cli.rig.Patience;
-import org.tidewater.cli.rig.Survey;
+import org.tidewater.cli.local.GroupStatus;
+import org.tidewater.cli.local.Patience;
+import org.tidewater.cli.local.Survey;
 import org.tidewater.protocol.value.LedgerName;
 
 /** One ledger's replicas, each called on its own. */

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.tidewater.api.json.LedgerStatus;
-import org.tidewater.cli.rig.Patience;
+import org.tidewater.cli.local.Patience;
 
 /**
  * Restarts one process after another. A replica that starts must hear from both its peers, so each

@@ -2,7 +2,7 @@ package org.tidewater.cli.operate;
 
 import java.io.IOException;
 import java.util.Optional;
-import org.tidewater.cli.rig.Patience;
+import org.tidewater.cli.local.Patience;
 
 /** Restarts a replica by the operator's own command, which is told which in its environment. */
 public record ShellRestarter(String command, Patience patience)

@@ -42,6 +42,7 @@ public final class PackageCommand implements Callable<Integer> {
       try (ReleaseArchive archive = new ReleaseArchive(draft, name)) {
         archive.add(checkout.resolve("release"), "");
         archive.add(jar, "lib/tidewater.jar");
+        archive.add(checkout.resolve("rigs/target/tidewater-rigs.jar"), "lib/tidewater-rigs.jar");
         addClient(checkout, archive);
         for (String reading : READING) {
           archive.add(checkout.resolve(reading), reading);

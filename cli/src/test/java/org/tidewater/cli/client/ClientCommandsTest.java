@@ -24,9 +24,9 @@ import org.tidewater.api.json.Receipt;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.live.CommandRun;
+import org.tidewater.cli.local.PortLease;
 import org.tidewater.cli.manual.Overtaking;
 import org.tidewater.cli.manual.Terminal;
-import org.tidewater.cli.rig.PortLease;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.Address;
 

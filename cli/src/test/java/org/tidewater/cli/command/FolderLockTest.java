@@ -12,9 +12,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
+import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.manual.Overtaking;
 import org.tidewater.cli.manual.Terminal;
-import org.tidewater.cli.rig.LocalNetwork;
 
 @Timeout(300)
 class FolderLockTest {

@@ -36,7 +36,7 @@ import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.cli.live.LiveNetwork;
 import org.tidewater.cli.live.Trading;
-import org.tidewater.cli.rig.NodeProcess;
+import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.protocol.value.LedgerName;
 
 /** The console in a real browser, on real replicas. Each test has a group of accounts to itself. */

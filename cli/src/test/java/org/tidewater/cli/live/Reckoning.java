@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.Map;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.harness.audit.Books;
-import org.tidewater.harness.topology.Topology;
-import org.tidewater.harness.workload.Account;
-import org.tidewater.harness.workload.Position;
+import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.Position;
+import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 

@@ -12,8 +12,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.harness.audit.Books;
-import org.tidewater.harness.workload.Account;
-import org.tidewater.harness.workload.Position;
+import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.Position;
 
 /** Each check can fail. */
 class ReckoningTest {

@@ -13,10 +13,10 @@ import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.cli.layout.Settings;
+import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.cli.local.PortLease;
 import org.tidewater.cli.manual.Overtaking;
 import org.tidewater.cli.manual.Terminal;
-import org.tidewater.cli.rig.LocalNetwork;
-import org.tidewater.cli.rig.PortLease;
 
 @Timeout(300)
 class ReplaceCommandTest {

@@ -17,7 +17,7 @@ import org.tidewater.cli.Tidewater;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.harness.generate.Networks;
-import org.tidewater.harness.topology.TopologyFile;
+import org.tidewater.network.topology.TopologyFile;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.ConfigFiles;

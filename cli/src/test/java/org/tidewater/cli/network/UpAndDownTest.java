@@ -17,9 +17,9 @@ import org.tidewater.api.client.Connector;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.cli.Tidewater;
 import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.manual.Overtaking;
 import org.tidewater.cli.manual.Terminal;
-import org.tidewater.cli.rig.LocalNetwork;
 import org.tidewater.protocol.value.LedgerName;
 
 class UpAndDownTest {

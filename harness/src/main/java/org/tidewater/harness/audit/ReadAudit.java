@@ -11,9 +11,9 @@ import java.util.function.ToLongFunction;
 import org.tidewater.harness.reads.Reading;
 import org.tidewater.harness.replay.Answers;
 import org.tidewater.harness.replay.Party;
-import org.tidewater.harness.workload.Position;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
+import org.tidewater.network.holding.Position;
 
 /**
  * A fresh read must show each settlement of which its account was told before the read was sent,

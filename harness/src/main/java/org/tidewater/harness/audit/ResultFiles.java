@@ -13,9 +13,9 @@ import org.tidewater.harness.audit.Books.Line;
 import org.tidewater.harness.replay.Answer;
 import org.tidewater.harness.replay.Answers;
 import org.tidewater.harness.replay.Party;
-import org.tidewater.harness.workload.Account;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
+import org.tidewater.network.holding.Account;
 
 /** The three files that a run leaves in its folder. */
 public record ResultFiles(Path folder) {

@@ -15,10 +15,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.harness.topology.LedgerKind;
-import org.tidewater.harness.topology.Member;
-import org.tidewater.harness.topology.Topology;
 import org.tidewater.harness.workload.Trade;
+import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.network.topology.Member;
+import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
 
 /** The ledgers whose parties one driver speaks for, and how many drivers there are. */

@@ -6,11 +6,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.harness.drive.Clients;
 import org.tidewater.harness.replay.Answer;
 import org.tidewater.harness.replay.Party;
 import org.tidewater.harness.replay.Replay;
 import org.tidewater.harness.replay.Share;
+import org.tidewater.network.client.Clients;
 import org.tidewater.protocol.value.LedgerName;
 
 /** Replays its part of each list of trades that one lead sends. */

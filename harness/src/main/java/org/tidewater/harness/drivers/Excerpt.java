@@ -9,8 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.tidewater.harness.workload.Account;
 import org.tidewater.harness.workload.Trade;
+import org.tidewater.network.holding.Account;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 

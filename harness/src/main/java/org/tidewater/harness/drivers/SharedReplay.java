@@ -10,7 +10,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.harness.drive.Parallel;
 import org.tidewater.harness.drivers.Drivers.Remote;
 import org.tidewater.harness.replay.Answer;
 import org.tidewater.harness.replay.Answers;
@@ -19,6 +18,7 @@ import org.tidewater.harness.replay.Playback;
 import org.tidewater.harness.replay.Replay;
 import org.tidewater.harness.replay.Report;
 import org.tidewater.harness.workload.Trade;
+import org.tidewater.network.client.Parallel;
 import org.tidewater.protocol.value.LedgerName;
 
 /**

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.harness.history.Order;
-import org.tidewater.harness.topology.Topology;
+import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Scope;
 

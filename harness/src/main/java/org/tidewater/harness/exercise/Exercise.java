@@ -13,7 +13,7 @@ import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.harness.history.Recorder;
-import org.tidewater.harness.topology.Topology;
+import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;

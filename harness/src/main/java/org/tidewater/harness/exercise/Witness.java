@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 import org.tidewater.api.client.BalanceRequest;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Outcome;
-import org.tidewater.harness.generate.Instruments;
 import org.tidewater.harness.history.History;
+import org.tidewater.network.holding.Instruments;
 import org.tidewater.protocol.value.Asset;
 
 /**

@@ -2,15 +2,16 @@ package org.tidewater.harness.generate;
 
 import java.util.BitSet;
 import java.util.stream.IntStream;
-import org.tidewater.harness.topology.Topology;
-import org.tidewater.harness.workload.Account;
-import org.tidewater.harness.workload.Catalogue;
-import org.tidewater.harness.workload.Holdings;
-import org.tidewater.harness.workload.Position;
 import org.tidewater.harness.workload.Tally;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Trades;
 import org.tidewater.harness.workload.Workload;
+import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.Catalogue;
+import org.tidewater.network.holding.Holdings;
+import org.tidewater.network.holding.Instruments;
+import org.tidewater.network.holding.Position;
+import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.Asset;
 
 /** A workload in the making. Trades are drawn first, and holdings follow from what they need. */

@@ -3,7 +3,7 @@ package org.tidewater.harness.generate;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.tidewater.harness.workload.Account;
+import org.tidewater.network.holding.Account;
 import org.tidewater.protocol.value.LedgerName;
 
 /**

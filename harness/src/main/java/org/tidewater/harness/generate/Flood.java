@@ -7,10 +7,10 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import org.tidewater.harness.workload.Holding;
-import org.tidewater.harness.workload.Position;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
+import org.tidewater.network.holding.Holding;
+import org.tidewater.network.holding.Position;
 
 /**
  * Any amount of fully funded trading, on the routes and accounts of {@link Recipe#SMALL}. Nobody is

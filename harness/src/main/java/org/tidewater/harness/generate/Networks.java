@@ -1,19 +1,19 @@
 package org.tidewater.harness.generate;
 
-import static org.tidewater.harness.topology.LedgerKind.BANK;
-import static org.tidewater.harness.topology.LedgerKind.CENTRAL_BANK;
-import static org.tidewater.harness.topology.LedgerKind.CUSTODIAN;
-import static org.tidewater.harness.topology.LedgerKind.DEPOSITORY;
-import static org.tidewater.harness.topology.LedgerKind.INSTITUTION;
+import static org.tidewater.network.topology.LedgerKind.BANK;
+import static org.tidewater.network.topology.LedgerKind.CENTRAL_BANK;
+import static org.tidewater.network.topology.LedgerKind.CUSTODIAN;
+import static org.tidewater.network.topology.LedgerKind.DEPOSITORY;
+import static org.tidewater.network.topology.LedgerKind.INSTITUTION;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
-import org.tidewater.harness.topology.LedgerKind;
-import org.tidewater.harness.topology.Member;
-import org.tidewater.harness.topology.Topology;
+import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.network.topology.Member;
+import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
@@ -31,14 +31,9 @@ public final class Networks {
     members.add(new Member(CALDERA, CENTRAL_BANK, null, null));
   }
 
-  /** Six ledgers: the roots, a custodian, a bank and two institutions. */
+  /** The six ledgers that {@code up} starts. */
   public static Topology tiny() {
-    Networks network = new Networks();
-    LedgerName custodian = network.agent(CUSTODIAN, "harbor-custody", MERIDIAN);
-    LedgerName bank = network.agent(BANK, "granite-bank", CALDERA);
-    network.institution("alder", custodian, bank);
-    network.institution("birch", custodian, bank);
-    return new Topology(network.members);
+    return Topology.example();
   }
 
   /** Fifteen ledgers. Two funds of different institutions are six deep in both trees. */

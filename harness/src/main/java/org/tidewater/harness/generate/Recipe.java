@@ -8,8 +8,8 @@ import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.tidewater.harness.generate.Market.Focus;
-import org.tidewater.harness.topology.Topology;
 import org.tidewater.harness.workload.Workload;
+import org.tidewater.network.topology.Topology;
 
 /** The workloads that have names. One recipe, seed and load always give the same workload. */
 public enum Recipe {

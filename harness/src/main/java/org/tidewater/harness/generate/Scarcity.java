@@ -7,12 +7,13 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.tidewater.harness.generate.Draft.Lot;
 import org.tidewater.harness.generate.Draft.Timing;
-import org.tidewater.harness.topology.LedgerKind;
-import org.tidewater.harness.topology.Topology;
-import org.tidewater.harness.workload.Account;
-import org.tidewater.harness.workload.Position;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
+import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.Instruments;
+import org.tidewater.network.holding.Position;
+import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 

@@ -6,13 +6,14 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.tidewater.harness.generate.Draft.Lot;
 import org.tidewater.harness.generate.Draft.Timing;
-import org.tidewater.harness.topology.LedgerKind;
-import org.tidewater.harness.topology.Member;
-import org.tidewater.harness.topology.Topology;
-import org.tidewater.harness.workload.Account;
-import org.tidewater.harness.workload.Position;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
+import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.Instruments;
+import org.tidewater.network.holding.Position;
+import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.network.topology.Member;
+import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
 
 /**

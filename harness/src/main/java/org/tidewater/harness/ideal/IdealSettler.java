@@ -10,14 +10,14 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.stream.IntStream;
-import org.tidewater.harness.topology.LedgerKind;
-import org.tidewater.harness.workload.Account;
-import org.tidewater.harness.workload.Catalogue;
-import org.tidewater.harness.workload.Holdings;
 import org.tidewater.harness.workload.Tally;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Trades;
 import org.tidewater.harness.workload.Workload;
+import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.Catalogue;
+import org.tidewater.network.holding.Holdings;
+import org.tidewater.network.topology.LedgerKind;
 
 /**
  * Takes no time, holds no locks and nets nothing. It retries short trades, smallest need first,

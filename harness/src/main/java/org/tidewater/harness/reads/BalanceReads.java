@@ -13,10 +13,10 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.ErrorCode;
-import org.tidewater.harness.drive.Clients;
-import org.tidewater.harness.drive.Parallel;
-import org.tidewater.harness.workload.Position;
 import org.tidewater.harness.workload.Trade;
+import org.tidewater.network.client.Clients;
+import org.tidewater.network.client.Parallel;
+import org.tidewater.network.holding.Position;
 
 /**
  * An open loop of fresh reads. Each asks for a balance that a trade is changing or has just

@@ -1,6 +1,6 @@
 package org.tidewater.harness.reads;
 
-import org.tidewater.harness.workload.Position;
+import org.tidewater.network.holding.Position;
 
 /**
  * One fresh read. Times are from the start of the replay.

@@ -1,7 +1,7 @@
 package org.tidewater.harness.replay;
 
-import org.tidewater.harness.workload.Account;
 import org.tidewater.harness.workload.Trade;
+import org.tidewater.network.holding.Account;
 
 /** One side of a trade. A replay numbers its instructions by trade and party. */
 public enum Party {

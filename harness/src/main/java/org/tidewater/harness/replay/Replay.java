@@ -27,11 +27,11 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Receipt;
-import org.tidewater.harness.drive.Clients;
-import org.tidewater.harness.topology.Topology;
-import org.tidewater.harness.workload.Catalogue;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Trades;
+import org.tidewater.network.client.Clients;
+import org.tidewater.network.holding.Catalogue;
+import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Scope;
 

@@ -3,10 +3,11 @@ package org.tidewater.harness.workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import org.tidewater.network.holding.LongTable;
 
 /** Millions of short strings, end to end, so that they are not millions of objects. */
 final class Texts {
-  private final Rows ends = new Rows(1);
+  private final LongTable ends = new LongTable(1);
   private byte[] bytes = new byte[64];
   private int length;
 

@@ -2,6 +2,8 @@ package org.tidewater.harness.workload;
 
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
+import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.Position;
 import org.tidewater.protocol.value.Asset;
 
 /**

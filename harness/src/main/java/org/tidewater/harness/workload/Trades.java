@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.RandomAccess;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import org.tidewater.network.holding.Catalogue;
+import org.tidewater.network.holding.LongTable;
 
 /**
  * A list of trades that takes about 75 bytes for each, and makes the object only when asked.
@@ -24,7 +26,7 @@ public final class Trades extends AbstractList<Trade> implements RandomAccess {
   private static final int TIME_SHIFT = 31;
 
   private final Catalogue catalogue;
-  private final Rows rows = new Rows(AMOUNT + 1);
+  private final LongTable rows = new LongTable(AMOUNT + 1);
   private final Texts ids = new Texts();
 
   public Trades(Catalogue catalogue) {

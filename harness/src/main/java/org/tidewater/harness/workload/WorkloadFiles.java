@@ -8,9 +8,12 @@ import java.util.concurrent.FutureTask;
 import org.tidewater.files.FileException;
 import org.tidewater.files.csv.CsvOutput;
 import org.tidewater.files.csv.CsvTable;
-import org.tidewater.harness.drive.Parallel;
-import org.tidewater.harness.topology.Topology;
-import org.tidewater.harness.topology.TopologyFile;
+import org.tidewater.network.client.Parallel;
+import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.Holding;
+import org.tidewater.network.topology.Topology;
+import org.tidewater.network.topology.TopologyFile;
+import org.tidewater.network.topology.TrafficSample;
 
 /** Reads and writes a workload's folder. */
 public final class WorkloadFiles {
@@ -31,7 +34,7 @@ public final class WorkloadFiles {
           "deadline_ms");
 
   private static final String HOLDINGS = "holdings.csv";
-  private static final String TRADES = "trades.csv";
+  private static final String TRADES = TrafficSample.FILE;
 
   private WorkloadFiles() {}
 
@@ -43,11 +46,6 @@ public final class WorkloadFiles {
     Thread.ofPlatform().daemon().name("trades").start(trades);
     return new Workload(
         topology, reader.holdings(folder.resolve(HOLDINGS)), Parallel.result(trades));
-  }
-
-  /** Only the trades, which must be among this network's ledgers. */
-  public static List<Trade> readTrades(Path folder, Topology topology) throws IOException {
-    return new WorkloadReader(topology).trades(folder.resolve(TRADES));
   }
 
   public static void write(Workload workload, Path folder) throws IOException {

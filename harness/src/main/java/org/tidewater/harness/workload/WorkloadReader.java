@@ -1,5 +1,8 @@
 package org.tidewater.harness.workload;
 
+import static org.tidewater.network.topology.TrafficSample.ledger;
+import static org.tidewater.network.topology.TrafficSample.time;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -10,11 +13,12 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.files.csv.CsvRow;
-import org.tidewater.harness.topology.Member;
-import org.tidewater.harness.topology.Topology;
-import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.Catalogue;
+import org.tidewater.network.holding.Holding;
+import org.tidewater.network.holding.Holdings;
+import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.Asset;
-import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Names;
 import org.tidewater.protocol.value.Tree;
 
@@ -143,17 +147,9 @@ final class WorkloadReader {
         time(row, "deadline_ms"));
   }
 
-  private static long time(CsvRow row, String field) {
-    long millis = row.wholeNumber(field);
-    if (millis > Ladder.HORIZON_MILLIS) {
-      throw row.problem(field, "is over 31 days; times count from the start of the replay");
-    }
-    return millis;
-  }
-
   private Account account(CsvRow row, String ledgerField, String pathField) {
-    Member member = row.parse(ledgerField, name -> topology.member(new LedgerName(name)));
-    return new Account(member.name(), row.parse(pathField, WorkloadReader::checkPath));
+    return new Account(
+        ledger(row, ledgerField, topology), row.parse(pathField, WorkloadReader::checkPath));
   }
 
   private static String checkPath(String path) {

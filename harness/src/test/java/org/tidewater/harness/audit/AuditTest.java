@@ -25,11 +25,11 @@ import org.tidewater.harness.reads.Reading;
 import org.tidewater.harness.replay.Answer;
 import org.tidewater.harness.replay.Answers;
 import org.tidewater.harness.replay.Party;
-import org.tidewater.harness.workload.Account;
-import org.tidewater.harness.workload.Position;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.harness.workload.Workloads;
+import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.Position;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 

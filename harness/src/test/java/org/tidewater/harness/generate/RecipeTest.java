@@ -10,11 +10,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.harness.ideal.IdealSettler;
-import org.tidewater.harness.topology.LedgerKind;
-import org.tidewater.harness.topology.Member;
-import org.tidewater.harness.topology.Topology;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.harness.workload.WorkloadFiles;
+import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.network.topology.Member;
+import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 

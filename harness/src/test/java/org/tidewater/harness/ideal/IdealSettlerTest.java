@@ -8,9 +8,9 @@ import static org.tidewater.harness.workload.Workloads.shares;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.tidewater.harness.workload.Holding;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workloads;
+import org.tidewater.network.holding.Holding;
 
 class IdealSettlerTest {
   @Test

@@ -1,8 +1,10 @@
 package org.tidewater.harness.workload;
 
 import java.util.List;
-import org.tidewater.harness.generate.Instruments;
 import org.tidewater.harness.generate.Networks;
+import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.Holding;
+import org.tidewater.network.holding.Instruments;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 

@@ -3,9 +3,9 @@ package org.tidewater.simulator.layout;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.harness.topology.LedgerKind;
-import org.tidewater.harness.topology.Member;
-import org.tidewater.harness.topology.Topology;
+import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.network.topology.Member;
+import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 

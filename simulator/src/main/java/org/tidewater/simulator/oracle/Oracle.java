@@ -1,7 +1,7 @@
 package org.tidewater.simulator.oracle;
 
 import java.util.List;
-import org.tidewater.harness.topology.Topology;
+import org.tidewater.network.topology.Topology;
 import org.tidewater.simulator.client.History;
 import org.tidewater.simulator.client.Party;
 import org.tidewater.simulator.client.Reading;

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.tidewater.harness.topology.LedgerKind;
-import org.tidewater.harness.topology.Topology;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;

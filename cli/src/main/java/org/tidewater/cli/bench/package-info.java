@@ -1,5 +1,0 @@
-/** The {@code workload} and {@code bench} commands, and the faults that can run beside a replay. */
-@NullMarked
-package org.tidewater.cli.bench;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,30 @@
+package org.tidewater.cli.local;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.tidewater.api.json.LedgerStatus;
+
+/** What one ledger's replicas say of themselves. One that did not answer is not listed. */
+public record GroupStatus(int replicas, List<LedgerStatus> answers) {
+  /** A deposed leader may not know it yet, so the highest term wins. */
+  public Optional<LedgerStatus> leader() {
+    return answers.stream()
+        .filter(LedgerStatus::isLeader)
+        .max(Comparator.comparingInt(LedgerStatus::term));
+  }
+
+  public long caughtUp() {
+    return answers.stream().filter(LedgerStatus::isCaughtUp).count();
+  }
+
+  /** Whether there is a leader, and a majority to follow it. */
+  public boolean isServing() {
+    return leader().isPresent() && caughtUp() > replicas / 2;
+  }
+
+  /** Whether there is a leader, and no replica counts as failed. */
+  public boolean isWhole() {
+    return leader().isPresent() && caughtUp() == replicas;
+  }
+}

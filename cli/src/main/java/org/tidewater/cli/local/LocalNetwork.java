@@ -1,0 +1,270 @@
+package org.tidewater.cli.local;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.tidewater.api.client.ClientProfile;
+import org.tidewater.api.client.Connector;
+import org.tidewater.api.json.LedgerStatus;
+import org.tidewater.cli.layout.JvmOptions;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.layout.Packing;
+import org.tidewater.cli.layout.Plan;
+import org.tidewater.cli.layout.ProcessPlan;
+import org.tidewater.cli.layout.Provisioner;
+import org.tidewater.cli.layout.Settings;
+import org.tidewater.network.client.Clients;
+import org.tidewater.network.funding.Funding;
+import org.tidewater.network.holding.Holding;
+import org.tidewater.network.topology.Topology;
+import org.tidewater.network.topology.TopologyFile;
+import org.tidewater.protocol.value.LedgerName;
+
+/**
+ * A network of real processes on this machine's loopback. The processes that it starts end when it
+ * is closed or this JVM ends, in whatever way, unless it is {@linkplain #detach detached}.
+ */
+public final class LocalNetwork implements AutoCloseable {
+  /** For a whole network, or one machine's part of it. */
+  public static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final Duration PROGRESS_EVERY = Duration.ofSeconds(5);
+
+  private final NetworkFolder folder;
+  private final Plan plan;
+  private final PortLease ports;
+  private final Launcher launcher;
+  private final List<NodeProcess> processes;
+  private final Map<LedgerName, ClientProfile> profiles = new LinkedHashMap<>();
+  private final Survey survey = new Survey(profiles);
+  private volatile boolean owned;
+
+  private LocalNetwork(NetworkFolder folder, PortLease ports) throws IOException {
+    this.ports = ports;
+    plan = folder.readPlan();
+    // A process is recognised by the path in its arguments, so the path must have one spelling.
+    this.folder = new NetworkFolder(folder.path().toRealPath());
+    launcher = new Launcher(this.folder);
+    processes = NodeProcess.allOf(plan, this.folder, launcher);
+    for (LedgerName ledger : plan.ledgers().toList()) {
+      profiles.put(ledger, folder.readProfile(ledger));
+    }
+  }
+
+  /** Writes a new network into an empty or absent folder. It starts nothing. */
+  public static LocalNetwork create(
+      Path directory, Topology topology, Packing packing, Settings settings) throws IOException {
+    boolean unpacked = packing.operators().size() == topology.members().size();
+    return create(
+        directory,
+        topology,
+        packing,
+        settings,
+        plan -> {
+          JvmOptions jvm = JvmOptions.local(plan);
+          return unpacked ? jvm::small : jvm::packed;
+        });
+  }
+
+  /** The same, with JVM options of the caller's choosing. */
+  public static LocalNetwork create(
+      Path directory,
+      Topology topology,
+      Packing packing,
+      Settings settings,
+      Function<Plan, Function<ProcessPlan, List<String>>> jvmOptions)
+      throws IOException {
+    NetworkFolder folder = new NetworkFolder(directory);
+    PortLease ports = new PortLease();
+    try {
+      ports.take(packing.portsNeeded());
+      Plan plan = packing.plan((_, _) -> ports.next());
+      new Provisioner(folder, topology, plan, settings, null).write(jvmOptions.apply(plan));
+      return new LocalNetwork(folder, ports);
+    } catch (IOException | RuntimeException e) {
+      ports.close();
+      throw e;
+    }
+  }
+
+  /**
+   * A network that was created earlier, running or not. Closing it stops nothing unless started.
+   */
+  public static LocalNetwork open(Path directory) throws IOException {
+    return new LocalNetwork(new NetworkFolder(directory), new PortLease());
+  }
+
+  /** Starts each process that is not running, without waiting for it. */
+  public void start() throws IOException {
+    if (!owned && processes.stream().allMatch(process -> process.pid().isEmpty())) {
+      owned = true;
+      Runtime.getRuntime().addShutdownHook(new Thread(this::stopIfOwned));
+    }
+    for (NodeProcess process : processes) {
+      process.start();
+    }
+  }
+
+  /**
+   * Starts each process that is not running, and waits until all are {@linkplain #awaitReady
+   * ready}.
+   */
+  public void startAndAwait(Consumer<String> progress) throws IOException, InterruptedException {
+    start();
+    awaitReady(START_TIMEOUT, progress);
+  }
+
+  /**
+   * Waits until each ledger has a leader and every replica has caught up. Fails at once if a
+   * process has ended by itself.
+   */
+  public void awaitReady(Duration timeout, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    Instant end = Instant.now().plus(timeout);
+    Instant nextReport = Instant.now().plus(PROGRESS_EVERY);
+    List<LedgerName> waiting = new ArrayList<>(profiles.keySet());
+    while (true) {
+      checkNoneCrashed();
+      Map<LedgerName, GroupStatus> groups = survey.ask(waiting);
+      waiting.removeIf(ledger -> Objects.requireNonNull(groups.get(ledger)).isWhole());
+      if (waiting.isEmpty()) {
+        return;
+      }
+      String state = profiles.size() - waiting.size() + " of " + profiles.size() + " ledgers ready";
+      if (Instant.now().isAfter(end)) {
+        throw new IOException(
+            "only %s after %d s; for %s, see %s"
+                .formatted(
+                    state,
+                    timeout.toSeconds(),
+                    waiting.getFirst(),
+                    processesOf(waiting.getFirst()).getFirst().log()));
+      }
+      if (Instant.now().isAfter(nextReport)) {
+        progress.accept(state);
+        nextReport = Instant.now().plus(PROGRESS_EVERY);
+      }
+      Thread.sleep(POLL);
+    }
+  }
+
+  /** Opens these accounts and fills them, by issuance at the roots and transfers down. */
+  public void fund(List<Holding> holdings, Consumer<String> progress) throws IOException {
+    try (Connector connector = new Connector(2);
+        Clients clients = new Clients(ledger -> connector.client(profile(ledger)))) {
+      new Funding(TopologyFile.read(folder.topologyFile()), clients, progress).fund(holdings);
+    }
+  }
+
+  /** Throws, with the end of its log, if a process has ended by itself. */
+  public void checkNoneCrashed() throws IOException {
+    for (NodeProcess process : processes) {
+      if (process.state() == NodeProcess.State.CRASHED) {
+        throw new IOException(
+            process + " ended by itself. " + process.log() + " ends:\n" + process.lastWords());
+      }
+    }
+  }
+
+  public NetworkFolder folder() {
+    return folder;
+  }
+
+  public Plan plan() {
+    return plan;
+  }
+
+  /** Each ledger's profile, with operator's rights and addresses in the order of its replicas. */
+  public Map<LedgerName, ClientProfile> profiles() {
+    return Collections.unmodifiableMap(profiles);
+  }
+
+  public ClientProfile profile(LedgerName ledger) {
+    return Objects.requireNonNull(profiles.get(ledger), ledger::value);
+  }
+
+  public List<NodeProcess> processes() {
+    return Collections.unmodifiableList(processes);
+  }
+
+  /** In the order of the ledger's replicas. */
+  public List<NodeProcess> processesOf(LedgerName ledger) {
+    return processes.stream().filter(process -> process.ledgers().contains(ledger)).toList();
+  }
+
+  public Survey survey() {
+    return survey;
+  }
+
+  /** Asks the ledger's replicas, and waits up to three seconds for one that is paused. */
+  public Optional<NodeProcess> leader(LedgerName ledger) {
+    return Objects.requireNonNull(survey.ask(List.of(ledger)).get(ledger))
+        .leader()
+        .map(leader -> processesOf(ledger).get(leader.replica()));
+  }
+
+  /** Whether the process is running and every replica in it has caught up. */
+  public boolean isCaughtUp(NodeProcess process) {
+    return process.state() == NodeProcess.State.RUNNING
+        && process.ledgers().stream()
+            .map(ledger -> survey.ask(ledger, process.plan().replica()))
+            .toList()
+            .stream()
+            .allMatch(answer -> answer.join().filter(LedgerStatus::isCaughtUp).isPresent());
+  }
+
+  /** Used by all nodes so far, including those that were killed. */
+  public Duration cpuTime() {
+    return processes.stream().map(NodeProcess::cpuTime).reduce(Duration.ZERO, Duration::plus);
+  }
+
+  /** Kills every process, whoever started it, and waits until all are gone. */
+  public void stop() {
+    NodeProcess.killAll(processes);
+  }
+
+  /** Pauses every process that holds one of the ledger's replicas. */
+  public void pause(LedgerName ledger) throws IOException {
+    for (NodeProcess process : processesOf(ledger)) {
+      process.pause();
+    }
+  }
+
+  public void resume(LedgerName ledger) throws IOException {
+    for (NodeProcess process : processesOf(ledger)) {
+      process.resume();
+    }
+  }
+
+  /** Leaves the processes running when this is closed. */
+  public void detach() {
+    owned = false;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (ports;
+        launcher;
+        survey) {
+      stopIfOwned();
+      owned = false;
+    }
+  }
+
+  private void stopIfOwned() {
+    if (owned) {
+      stop();
+    }
+  }
+}

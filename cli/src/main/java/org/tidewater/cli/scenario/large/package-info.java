@@ -1,5 +1,0 @@
-/** One institution at the limits of a ledger, in replicas with a fixed heap. */
-@NullMarked
-package org.tidewater.cli.scenario.large;
-
-import org.jspecify.annotations.NullMarked;

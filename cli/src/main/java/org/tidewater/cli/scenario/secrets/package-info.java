@@ -1,5 +1,0 @@
-/** The lost-secrets scenario: each hop of a six-deep route crashes just after learning a secret. */
-@NullMarked
-package org.tidewater.cli.scenario.secrets;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The timing-leak scenario: outsiders try to tell which credit funded a short trade. */
-@NullMarked
-package org.tidewater.cli.scenario.timing;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Puts opening holdings on a network, and takes them off, through its public API. */
-@NullMarked
-package org.tidewater.harness.funding;
-
-import org.jspecify.annotations.NullMarked;

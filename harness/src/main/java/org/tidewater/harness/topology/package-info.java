@@ -1,5 +1,0 @@
-/** The shape of a whole network, which only a test rig or a local network knows. */
-@NullMarked
-package org.tidewater.harness.topology;
-
-import org.jspecify.annotations.NullMarked;

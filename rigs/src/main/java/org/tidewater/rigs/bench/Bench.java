@@ -1,0 +1,305 @@
+package org.tidewater.rigs.bench;
+
+import static java.util.Objects.requireNonNull;
+import static org.tidewater.network.client.Parallel.result;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.client.ClientOptions;
+import org.tidewater.api.client.ClientProfile;
+import org.tidewater.api.client.Connector;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.layout.Packing;
+import org.tidewater.cli.layout.Settings;
+import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.harness.audit.Audit;
+import org.tidewater.harness.audit.Books;
+import org.tidewater.harness.audit.Check;
+import org.tidewater.harness.audit.Figures;
+import org.tidewater.harness.audit.ReadAudit;
+import org.tidewater.harness.audit.ResultFiles;
+import org.tidewater.harness.audit.Waits;
+import org.tidewater.harness.ideal.Ideal;
+import org.tidewater.harness.ideal.IdealSettler;
+import org.tidewater.harness.reads.BalanceReads;
+import org.tidewater.harness.reads.Reading;
+import org.tidewater.harness.replay.Answers;
+import org.tidewater.harness.replay.Playback;
+import org.tidewater.harness.replay.Replay;
+import org.tidewater.harness.replay.WarmUp;
+import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Workload;
+import org.tidewater.network.client.Clients;
+import org.tidewater.network.funding.Funding;
+import org.tidewater.network.holding.Holdings;
+import org.tidewater.protocol.value.LedgerName;
+
+/** One run from start to end: fund, warm up, replay, read the books, and check. */
+public final class Bench {
+  private static final ClientOptions PATIENT =
+      ClientOptions.DEFAULT.withTimeout(Duration.ofMinutes(2));
+
+  /** Enough for the spikes of 100,000 trades a second, and for reading the books afterwards. */
+  private static final int LOOPS_BESIDE_NODES = 4;
+
+  static final int LOOPS_ON_OWN_MACHINE = 8;
+
+  /** What is done with a network while it runs. */
+  public interface Use<T> {
+    T of(LocalNetwork network) throws IOException, InterruptedException;
+  }
+
+  /** Whoever sends the instructions, which is this process unless it is told of others. */
+  interface Sender {
+    Playback prepare(List<Trade> trades, Clients clients);
+
+    /** Called when funding is over, before each replay. */
+    default void takeOver(Clients clients) {}
+  }
+
+  private record Replayed(Answers answers, CpuMeter cpu, String faults, List<Reading> readings) {}
+
+  private final Workload workload;
+  private final ResultFiles results;
+  private final Duration warmUp;
+  private final Consumer<String> out;
+  private final Probes probes;
+  private final List<String> setUp = new ArrayList<>();
+  private Sender sender;
+  private Instant stepStart = Instant.now();
+
+  public Bench(Workload workload, ResultFiles results, Duration warmUp, Consumer<String> out) {
+    this(workload, results, warmUp, Probes.NONE, out);
+  }
+
+  Bench(
+      Workload workload,
+      ResultFiles results,
+      Duration warmUp,
+      Probes probes,
+      Consumer<String> out) {
+    this.probes = probes;
+    this.workload = workload;
+    this.results = results;
+    this.warmUp = warmUp;
+    this.out = out;
+    sender = (trades, clients) -> new Replay(workload.topology(), trades, clients);
+  }
+
+  void sendThrough(Sender others) {
+    sender = others;
+  }
+
+  /**
+   * Starts a network beside the results, and stops it again. Its files are deleted if the run
+   * passes, unless they are to be kept.
+   */
+  public Summary runLocally(Packing packing, Settings settings, Scenario scenario, boolean keep)
+      throws IOException, InterruptedException {
+    return onNewNetwork(
+        packing,
+        settings,
+        network -> run(network.folder(), network, scenario),
+        summary -> summary.holds() && !keep);
+  }
+
+  /** Starts the workload's network, unfunded, for any use. {@code discard} deletes its files. */
+  public <T> T onNewNetwork(Packing packing, Settings settings, Use<T> use, Predicate<T> discard)
+      throws IOException, InterruptedException {
+    Path folder = Files.createTempDirectory(results.folder(), "network-");
+    T result;
+    try (LocalNetwork network =
+        LocalNetwork.create(folder, workload.topology(), packing, settings)) {
+      out.accept("Starting " + network.plan().describe());
+      network.startAndAwait(line -> out.accept("  " + line));
+      setUp.add(done("Started"));
+      try {
+        result = use.of(network);
+      } finally {
+        // A crash explains whatever else went wrong, so it takes that failure's place.
+        network.checkNoneCrashed();
+      }
+    }
+    if (discard.test(result)) {
+      new NetworkFolder(folder).delete();
+    } else {
+      out.accept("The network's disks and logs are in " + folder);
+    }
+    return result;
+  }
+
+  /** Adds the workload's holdings to whatever the network has. Nobody else may be trading. */
+  public Summary runOn(NetworkFolder network) throws IOException, InterruptedException {
+    return run(network, null, Scenario.CALM);
+  }
+
+  private Summary run(NetworkFolder folder, @Nullable LocalNetwork local, Scenario scenario)
+      throws IOException, InterruptedException {
+    try (Connector connector = local == null ? newConnector(LOOPS_ON_OWN_MACHINE) : newConnector();
+        Clients clients = newClients(connector, folder.readProfiles(workload.topology().names()))) {
+      Workload opening = local == null ? withPresentHoldings(clients) : workload;
+      // Beside the funding, so that the network does not cool between warm-up and time zero.
+      Future<Playback> prepared =
+          beside("prepare", () -> sender.prepare(workload.trades(), clients));
+      new Funding(workload.topology(), clients, out).fund(workload.holdings());
+      setUp.add(done("Funded"));
+      Playback replay = result(prepared);
+      Replayed replayed;
+      try (Vitals vitals =
+          probes.every() == null ? null : new Vitals(folder, probes.every(), out)) {
+        new WarmUp(
+                opening,
+                clients,
+                trades -> {
+                  sender.takeOver(clients);
+                  return sender.prepare(trades, clients);
+                })
+            .run(warmUp, out);
+        done("Warmed up");
+        sender.takeOver(clients);
+        replayed = replay(replay, clients, local, scenario, vitals);
+      }
+      done("Replayed");
+      String packing =
+          local == null ? "a running network, started elsewhere" : local.plan().describe();
+      return judge(opening, clients, replayed, scenario, packing);
+    }
+  }
+
+  private Summary judge(
+      Workload opening, Clients clients, Replayed replayed, Scenario scenario, String packing)
+      throws IOException, InterruptedException {
+    Answers answers = replayed.answers();
+    List<Trade> trades = workload.trades();
+    Future<Ideal> settling = beside("ideal", () -> IdealSettler.settle(opening));
+    Future<?> writing =
+        beside(
+            "outcomes",
+            () -> {
+              results.writeOutcomes(trades, answers);
+              return trades;
+            });
+    List<Books> books = Books.read(workload.topology(), clients, out);
+    done("Read the books");
+    Future<List<Check>> auditing = beside("audit", () -> Audit.of(opening, answers, books));
+    results.writeBooks(workload, books);
+    result(writing);
+
+    Ideal ideal = result(settling);
+    List<String> otherWaits = new ArrayList<>();
+    for (Scenario.Window window : scenario.windows()) {
+      Waits waits =
+          new Waits(
+              trades,
+              answers,
+              index -> ideal.settlesAtOnce(index) && window.has(trades.get(index)));
+      otherWaits.add(
+          "          %s, over the %d in %s".formatted(waits, waits.count(), window.name()));
+    }
+    List<Check> checks = new ArrayList<>(result(auditing));
+    if (probes.readsPerSecond() > 0) {
+      checks.add(ReadAudit.of(opening, answers, replayed.readings()));
+      Waits waits = new Waits(replayed.readings());
+      otherWaits.add("Reads:    %s, over %d fresh balance reads".formatted(waits, waits.count()));
+    }
+    Figures figures = Figures.of(trades, ideal, answers);
+    done("Checked");
+    List<String> setting =
+        List.of(
+            "Packing:  " + packing,
+            "Set-up:   " + String.join(", ", setUp).toLowerCase(Locale.ROOT),
+            "Faults:   " + replayed.faults());
+    return new Summary(
+        checks, figures, answers, replayed.cpu().until(figures.lastMillis()), setting, otherWaits);
+  }
+
+  public static Connector newConnector() {
+    return newConnector(LOOPS_BESIDE_NODES);
+  }
+
+  static Connector newConnector(int mostLoops) {
+    return new Connector(
+        Math.clamp(Runtime.getRuntime().availableProcessors() * 2L / 3, 1, mostLoops));
+  }
+
+  public static Clients newClients(Connector connector, Map<LedgerName, ClientProfile> profiles) {
+    return new Clients(name -> connector.client(requireNonNull(profiles.get(name)), PATIENT));
+  }
+
+  private Workload withPresentHoldings(Clients clients) {
+    Holdings holdings = Holdings.copyOf(workload.holdings(), workload.trades().catalogue());
+    Books.read(workload.topology(), clients, out)
+        .forEach(books -> holdings.addAll(books.holdings()));
+    done("Read the opening books");
+    return new Workload(workload.topology(), holdings, workload.trades());
+  }
+
+  private Replayed replay(
+      Playback replay,
+      Clients clients,
+      @Nullable LocalNetwork local,
+      Scenario scenario,
+      @Nullable Vitals vitals)
+      throws IOException, InterruptedException {
+    BalanceReads reads = new BalanceReads(workload.trades(), probes.readsPerSecond(), clients);
+    if (vitals != null) {
+      replay.reportingEvery(requireNonNull(probes.every()));
+      vitals.accept("  Before time zero");
+      vitals.awaitReported();
+    }
+    // What reading and funding left behind would otherwise be collected during the replay.
+    System.gc();
+    CountDownLatch ended = new CountDownLatch(1);
+    FutureTask<String> faults =
+        new FutureTask<>(() -> local == null ? "none injected" : scenario.run(local, ended, out));
+    FutureTask<List<Reading>> readings = new FutureTask<>(() -> reads.run(replay::now));
+    CpuMeter cpu = new CpuMeter(() -> local == null ? Duration.ZERO : local.cpuTime());
+    Answers answers;
+    try (cpu) {
+      answers =
+          replay.run(
+              vitals == null ? out : vitals,
+              () -> {
+                start("scenario", faults);
+                start("reads", readings);
+              });
+    } finally {
+      ended.countDown();
+    }
+    return new Replayed(answers, cpu, result(faults), result(readings));
+  }
+
+  private static <T> Future<T> beside(String name, Callable<T> work) {
+    FutureTask<T> task = new FutureTask<>(work);
+    start(name, task);
+    return task;
+  }
+
+  private static void start(String name, Runnable task) {
+    Thread.ofPlatform().daemon().name(name).start(task);
+  }
+
+  /** Prints and returns how long the step took. */
+  private String done(String step) {
+    Instant now = Instant.now();
+    double seconds = Duration.between(stepStart, now).toMillis() / 1_000.0;
+    String line = String.format(Locale.ROOT, "%s in %.1f s", step, seconds);
+    out.accept(line);
+    stepStart = now;
+    return line;
+  }
+}

@@ -1,0 +1,190 @@
+package org.tidewater.rigs.bench;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.cli.command.FolderLock;
+import org.tidewater.cli.command.Subcommand;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.layout.Packing;
+import org.tidewater.cli.layout.Settings;
+import org.tidewater.cli.layout.Traffic;
+import org.tidewater.harness.audit.ResultFiles;
+import org.tidewater.harness.drivers.Drivers;
+import org.tidewater.harness.replay.Playback;
+import org.tidewater.harness.replay.WarmUp;
+import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Workload;
+import org.tidewater.harness.workload.WorkloadFiles;
+import org.tidewater.network.client.Clients;
+import org.tidewater.server.config.Address;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Replays a workload on real processes, and checks the results. */
+@Command(
+    name = "bench",
+    sortOptions = false,
+    description =
+        "Starts a workload's network, funds it, replays its trades and checks the results.")
+@SuppressWarnings("NullAway.Init")
+public final class BenchCommand extends Subcommand {
+  private static final List<String> LOCAL_OPTIONS =
+      List.of("--unpacked", "--faults", "--kill-leader", "--replicas", "--keep");
+
+  private static final int MOST_READS = 20_000;
+
+  @Option(
+      names = "--workload",
+      paramLabel = "DIR",
+      required = true,
+      description = "Holds ledgers.csv, holdings.csv and trades.csv.")
+  Path workloadFolder;
+
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      required = true,
+      description = "Gets outcomes.csv, balances.csv and omnibus.csv.")
+  Path outFolder;
+
+  @Option(names = "--unpacked", description = "Gives each replica its own process.")
+  boolean unpacked;
+
+  @Option(
+      names = "--faults",
+      paramLabel = "SEED",
+      description = "Kills or pauses a replica about every five seconds.")
+  @Nullable Long faultSeed;
+
+  @Option(
+      names = "--kill-leader",
+      split = ",",
+      paramLabel = "LEDGER",
+      description =
+          "Kills each one's leader in turn, and reports the wait over the next ten seconds."
+              + " A name, or depository, central-bank or largest-custodian.")
+  List<String> killed = List.of();
+
+  @Option(
+      names = "--reads",
+      paramLabel = "N",
+      description = "Also makes N fresh balance reads a second, and checks each.")
+  int readsPerSecond;
+
+  @Option(
+      names = "--every",
+      paramLabel = "SECONDS",
+      description = "Reports this often, with the nodes' elections, heap, disk and CPU.")
+  @Nullable Integer everySeconds;
+
+  @Option(names = "--replicas", paramLabel = "N", description = "3, the default, or 5.")
+  int replicas = 3;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "SECONDS",
+      description = "Trading before time zero. Default: 2 to 30, by the workload's size.")
+  @Nullable Integer warmUpSeconds;
+
+  @Option(names = "--keep", description = "Keeps the network's disks and logs under --out.")
+  boolean keep;
+
+  @Option(
+      names = "--running",
+      paramLabel = "DIR",
+      description = "Drives a running network, whose profiles are DIR/clients/LEDGER.json.")
+  @Nullable Path running;
+
+  @Option(
+      names = "--drivers",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "With --running: sends the instructions from these, each a 'tidewater driver'.")
+  List<String> drivers = List.of();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    checkOptions();
+    try (var _ = FolderLock.take(outFolder)) {
+      return bench();
+    }
+  }
+
+  private int bench() throws IOException, InterruptedException {
+    PrintWriter out = out();
+    ResultFiles results = new ResultFiles(outFolder);
+    results.clear();
+    Workload workload = WorkloadFiles.read(workloadFolder);
+    out.println("Read " + workload.describe());
+    Duration warmUp =
+        warmUpSeconds == null ? WarmUp.suitableFor(workload) : Duration.ofSeconds(warmUpSeconds);
+    Probes probes =
+        new Probes(readsPerSecond, everySeconds == null ? null : Duration.ofSeconds(everySeconds));
+    Bench bench = new Bench(workload, results, warmUp, probes, out::println);
+    Summary summary =
+        running != null
+            ? runOn(new NetworkFolder(running), bench, workload)
+            : bench.runLocally(packing(workload), Settings.DEFAULT, scenario(workload), keep);
+    summary.lines().forEach(out::println);
+    return summary.holds() ? 0 : 1;
+  }
+
+  private Summary runOn(NetworkFolder network, Bench bench, Workload workload)
+      throws IOException, InterruptedException {
+    if (drivers.isEmpty()) {
+      return bench.runOn(network);
+    }
+    try (Drivers others = new Drivers(drivers, new DriverTls(network)::dial, workload)) {
+      bench.sendThrough(
+          new Bench.Sender() {
+            @Override
+            public Playback prepare(List<Trade> trades, Clients clients) {
+              return others.prepare(trades);
+            }
+
+            // Funding's streams would bring every outcome to this machine too.
+            @Override
+            public void takeOver(Clients clients) {
+              clients.unfollow();
+            }
+          });
+      return bench.runOn(network);
+    }
+  }
+
+  private void checkOptions() {
+    require(drivers.isEmpty() || running != null, "--drivers needs --running");
+    require(Set.copyOf(drivers).size() == drivers.size(), "--drivers names one twice");
+    drivers.forEach(Address::parse);
+    for (String option : LOCAL_OPTIONS) {
+      require(running == null || !isGiven(option), option + " does not go with --running");
+    }
+    require(warmUpSeconds == null || warmUpSeconds >= 0, "--warm-up must be 0 or more");
+    require(everySeconds == null || everySeconds > 0, "--every must be 1 or more");
+    require(
+        readsPerSecond >= 0 && readsPerSecond <= MOST_READS,
+        "--reads must be from 0 to " + MOST_READS);
+    require(faultSeed == null || killed.isEmpty(), "--kill-leader does not go with --faults");
+  }
+
+  private Packing packing(Workload workload) {
+    if (unpacked) {
+      return Packing.unpacked(workload.topology(), replicas);
+    }
+    int cores = Runtime.getRuntime().availableProcessors();
+    Traffic traffic = Traffic.of(workload.topology(), workload.traffic());
+    return Packing.toFit(workload.topology(), replicas, cores, traffic);
+  }
+
+  private Scenario scenario(Workload workload) {
+    if (!killed.isEmpty()) {
+      return new LeaderKills(workload, killed);
+    }
+    return faultSeed == null ? Scenario.CALM : new RandomFaults(workload.topology(), faultSeed);
+  }
+}

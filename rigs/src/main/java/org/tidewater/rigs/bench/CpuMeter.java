@@ -1,0 +1,54 @@
+package org.tidewater.rigs.bench;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Samples CPU time through a replay, so that the idle wait for the last expiry can be left out. */
+final class CpuMeter implements AutoCloseable {
+  private static final long SAMPLE_MILLIS = 500;
+
+  /** CPU time used by the network's processes on this machine, and by this one. */
+  record Use(Duration servers, Duration driver) {}
+
+  private final Supplier<Duration> servers;
+  private final long startNanos = System.nanoTime();
+  private final NavigableMap<Long, Use> samples = new ConcurrentSkipListMap<>();
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+
+  /** Time zero is now. */
+  CpuMeter(Supplier<Duration> servers) {
+    this.servers = servers;
+    sample();
+    var _ =
+        timer.scheduleAtFixedRate(
+            this::sample, SAMPLE_MILLIS, SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** From time zero to the first sample at or after this moment. */
+  Use until(long millis) {
+    Map.Entry<Long, Use> end = samples.ceilingEntry(millis);
+    Use last = requireNonNull(end == null ? samples.lastEntry() : end).getValue();
+    Use first = requireNonNull(samples.firstEntry()).getValue();
+    return new Use(last.servers().minus(first.servers()), last.driver().minus(first.driver()));
+  }
+
+  @Override
+  public void close() {
+    timer.close();
+    sample();
+  }
+
+  private void sample() {
+    Duration driver = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+    long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    samples.put(millis, new Use(servers.get(), driver));
+  }
+}

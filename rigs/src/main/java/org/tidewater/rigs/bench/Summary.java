@@ -1,0 +1,96 @@
+package org.tidewater.rigs.bench;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.tidewater.harness.audit.Check;
+import org.tidewater.harness.audit.Figures;
+import org.tidewater.harness.replay.Answers;
+
+/** The result of one run, as {@code bench} prints it. */
+public final class Summary {
+  private final List<Check> checks;
+  private final Figures figures;
+  private final Answers answers;
+  private final CpuMeter.Use cpu;
+  private final List<String> setting;
+  private final List<String> otherWaits;
+
+  /** {@code setting} comes before the figures, and {@code otherWaits} after the trades' wait. */
+  Summary(
+      List<Check> checks,
+      Figures figures,
+      Answers answers,
+      CpuMeter.Use cpu,
+      List<String> setting,
+      List<String> otherWaits) {
+    this.checks = checks;
+    this.figures = figures;
+    this.answers = answers;
+    this.cpu = cpu;
+    this.setting = setting;
+    this.otherWaits = otherWaits;
+  }
+
+  public boolean holds() {
+    return checks.stream().allMatch(Check::holds);
+  }
+
+  public Answers answers() {
+    return answers;
+  }
+
+  public List<String> lines() {
+    List<String> lines = new ArrayList<>();
+    checks.forEach(check -> lines.add(check.toString()));
+    lines.addAll(setting);
+    if (!answers.refusals().isEmpty()) {
+      lines.add("Refused:  " + answers.refusals());
+    }
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "Settled:  %d of %d trades, %.2f%% of the ideal count of %d",
+            figures.settled(),
+            figures.trades(),
+            figures.percentOfIdeal(),
+            figures.ideal()));
+    lines.add(
+        String.format(
+            Locale.ROOT, "Rate:     %.0f settlements a second", figures.settlementsPerSecond()));
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "Wait:     %s, over the %d trades that could settle at once",
+            figures.waits(),
+            figures.waits().count()));
+    if (figures.settled() > figures.waits().count()) {
+      lines.add("          " + figures.settledWaits() + ", over all settled trades");
+    }
+    lines.addAll(otherWaits);
+    lines.add("CPU:      " + describeCpu());
+    lines.add(holds() ? "PASSED: every check holds" : "FAILED: see the checks above");
+    return lines;
+  }
+
+  private String describeCpu() {
+    if (figures.settled() == 0) {
+      return "no trade settled";
+    }
+    if (cpu.servers().isZero()) {
+      return String.format(
+          Locale.ROOT, "%.3f ms a trade in the driver; servers not measured", aTrade(cpu.driver()));
+    }
+    return String.format(
+        Locale.ROOT,
+        "%.3f ms a trade: %.3f in the servers and %.3f in the driver",
+        aTrade(cpu.servers().plus(cpu.driver())),
+        aTrade(cpu.servers()),
+        aTrade(cpu.driver()));
+  }
+
+  private double aTrade(Duration used) {
+    return (double) used.toMillis() / figures.settled();
+  }
+}

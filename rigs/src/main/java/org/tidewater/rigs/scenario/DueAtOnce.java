@@ -1,0 +1,106 @@
+package org.tidewater.rigs.scenario;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tidewater.harness.audit.Waits;
+import org.tidewater.harness.generate.Flood;
+import org.tidewater.harness.replay.Answers;
+import org.tidewater.harness.workload.Trade;
+import org.tidewater.protocol.value.LedgerName;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Opens one settlement date for a crowd of funded trades, and watches other people's. */
+@Command(
+    name = "due-at-once",
+    description = "Opens one settlement date for up to 199,000 trades while other trades flow.")
+@SuppressWarnings("NullAway.Init")
+final class DueAtOnce implements Callable<Integer> {
+  /** Nearly all that one ledger may have open. */
+  private static final int MOST_TRADES = 199_000;
+
+  /** On a slow machine the crowd is smaller, so that it can settle in its time. */
+  private static final int MOST_SECONDS_OF_WORK = 10;
+
+  private static final long INSTRUCTING_MILLIS = 10_000;
+  private static final long DATE_MILLIS = 14_000;
+  private static final long TERM_MILLIS = 20_000;
+  private static final long END_MILLIS = DATE_MILLIS + 14_000;
+  private static final int OTHERS_A_SECOND = 200;
+  private static final double LEAST_SHARE_OF_CAPACITY = 0.8;
+  private static final long WAIT_MILLIS = 1_000;
+
+  @Mixin Stage stage;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Flood flood = new Flood(stage.seed);
+    Trade sample = flood.opening().trades().getFirst();
+    LedgerName seller = sample.seller().ledger();
+    LedgerName buyer = sample.buyer().ledger();
+    stage.trade(
+        flood,
+        List.of(),
+        day -> {
+          stage.say("A crowd among all the institutions");
+          open(day, flood, _ -> true);
+          stage.say("A crowd that " + seller + " sells to " + buyer);
+          open(
+              day,
+              flood,
+              one -> one.seller().ledger().equals(seller) && one.buyer().ledger().equals(buyer));
+        });
+    return stage.verdict();
+  }
+
+  private void open(TradingDay day, Flood flood, Predicate<Trade> route)
+      throws IOException, InterruptedException {
+    TradingDay.Capacity capacity = day.capacity(route);
+    stage.say("  " + capacity);
+    int crowd = (int) Math.min(MOST_TRADES, MOST_SECONDS_OF_WORK * capacity.rate());
+    List<Trade> trades =
+        Stream.concat(
+                flood.trades(route, crowd, INSTRUCTING_MILLIS, 0).stream()
+                    .map(trade -> trade.withDeadline(DATE_MILLIS + TERM_MILLIS)),
+                flood
+                    .trades((int) (OTHERS_A_SECOND * END_MILLIS / 1_000), END_MILLIS, TERM_MILLIS)
+                    .stream())
+            .toList();
+    TradingDay.Round round =
+        day.play(trades, replay -> replay.datingFirst(crowd, DATE_MILLIS), () -> {});
+    Answers answers = round.answers();
+    stage.say(round.profile(DATE_MILLIS, END_MILLIS, capacity.rate()));
+
+    long settled = IntStream.range(0, crowd).filter(answers::isSettled).count();
+    long lastMillis = IntStream.range(0, crowd).mapToLong(answers::finalMillis).max().orElseThrow();
+    double share = 1_000.0 * settled / (lastMillis - DATE_MILLIS) / capacity.rate();
+    stage.check(
+        settled == crowd && share >= LEAST_SHARE_OF_CAPACITY,
+        String.format(
+            Locale.ROOT,
+            "%,d of %,d settled in %.1f s, at %.0f%% of capacity",
+            settled,
+            crowd,
+            (lastMillis - DATE_MILLIS) / 1_000.0,
+            100 * share));
+    Waits others =
+        new Waits(
+            trades,
+            answers,
+            n ->
+                n >= crowd
+                    && trades.get(n).buyerAtMillis() >= DATE_MILLIS
+                    && trades.get(n).buyerAtMillis() < lastMillis);
+    stage.check(
+        IntStream.range(crowd, trades.size()).allMatch(answers::isSettled),
+        "every other trade settled");
+    stage.check(
+        others.percentileMillis(99) <= WAIT_MILLIS,
+        "while the crowd settled, their p99 was within 1 s: " + others);
+  }
+}

@@ -1,0 +1,262 @@
+package org.tidewater.rigs.scenario.large;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.tidewater.api.client.BalanceRequest;
+import org.tidewater.api.client.InstructionFilter;
+import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.cli.command.Subcommand;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.local.NodeProcess;
+import org.tidewater.cli.local.Patience;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.network.holding.Instruments;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Fills a ledger to its limits, and does to it everything that looks at the whole of it. */
+@Command(
+    name = "large-ledger",
+    description = "Fills one ledger to its limits, and checks that it neither stalls nor dies.")
+public final class LargeLedger extends Subcommand {
+  private static final int HOLD_MILLIS = 50;
+  private static final int SMALL_HEAP_MIB = 396;
+  private static final int BLOCKS = 1_000;
+  private static final Patience PATIENCE = new Patience(Duration.ofMinutes(3));
+
+  private interface Work {
+    void run() throws IOException, InterruptedException;
+  }
+
+  @Option(names = "--accounts", paramLabel = "N", description = "Default: 2000000.")
+  int accounts = 2_000_000;
+
+  @Option(names = "--instructions", paramLabel = "N", description = "Left open. Default: 200000.")
+  int instructions = 200_000;
+
+  @Option(names = "--heap", paramLabel = "MIB", description = "Of each replica. Default: 3072.")
+  int heapMib = 3_072;
+
+  @Option(names = "--rate", paramLabel = "N", description = "Writes a second. Default: 2000.")
+  int rate = 2_000;
+
+  private boolean failed;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    requireWithin("--accounts", accounts, Giant.BATCH, 20_000_000);
+    requireWithin(
+        "--instructions", instructions, 0, Math.min(accounts, Limits.DEFAULT.openInstructions()));
+    require(
+        accounts % Giant.BATCH == 0 && instructions % Giant.BATCH == 0,
+        "--accounts and --instructions must be whole thousands");
+    requireWithin("--heap", heapMib, 128, 1 << 20);
+    requireWithin("--rate", rate, 1, 20_000);
+    try (Giant giant = new Giant(heapMib)) {
+      start(giant);
+      fill(giant);
+      work(giant);
+      finish(giant);
+    }
+    try (Giant giant = new Giant(SMALL_HEAP_MIB)) {
+      start(giant);
+      floodWithBlocks(giant);
+      finish(giant);
+    }
+    say(failed ? "FAILED: see the checks above" : "PASSED: every check holds");
+    return failed ? 1 : 0;
+  }
+
+  private void start(Giant giant) throws IOException, InterruptedException {
+    say("Starting nine replicas in " + giant.network.folder().path());
+    giant.network.startAndAwait(this::say);
+  }
+
+  private void finish(Giant giant) throws IOException {
+    giant.network.checkNoneCrashed();
+    giant.network.stop();
+    giant.network.folder().delete();
+  }
+
+  private void fill(Giant giant) throws IOException {
+    Instant start = Instant.now();
+    // One more, from which the others are funded.
+    giant
+        .client
+        .operator()
+        .raiseLimit("accounts", Math.max(accounts, Limits.DEFAULT.accounts()) + 1)
+        .join();
+    giant.open(accounts, Giant::account);
+    giant.fund(accounts);
+    giant.offerSales(instructions);
+    NodeProcess leader = giant.leader();
+    check(
+        openInstructions(giant) == instructions,
+        "took %,d accounts of four holdings and %,d open instructions in %d s: %,.0f MiB of a limit of %,.0f, in a heap of %,d",
+        accounts,
+        instructions,
+        secondsSince(start),
+        giant.metric(leader, "memory_used_bytes") / (1 << 20),
+        giant.metric(leader, "memory_limit_bytes") / (1 << 20),
+        heapMib);
+  }
+
+  private void work(Giant giant) throws IOException, InterruptedException {
+    NodeProcess leader = giant.leader();
+    LedgerClient client = giant.clientOf(leader);
+    int term = client.status(false).join().term();
+    try (Writers writers = new Writers(giant.client, accounts, rate)) {
+      Thread.sleep(Duration.ofSeconds(10)); // Compiles the writes' path.
+      time(giant, "the writes alone", () -> Thread.sleep(Duration.ofSeconds(5)));
+      time(giant, "a state hash", () -> client.status(true).join());
+      time(giant, "a backup", () -> drain(client.operator().backUp()));
+      time(giant, "an audit export", () -> drain(client.history().auditExport(Consistency.FRESH)));
+      BalanceRequest leaves = BalanceRequest.TOTALS.withLevels(AccountPath.MAX_SEGMENTS);
+      time(giant, "a page of balances", () -> client.balances(leaves).join());
+      time(giant, "all balances", () -> drain(client.snapshots().balancesDocument(leaves)));
+      time(giant, "all instructions", () -> client.snapshots().instructions(InstructionFilter.ALL));
+      time(giant, "all locks", () -> client.snapshots().locks(BalanceRequest.TOTALS));
+      time(giant, "a snapshot", () -> causeSnapshot(giant, leader));
+      catchUp(giant, writers);
+      check(
+          writers.failed() == 0,
+          "%,d writes were answered and %,d failed",
+          writers.done(),
+          writers.failed());
+    }
+    check(client.status(false).join().term() == term, "there was no election");
+  }
+
+  /** Two, since the first may have been frozen before this began. */
+  private void causeSnapshot(Giant giant, NodeProcess leader) {
+    double before = giant.metric(leader, "host_snapshots");
+    while (giant.metric(leader, "host_snapshots") < before + 2) {
+      giant.open(Math.min(accounts, 100 * Giant.BATCH), Giant::account);
+    }
+  }
+
+  private void catchUp(Giant giant, Writers writers) throws IOException, InterruptedException {
+    NodeProcess follower = giant.follower();
+    follower.kill();
+    Path old = follower.home().resolve("old-data");
+    Files.move(follower.dataDirectory(), old);
+    rejoin(giant, follower, writers, "an empty disk");
+    follower.kill();
+    NetworkFolder.deleteTree(follower.dataDirectory());
+    Files.move(old, follower.dataDirectory());
+    rejoin(giant, follower, writers, "an old disk");
+  }
+
+  private void rejoin(Giant giant, NodeProcess follower, Writers writers, String disk)
+      throws IOException, InterruptedException {
+    long copiesBefore = copies(follower);
+    long writesBefore = writers.done();
+    Instant start = Instant.now();
+    follower.start();
+    time(
+        giant,
+        "a copy to " + disk,
+        () -> PATIENCE.poll(() -> giant.network.isCaughtUp(follower), caughtUp -> caughtUp));
+    long copies = copies(follower) - copiesBefore;
+    check(
+        giant.network.isCaughtUp(follower) && copies <= 1,
+        "%s caught up in %d s with %d copy, while %,d writes went on",
+        disk,
+        secondsSince(start),
+        copies,
+        writers.done() - writesBefore);
+  }
+
+  private static long copies(NodeProcess replica) throws IOException {
+    try (Stream<String> lines = Files.lines(replica.log())) {
+      return lines.filter(line -> line.contains("copying from replica")).count();
+    }
+  }
+
+  /** Blocks as large as may be, of accounts with the longest names. */
+  private void floodWithBlocks(Giant giant) throws IOException, InterruptedException {
+    String group = ("x".repeat(64) + "/").repeat(AccountPath.MAX_SEGMENTS - 1);
+    giant.open(Giant.BATCH, number -> group + number);
+    var shares = Giant.shares(Giant.batchFrom(0, number -> group + number));
+    int taken = 0;
+    int putOff = 0;
+    for (int block = 0; block < BLOCKS; block++) {
+      InstructionRequest sale =
+          InstructionRequest.deliver("block-" + block, giant.deadline)
+              .block(Giant.ASSETS.getLast(), shares)
+              .block(Instruments.CURRENCY, shares)
+              .build();
+      ApiError error = giant.client.offer(List.of(sale)).join().getFirst().error();
+      taken += error == null ? 1 : 0;
+      putOff += error != null && error.code() == ErrorCode.OVERLOADED ? 1 : 0;
+    }
+    check(
+        taken > 0 && taken + putOff == BLOCKS,
+        "in a heap of %d MiB, %d blocks of 2,000 allocations were taken and %d got a 429",
+        SMALL_HEAP_MIB,
+        taken,
+        putOff);
+    giant.network.checkNoneCrashed();
+    giant.network.stop();
+    giant.network.startAndAwait(this::say);
+    check(openInstructions(giant) == taken, "all three replicas came back with them after a kill");
+    NodeProcess follower = giant.follower();
+    follower.kill();
+    NetworkFolder.deleteTree(follower.dataDirectory());
+    giant.network.startAndAwait(this::say);
+    check(giant.network.isCaughtUp(follower), "one with an empty disk copied them");
+  }
+
+  private static long openInstructions(Giant giant) {
+    return giant.clientOf(giant.leader()).status(false).join().work().openInstructions();
+  }
+
+  private void time(Giant giant, String what, Work work) throws IOException, InterruptedException {
+    Instant start = Instant.now();
+    NodeProcess leader = giant.leader();
+    try (Pulse pulse = new Pulse(giant.clientOf(leader))) {
+      work.run();
+      Pulse.Slowest slowest = pulse.stop(giant.collectorLog(leader.plan()));
+      check(
+          slowest.heldMillis() <= HOLD_MILLIS,
+          "%-24s took %,7d ms; the leader's loop was held for %,3d ms at most, or %,3d with the collector",
+          what,
+          Duration.between(start, Instant.now()).toMillis(),
+          slowest.heldMillis(),
+          slowest.withCollectorMillis());
+    }
+  }
+
+  private static void drain(CompletableFuture<InputStream> download) throws IOException {
+    try (InputStream in = download.join()) {
+      in.transferTo(OutputStream.nullOutputStream());
+    }
+  }
+
+  private static long secondsSince(Instant start) {
+    return Duration.between(start, Instant.now()).toSeconds();
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is no dependency of ours.
+  private void check(boolean holds, String claim, Object... figures) {
+    say((holds ? "ok      " : "FAILED  ") + claim.formatted(figures));
+    failed |= !holds;
+  }
+
+  private void say(String line) {
+    out().println(line);
+  }
+}

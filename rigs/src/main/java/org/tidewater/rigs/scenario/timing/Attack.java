@@ -1,0 +1,70 @@
+package org.tidewater.rigs.scenario.timing;
+
+import java.util.List;
+import org.tidewater.protocol.value.Tree;
+
+/** What the attacker does, and to what kind of firm. */
+enum Attack {
+  /** Each desk ends its own pause, by a hold and a release, as soon as it is funded. */
+  UNDEFENDED("no pause (control)", Verdict.MUST_SUCCEED),
+  WATCH("parent watches", Verdict.MUST_FAIL),
+  /** Credits arrive in a central account, and a program moves each to its desk at once. */
+  SWEPT("...credits swept to desks", Verdict.MUST_FAIL),
+  TINY("...sends tiny credits", Verdict.MUST_FAIL),
+  /** One credit in ten is kept back for 30 s, with all that follows it on the link. */
+  DELAY("...delays one credit", Verdict.MUST_FAIL),
+  /** The ledger has a full-sized credit a second that the attacker knows to be beside the point. */
+  BUSY("counterparty, busy firm", Verdict.MUST_FAIL),
+  /**
+   * A buyer times the refund of its bid. Half the sellers are short, having been funded when they
+   * instructed, so they decline. The others are on hold, so they are not at the cash root at all.
+   */
+  REFUND("buyer times its refund", Verdict.MUST_FAIL),
+  /** One credit in twenty is kept back for five minutes, which outlasts any pause. */
+  DROUGHT("parent stops all for 5 min", Verdict.KNOWN_LIMIT),
+  RARE("credits 5 min apart", Verdict.KNOWN_LIMIT),
+  URGENT("deadlines 30 s away", Verdict.KNOWN_LIMIT);
+
+  enum Verdict {
+    MUST_SUCCEED,
+    MUST_FAIL,
+    KNOWN_LIMIT
+  }
+
+  final String title;
+  final Verdict verdict;
+
+  Attack(String title, Verdict verdict) {
+    this.title = title;
+    this.verdict = verdict;
+  }
+
+  /** The trees in which the firm's payments are watched. Only a seller's can be bid for. */
+  List<Tree> trees() {
+    return this == REFUND ? List.of(Tree.SECURITIES) : List.of(Tree.values());
+  }
+
+  /** The mean gap between the credits that may fund a desk. */
+  long gapMillis() {
+    return this == RARE ? 300_000 : 10_000;
+  }
+
+  /** From an instruction to its deadline. */
+  long termMillis() {
+    return this == URGENT ? 30_000 : 600_000;
+  }
+
+  /** The mean gap between credits that only serve to make the ledger look busy, or 0. */
+  long noiseGapMillis() {
+    return this == TINY || this == BUSY ? 1_000 : 0;
+  }
+
+  /** How long the parent keeps back the credit with this number. */
+  long delayMillis(long credit) {
+    return switch (this) {
+      case DELAY -> credit % 10 == 0 ? 30_000 : 0;
+      case DROUGHT -> credit % 20 == 0 ? 300_000 : 0;
+      default -> 0;
+    };
+  }
+}

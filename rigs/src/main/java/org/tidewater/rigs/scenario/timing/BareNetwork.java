@@ -1,0 +1,153 @@
+package org.tidewater.rigs.scenario.timing;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.LedgerName;
+
+/**
+ * Two institutions under one custodian and one bank: real ledgers, unreplicated, in virtual time.
+ */
+final class BareNetwork {
+  static final LedgerName DEPOSITORY = new LedgerName("depository");
+  static final LedgerName CENTRAL_BANK = new LedgerName("central-bank");
+  static final LedgerName CUSTODIAN = new LedgerName("custodian");
+  static final LedgerName BANK = new LedgerName("bank");
+  static final LedgerName FIRM = new LedgerName("firm");
+  static final LedgerName MARKET = new LedgerName("market");
+
+  private static final int LEAST_HOP_MILLIS = 2;
+  private static final int MOST_HOP_MILLIS = 12;
+
+  /** Sits on every link. */
+  interface Tap {
+    /** How long to keep back this message, and so all that follow it. */
+    long delayMillis(LedgerName from, LedgerName to, Message message);
+
+    void delivered(LedgerName from, LedgerName to, Message message);
+  }
+
+  private record Event(long atMillis, long order, Runnable action) {}
+
+  private record Sent(long position, long arrivalMillis) {}
+
+  private final Queue<Event> events =
+      new PriorityQueue<>(comparingLong(Event::atMillis).thenComparingLong(Event::order));
+  private final Map<LedgerName, Node> nodes = new HashMap<>();
+  private final RandomGenerator random;
+  private final Tap tap;
+  private long nowMillis = 1_800_000_000_000L;
+  private long scheduled;
+
+  BareNetwork(RandomGenerator random, Tap tap) {
+    this.random = random;
+    this.tap = tap;
+    List<LedgerName> clients = List.of(FIRM, MARKET);
+    add(DEPOSITORY, Role.DEPOSITORY, new Branch(null, 1, List.of(CUSTODIAN)), null, CENTRAL_BANK);
+    add(CENTRAL_BANK, Role.CENTRAL_BANK, null, new Branch(null, 1, List.of(BANK)), DEPOSITORY);
+    add(CUSTODIAN, Role.CUSTODIAN, new Branch(DEPOSITORY, 2, clients), null, null);
+    add(BANK, Role.BANK, null, new Branch(CENTRAL_BANK, 2, clients), null);
+    for (LedgerName client : clients) {
+      Branch securities = new Branch(CUSTODIAN, 3, List.of());
+      add(client, Role.INSTITUTION, securities, new Branch(BANK, 3, List.of()), null);
+    }
+  }
+
+  private void add(
+      LedgerName name,
+      Role role,
+      @Nullable Branch securities,
+      @Nullable Branch cash,
+      @Nullable LedgerName otherRoot) {
+    LedgerConfig config =
+        new LedgerConfig(name, role, securities, cash, otherRoot, Ladder.DEFAULT, Limits.DEFAULT);
+    nodes.put(name, new Node(new Ledger(config)));
+  }
+
+  long nowMillis() {
+    return nowMillis;
+  }
+
+  Result apply(LedgerName ledger, Command command) {
+    return requireNonNull(nodes.get(ledger)).apply(command);
+  }
+
+  void at(long millis, Runnable action) {
+    events.add(new Event(Math.max(nowMillis, millis), scheduled++, action));
+  }
+
+  void runUntil(long millis) {
+    while (!events.isEmpty() && events.element().atMillis() <= millis) {
+      Event next = events.remove();
+      nowMillis = next.atMillis();
+      next.action().run();
+    }
+    nowMillis = millis;
+  }
+
+  private final class Node {
+    private final Ledger ledger;
+    private final Map<LedgerName, Sent> sent = new HashMap<>();
+    private long tickMillis = Long.MAX_VALUE;
+
+    Node(Ledger ledger) {
+      this.ledger = ledger;
+    }
+
+    Result apply(Command command) {
+      Result result = ledger.apply(nowMillis, command);
+      ledger.links().all().forEach(this::send);
+      long dueMillis = ledger.nextTimerMillis();
+      if (dueMillis < tickMillis) {
+        tickMillis = dueMillis;
+        at(dueMillis, () -> tick(dueMillis));
+      }
+      return result;
+    }
+
+    private void tick(long dueMillis) {
+      if (dueMillis == tickMillis) {
+        tickMillis = Long.MAX_VALUE;
+        apply(new Command.Tick());
+      }
+    }
+
+    private void send(Link link) {
+      LedgerName from = ledger.config().name();
+      LedgerName to = link.neighbour();
+      Sent last = sent.getOrDefault(to, new Sent(0, 0));
+      for (Message message : link.after(last.position(), Integer.MAX_VALUE)) {
+        long takesMillis =
+            random.nextInt(LEAST_HOP_MILLIS, MOST_HOP_MILLIS) + tap.delayMillis(from, to, message);
+        last =
+            new Sent(last.position() + 1, Math.max(last.arrivalMillis(), nowMillis + takesMillis));
+        Command delivery =
+            new Command.Deliver(from, last.position(), List.of(message), link.received());
+        at(
+            last.arrivalMillis(),
+            () -> {
+              tap.delivered(from, to, message);
+              BareNetwork.this.apply(to, delivery);
+            });
+      }
+      sent.put(to, last);
+    }
+  }
+}

@@ -1,0 +1,250 @@
+package org.tidewater.rigs.scenario.timing;
+
+import static java.util.Objects.requireNonNull;
+import static org.tidewater.rigs.scenario.timing.BareNetwork.FIRM;
+import static org.tidewater.rigs.scenario.timing.BareNetwork.MARKET;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
+import org.tidewater.protocol.value.Ticket;
+import org.tidewater.protocol.value.Tree;
+
+/**
+ * Each of a firm's 200 desks pays one trade and gets one credit, while its omnibus has plenty. Half
+ * are short until their credit. The rest are funded, and their trades go ahead when the second
+ * party instructs, at a moment that has nothing to do with any credit.
+ */
+final class Round {
+  static final int DESKS = 200;
+
+  /**
+   * Credits that fund nobody come before and after, so that the run's ends look like its middle.
+   */
+  private static final int MARGIN_CREDITS = 30;
+
+  private static final long PLENTY = 1_000_000_000;
+  private static final long CREDIT_TERM_MILLIS = 3_600_000;
+  private static final Asset SHARE = Asset.of("US0378331005");
+  private static final Asset EURO = Asset.of("EUR");
+  private static final ClientId CLIENT = new ClientId("desks");
+  private static final AccountPath MAIN = new AccountPath("main");
+
+  private record Deal(HashLock hash, Reference firms) {}
+
+  private final Attack attack;
+  private final Asset asset;
+  private final RandomGenerator random;
+  private final Lookout lookout;
+  private final BareNetwork network;
+  private long references;
+
+  Round(Attack attack, Tree tree, long seed) {
+    this.attack = attack;
+    asset = tree == Tree.CASH ? EURO : SHARE;
+    random = new SplittableRandom(seed);
+    lookout = new Lookout(attack, tree, this::nowMillis);
+    network = new BareNetwork(random, lookout);
+  }
+
+  private long nowMillis() {
+    return network.nowMillis();
+  }
+
+  /** The trades that went ahead. */
+  List<Sighting> play() {
+    open();
+    return attack == Attack.REFUND ? playRefunds() : playCredits();
+  }
+
+  private List<Sighting> playRefunds() {
+    for (int desk = 0; desk < DESKS; desk++) {
+      AccountPath account = new AccountPath("desk-" + desk);
+      long units = size();
+      network.apply(FIRM, new Command.Open(account));
+      move(account, units);
+      Deal deal = deal(account, true, units, nowMillis() + 1_000);
+      boolean isShort = random.nextBoolean();
+      if (isShort) {
+        instruct(FIRM, new Order.Move(account, MAIN, new Leg(asset, new Amount(1))));
+      } else {
+        network.apply(FIRM, new Control.Hold(CLIENT, deal.firms(), true, Revision.FIRST));
+      }
+      lookout.follow(deal.hash(), isShort ? deal.hash() : null);
+      network.runUntil(nowMillis() + 2_000);
+    }
+    return lookout.refunds();
+  }
+
+  private List<Sighting> playCredits() {
+    List<Long> creditMillis = new ArrayList<>();
+    long lastMillis = nowMillis() + attack.termMillis();
+    while (creditMillis.size() < DESKS + 2 * MARGIN_CREDITS) {
+      lastMillis += (long) (attack.gapMillis() * random.nextExponential());
+      creditMillis.add(lastMillis);
+    }
+    long fromMillis = creditMillis.get(MARGIN_CREDITS - 1);
+    long untilMillis = creditMillis.get(MARGIN_CREDITS + DESKS);
+    for (int place = 0; place < creditMillis.size(); place++) {
+      int desk = place - MARGIN_CREDITS;
+      AccountPath account = desk < 0 || desk >= DESKS ? MAIN : new AccountPath("desk-" + desk);
+      network.apply(FIRM, new Command.Open(account));
+      if (!account.equals(MAIN) && desk % 2 == 0) {
+        planShort(account, creditMillis.get(place));
+        continue;
+      }
+      network.at(creditMillis.get(place), () -> lookout.suspect(credit(account, size())));
+      if (!account.equals(MAIN)) {
+        planFunded(account, random.nextLong(fromMillis, untilMillis));
+      }
+    }
+    planNoise(lastMillis);
+    network.runUntil(lastMillis + attack.termMillis());
+    return lookout.sightings();
+  }
+
+  private void open() {
+    for (Asset each : List.of(SHARE, EURO)) {
+      LedgerName root = each.equals(EURO) ? BareNetwork.CENTRAL_BANK : BareNetwork.DEPOSITORY;
+      network.apply(root, new Command.Open(MAIN));
+      for (LedgerName client : List.of(FIRM, MARKET)) {
+        network.apply(client, new Command.Open(MAIN));
+        Split split = Split.of(each, new Amount(PLENTY), MAIN);
+        Deadline deadline = new Deadline(nowMillis() + CREDIT_TERM_MILLIS);
+        instruct(root, new Order.Issue(MAIN, split.leg()));
+        Ticket ticket = instruct(client, order(Side.RECEIVE, split, null, deadline)).ticket();
+        instruct(root, order(Side.DELIVER, split, null, deadline).withTicket(ticket));
+      }
+    }
+    network.runUntil(nowMillis() + 10_000);
+  }
+
+  private void planShort(AccountPath desk, long creditMillis) {
+    long credit = size();
+    long balance = size();
+    move(desk, balance);
+    network.at(
+        creditMillis - leadMillis(),
+        () -> {
+          Deal deal = deal(desk, true, balance + random.nextLong(1, credit + 1), nowMillis());
+          network.at(creditMillis, () -> fund(deal, desk, credit));
+        });
+  }
+
+  private void fund(Deal deal, AccountPath desk, long units) {
+    HashLock credit = credit(attack == Attack.SWEPT ? MAIN : desk, units);
+    lookout.suspect(credit);
+    lookout.follow(deal.hash(), credit);
+    lookout.whenCredited(credit, () -> network.at(nowMillis(), () -> react(deal, desk, units)));
+  }
+
+  private void react(Deal deal, AccountPath desk, long units) {
+    if (attack == Attack.SWEPT) {
+      move(desk, units);
+    } else if (attack == Attack.UNDEFENDED) {
+      network.apply(FIRM, new Control.Hold(CLIENT, deal.firms(), true, Revision.FIRST));
+      network.apply(FIRM, new Control.Hold(CLIENT, deal.firms(), false, Revision.FIRST.next()));
+    }
+  }
+
+  private void planFunded(AccountPath desk, long goMillis) {
+    long units = size() + random.nextLong(1, size() + 1);
+    move(desk, units);
+    network.at(
+        goMillis - leadMillis(),
+        () -> lookout.follow(deal(desk, true, units, goMillis).hash(), null));
+  }
+
+  private void planNoise(long untilMillis) {
+    if (attack.noiseGapMillis() > 0 && nowMillis() < untilMillis) {
+      credit(MAIN, attack == Attack.TINY ? 1 : size());
+      long gapMillis = (long) (attack.noiseGapMillis() * random.nextExponential());
+      network.at(nowMillis() + gapMillis, () -> planNoise(untilMillis));
+    }
+  }
+
+  /** How long a trade has been open when it becomes possible: up to half its term. */
+  private long leadMillis() {
+    return random.nextLong(1_000, attack.termMillis() / 2);
+  }
+
+  private long size() {
+    return random.nextLong(1_000, 5_000);
+  }
+
+  private void move(AccountPath desk, long units) {
+    instruct(FIRM, new Order.Move(MAIN, desk, new Leg(asset, new Amount(units))));
+  }
+
+  private HashLock credit(AccountPath account, long units) {
+    return deal(account, false, units, nowMillis()).hash();
+  }
+
+  /** A trade with the market, in which the firm pays or gets the watched asset. */
+  private Deal deal(AccountPath account, boolean pays, long units, long buyerAtMillis) {
+    boolean sells = pays == asset.equals(SHARE);
+    Deadline deadline =
+        new Deadline(nowMillis() + (pays ? attack.termMillis() : CREDIT_TERM_MILLIS));
+    Split price = Split.of(asset.equals(SHARE) ? EURO : SHARE, new Amount(1), MAIN);
+    Split ours = Split.of(asset, new Amount(units), account);
+    Split theirs = Split.of(asset, new Amount(units), MAIN);
+    Instruction sale =
+        instruct(
+            sells ? FIRM : MARKET, order(Side.DELIVER, sells ? ours : theirs, price, deadline));
+    Order purchase =
+        order(Side.RECEIVE, sells ? theirs : ours, price, deadline).withTicket(sale.ticket());
+    Reference buyers = nextReference();
+    network.at(buyerAtMillis, () -> instruct(sells ? MARKET : FIRM, buyers, purchase));
+    return new Deal(requireNonNull(sale.hash()), sells ? sale.reference() : buyers);
+  }
+
+  private static Order.Settle order(
+      Side side, Split one, @Nullable Split other, Deadline deadline) {
+    boolean cash = one.asset().tree() == Tree.CASH;
+    return new Order.Settle(
+        side, cash ? other : one, cash ? one : other, deadline, Scope.NETWORK, 0, null);
+  }
+
+  private Reference nextReference() {
+    return new Reference("r" + references++);
+  }
+
+  private Instruction instruct(LedgerName ledger, Order order) {
+    return instruct(ledger, nextReference(), order);
+  }
+
+  private Instruction instruct(LedgerName ledger, Reference reference, Order order) {
+    Secret secret = new Secret(random.nextLong(), random.nextLong(), 0, 0);
+    Result result =
+        network.apply(
+            ledger,
+            new Command.Instruct(
+                CLIENT, reference, order, secret, random.nextLong(), new Tag(random.nextLong())));
+    if (result instanceof Result.Accepted accepted) {
+      return accepted.instruction();
+    }
+    throw new IllegalStateException(ledger + " answered " + result);
+  }
+}

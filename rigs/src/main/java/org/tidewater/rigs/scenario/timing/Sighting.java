@@ -1,0 +1,22 @@
+package org.tidewater.rigs.scenario.timing;
+
+import java.util.List;
+
+/**
+ * One desk's trade, seen going ahead. Only {@code lags} is the attacker's to use.
+ *
+ * @param lags the credits that came before it, latest first
+ * @param funder the place among those of the one that funded it, or -1 if it was never short
+ */
+record Sighting(List<Lag> lags, int funder) {
+  /**
+   * @param millis from the credit to the trade's lock
+   * @param windowMillis of the pause that the trade would have drawn, had this credit funded it
+   * @param delayed whether the attacker kept this credit back
+   */
+  record Lag(long millis, long windowMillis, boolean delayed) {}
+
+  boolean wasShort() {
+    return funder >= 0;
+  }
+}

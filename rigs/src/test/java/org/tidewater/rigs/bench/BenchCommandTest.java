@@ -1,0 +1,136 @@
+package org.tidewater.rigs.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.cli.Tidewater;
+import org.tidewater.harness.generate.Networks;
+import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Workload;
+import org.tidewater.harness.workload.WorkloadFiles;
+import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.Holding;
+import org.tidewater.network.holding.Instruments;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
+
+class BenchCommandTest {
+  @TempDir Path folder;
+  private final StringWriter printed = new StringWriter();
+
+  @Test
+  void settlesAnAwkwardWorkloadOnRealProcesses() throws IOException {
+    write(
+        "ledgers.csv",
+        """
+        name,kind,securities_parent,cash_parent
+        csd,depository,,
+        reserve,central-bank,,
+        keeper,custodian,csd,
+        house,institution,keeper,reserve
+        fund,institution,house,house
+        rival,institution,csd,reserve
+        """);
+    write(
+        "holdings.csv",
+        """
+        ledger,account,asset,amount
+        csd,issuance/own,US0378331005,7
+        keeper,own,US0378331005,3
+        fund,a/b/c/d/e,US0378331005,100
+        house,warm-up,JPY,50
+        rival,desk,JPY,9223372036854775757
+        """);
+    write(
+        "trades.csv",
+        """
+        id,seller_at_ms,buyer_at_ms,seller_ledger,seller_account,buyer_ledger,buyer_account,\
+        isin,quantity,currency,amount,deadline_ms
+        huge,0,0,fund,a/b/c/d/e,rival,desk,US0378331005,60,JPY,9223372036854775000,60000
+        internal,0,50,fund,a/b/c/d/e,house,warm-up,US0378331005,40,JPY,50,60000
+        absent,0,,rival,desk,house,warm-up,US0378331005,1,JPY,1,13000
+        hurried,0,3000,rival,desk,house,warm-up,US0378331005,1,JPY,1,6000
+        """);
+    Path out = folder.resolve("out");
+
+    int exit =
+        run(
+            "bench",
+            "--workload=" + folder,
+            "--out=" + out,
+            "--reads=20",
+            "--every=2",
+            "--kill-leader=largest-custodian");
+
+    assertThat(exit).as(printed.toString()).isZero();
+    assertThat(printed.toString())
+        .contains("over 60 fresh balance reads", "the 10 s after keeper's leader was killed")
+        .containsPattern("elections; heap after GC [0-9,]+ MB; disk [0-9,]+ MB");
+    assertThat(out.resolve("outcomes.csv"))
+        .content()
+        .contains("huge,settled,settled,", "internal,settled,settled,", "absent,refunded,,")
+        .containsPattern("hurried,refused,refused,[0-9]+,3000\n");
+    assertThat(out.resolve("balances.csv"))
+        .content()
+        .contains("csd,issuance/own,US0378331005,7,0", "fund,a/b/c/d/e,JPY,9223372036854775050,0");
+    assertThat(out.resolve("omnibus.csv")).content().contains("csd,keeper,US0378331005,43");
+    assertThat(out).isDirectoryNotContaining(Files::isDirectory);
+    assertThat(ProcessHandle.current().descendants()).isEmpty();
+  }
+
+  @Test
+  void settlesAfterARootsLeaderIsKilled() throws IOException {
+    Account seller = new Account(new LedgerName("alder"), "desk");
+    Account buyer = new Account(new LedgerName("birch"), "desk");
+    Asset isin = Instruments.isin(1);
+    Asset cash = Instruments.CURRENCY;
+    WorkloadFiles.write(
+        new Workload(
+            Networks.tiny(),
+            List.of(new Holding(seller, isin, 1), new Holding(buyer, cash, 1)),
+            List.of(new Trade("late", 0, 5_000, seller, buyer, isin, 1, cash, 1, 120_000))),
+        folder);
+    String path = folder.toString();
+
+    int exit = run("bench", "--workload", path, "--out", path, "--faults", "1", "--warm-up", "0");
+
+    assertThat(exit).as(printed.toString()).isZero();
+    assertThat(printed.toString())
+        .containsPattern("killing .*, the leader of (meridian-csd|caldera-reserve)")
+        .contains("Settled:  1 of 1 trades");
+  }
+
+  @Test
+  void printsTheSeedThatRepeatsAWorkload() throws IOException {
+    assertThat(run("workload", "tiny", folder.resolve("first").toString())).isZero();
+    String seed = printed.toString().replaceAll("(?s).*--seed ([0-9]+).*", "$1");
+    assertThat(run("workload", "tiny", folder.resolve("again").toString(), "--seed", seed))
+        .isZero();
+    assertThat(folder.resolve("again/trades.csv"))
+        .hasSameTextualContentAs(folder.resolve("first/trades.csv"));
+  }
+
+  @Test
+  void aMissingWorkloadFailsAndLeavesNoOldResults() throws IOException {
+    write("outcomes.csv", "from an earlier run");
+    assertThat(run("bench", "--workload", folder.toString(), "--out", folder.toString())).isOne();
+    assertThat(printed.toString()).contains("ledgers.csv: there is no such file");
+    assertThat(folder).isEmptyDirectory();
+  }
+
+  private void write(String name, String text) throws IOException {
+    Files.writeString(folder.resolve(name), text);
+  }
+
+  private int run(String... arguments) {
+    PrintWriter out = new PrintWriter(printed, true);
+    return Tidewater.commandLine().setOut(out).setErr(out).execute(arguments);
+  }
+}

@@ -1,0 +1,39 @@
+package org.tidewater.rigs.scenario.timing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tidewater.protocol.value.Tree;
+
+/** A few rounds of the scenario's attacks. */
+class TimingLeakTest {
+  private static final int ROUNDS = 6;
+
+  @Test
+  void withoutThePauseTheAttackerNamesTheCredit() {
+    Score score = play(Attack.UNDEFENDED, Tree.SECURITIES);
+    assertThat(score.lastCredit()).isGreaterThan(0.95);
+    assertThat(score.named()).isGreaterThan(0.95);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"WATCH, SECURITIES", "WATCH, CASH", "TINY, SECURITIES", "DELAY, CASH"})
+  void withItNoTestTellsShortDesksFromFundedOnes(Attack attack, Tree tree) {
+    assertThat(play(attack, tree).best()).isLessThanOrEqualTo(0.25);
+  }
+
+  private static Score play(Attack attack, Tree tree) {
+    List<Sighting> sightings =
+        LongStream.range(0, ROUNDS)
+            .parallel()
+            .mapToObj(seed -> new Round(attack, tree, seed).play())
+            .flatMap(List::stream)
+            .toList();
+    assertThat(sightings).hasSize(ROUNDS * Round.DESKS);
+    return Score.of(sightings);
+  }
+}
