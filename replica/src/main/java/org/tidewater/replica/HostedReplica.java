@@ -41,8 +41,8 @@ import org.tidewater.replica.write.Submissions;
 
 /** Joins one replica's parts: routes its frames and calls to them, and steps them in order. */
 final class HostedReplica implements Replica {
-  /** Reads and copies take several round trips, so after one a leader stays awake. */
-  private static final int AWAKE_MILLIS = 1_000;
+  /** Reads and a copy's parts come one after another, so after one a leader stays awake. */
+  private static final int AWAKE_MILLIS = 250;
 
   private final Loop loop;
   private final int number;
@@ -134,9 +134,6 @@ final class HostedReplica implements Replica {
   }
 
   private void receive(LedgerName neighbour, Path path, int speaker, LinkFrame frame) {
-    if (frame instanceof LinkFrame.Sync) {
-      stayAwake();
-    }
     Leadership leading = leadership();
     if (leading != null && uplink.hostsOf(neighbour) != null) {
       leading.receive(neighbour, path, speaker, frame, loop.nowMillis());
@@ -175,7 +172,7 @@ final class HostedReplica implements Replica {
       case PeerMessage.CopyRequest request -> member.receive(peer, request);
       case PeerMessage.CopyPart part -> member.receive(part);
       case PeerMessage.Pages pages -> member.receive(peer, pages);
-      case PeerMessage.Digest digest -> member.crossCheck().receive(peer, digest);
+      case PeerMessage.Digest digest -> member.receive(peer, digest);
       case PeerMessage.Overloaded refusal -> submissions.receive(refusal);
       case PeerMessage.Gap gap -> submissions.receive(gap);
       case PeerMessage.Barrier barrier -> reads.receive(barrier);
@@ -269,6 +266,7 @@ final class HostedReplica implements Replica {
       throw new IllegalArgumentException("a batch has at least one request");
     }
     wake();
+    member.noteClient();
     Consumer<Answer<List<Result>>> held =
         answer -> loop.afterSync().accept(() -> done.accept(answer));
     Failure failure = whyNotServing();
@@ -297,6 +295,7 @@ final class HostedReplica implements Replica {
   @Override
   public <T> void readFresh(Set<Tree> trees, Function<Ledger, T> query, Consumer<Answer<T>> done) {
     wake();
+    member.noteClient();
     Consumer<Answer<Long>> held =
         barrier -> loop.afterSync().accept(() -> runAfter(barrier, query, done));
     Failure failure = whyNotServing();
@@ -323,6 +322,7 @@ final class HostedReplica implements Replica {
 
   @Override
   public <T> Answer<T> readAsItStands(Function<Ledger, T> query) {
+    keepUp();
     Failure failure = whyNotServing();
     return failure == null
         ? new Answer.Ok<>(query.apply(member.ledger()))
@@ -343,6 +343,14 @@ final class HostedReplica implements Replica {
   @Override
   public long agreedMillis() {
     return Math.max(reads.agreedMillis(), member.ledger().nowMillis());
+  }
+
+  @Override
+  public void keepUp() {
+    member.noteClient();
+    if (member.hasUnapplied()) {
+      wake();
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.util.OptionalLong;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.consensus.Handover;
@@ -76,7 +77,10 @@ final class Leadership {
     if (config.otherRoot() != null) {
       return Pace.Place.ROOT;
     }
-    return config.neighbours().stream().allMatch(config::trusts) ? Pace.Place.LEAF : Pace.Place.HUB;
+    if (config.neighbours().stream().allMatch(config::trusts)) {
+      return Pace.Place.LEAF;
+    }
+    return config.role() == Role.INSTITUTION ? Pace.Place.FUND_PARENT : Pace.Place.HUB;
   }
 
   void addLink(LedgerName child, Courier courier) {
@@ -158,7 +162,7 @@ final class Leadership {
 
   /** Until when this leader could do nothing with more messages or batches. */
   long napUntilMillis() {
-    return isIdle() ? pace.napUntilMillis() : 0;
+    return isIdle() && !barriers.isBusy() ? pace.napUntilMillis(queuedMillis) : 0;
   }
 
   long queueDelayMillis(long nowMillis) {
@@ -191,7 +195,7 @@ final class Leadership {
 
   private long proposeWork(long nowMillis) {
     long messages = links.messagesWaiting();
-    long dueMillis = pace.dueMillis(entriesInFlight(), messages);
+    long dueMillis = pace.dueMillis(entriesInFlight(), messages, queuedMillis);
     if (nowMillis < dueMillis) {
       return dueMillis;
     }
@@ -214,9 +218,9 @@ final class Leadership {
 
   /** Any entry lets time pass, so a tick is needed only while none is in flight. */
   private long proposeTick(long nowMillis) {
-    long timerMillis = ledger.nextTimerMillis();
+    long timerMillis = isIdle() ? ledger.nextTimerMillis() : Long.MAX_VALUE;
     OptionalLong agreed =
-        isIdle() && timerMillis != Long.MAX_VALUE ? raft.agreedMillis() : OptionalLong.empty();
+        timerMillis != Long.MAX_VALUE ? raft.agreedMillis() : OptionalLong.empty();
     if (agreed.isEmpty()) {
       return Long.MAX_VALUE;
     }
@@ -239,11 +243,12 @@ final class Leadership {
    * group is visited on its beat, which is often enough to see a timer come near.
    */
   private void watchOrRest() {
+    raft.setWatchful(hasWork() || links.awaitsAcknowledgement() || isTimerNear());
+  }
+
+  private boolean isTimerNear() {
     long timerMillis = ledger.nextTimerMillis();
-    raft.setWatchful(
-        hasWork()
-            || links.awaitsAcknowledgement()
-            || (timerMillis != Long.MAX_VALUE
-                && timerMillis - NEAR_TIMER_MILLIS < raft.agreedMillis().orElse(timerMillis)));
+    return timerMillis != Long.MAX_VALUE
+        && timerMillis - NEAR_TIMER_MILLIS < raft.agreedMillis().orElse(timerMillis);
   }
 }

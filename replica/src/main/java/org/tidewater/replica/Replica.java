@@ -48,6 +48,12 @@ public interface Replica {
   /** Runs a query at once on the committed books here, which may be stale. Fails if rejoining. */
   <T> Answer<T> readAsItStands(Function<Ledger, T> query);
 
+  /**
+   * Keeps a follower's books within 250 ms of the leader's for a few seconds, as any read or write
+   * here does. With nobody looking, they may run over a second late.
+   */
+  void keepUp();
+
   /** Adds a listener for each turn in which the ledger gained outcomes. It is never removed. */
   void onEvents(Runnable listener);
 

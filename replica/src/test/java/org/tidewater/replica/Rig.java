@@ -213,6 +213,7 @@ final class Rig {
   }
 
   private boolean isLevel(Machine machine) {
+    machine.replica().keepUp();
     Machine leader = findLeader(machine.ledger());
     return leader != null
         && machine.status().isCaughtUp()

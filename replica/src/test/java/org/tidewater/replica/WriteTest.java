@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -141,6 +143,35 @@ class WriteTest {
         .asString()
         .contains("callback")
         .doesNotContain("private");
+  }
+
+  @Test
+  void followersWithNoClientApplyInBatchesAndKeepUpOnceOneLooks() {
+    rig.run(5_000);
+    assertThat(stepsTakenByFollowers(() -> {})).isBetween(6, 15);
+
+    List<Machine> followers = rig.followers(leader.ledger());
+    assertThat(stepsTakenByFollowers(() -> followers.forEach(at -> at.replica().keepUp())))
+        .isGreaterThan(80);
+    rig.run(300);
+    assertThat(followers).allMatch(at -> at.status().appliedIndex() == leader.status().lastIndex());
+  }
+
+  /** How often they apply anything, while the leader commits 80 entries in four seconds. */
+  private int stepsTakenByFollowers(Runnable beforeEach) {
+    Set<String> seen = new HashSet<>();
+    long before = leader.status().lastIndex();
+    for (int entry = 0; entry < 80; entry++) {
+      beforeEach.run();
+      rig.commit(leader, Orders.open("main"));
+      rig.run(50);
+      for (Machine at : rig.followers(leader.ledger())) {
+        if (at.status().appliedIndex() > before) {
+          seen.add(at.status().replica() + " at " + at.status().appliedIndex());
+        }
+      }
+    }
+    return seen.size();
   }
 
   @Test

@@ -28,6 +28,10 @@ final class Progress {
   /** Commits do not usually wait for it, so it gets its entries in batches. */
   boolean spare;
 
+  /** Whether the last append to it bore entries, so that more are likely. */
+  boolean busy;
+
+  boolean hasClient;
   long attendedUntilMillis;
 
   /** When it must be sent something, if only a heartbeat. */

@@ -24,6 +24,9 @@ public final class RaftGroup {
   /** The time between heartbeats in a group that has nothing to do. */
   public static final int REST_MILLIS = 2_000;
 
+  /** As long as a client's call can last. */
+  private static final int CLIENT_MILLIS = 4_000;
+
   private final Seat seat;
   private final RaftLog log;
   private final Retention retention;
@@ -35,6 +38,7 @@ public final class RaftGroup {
   private long committed;
   private long polled;
   private long leaderCommitted;
+  private long clientUntilMillis;
 
   /** Holds a log whose entries up to {@code applied} are applied. It is idle until started. */
   public RaftGroup(Seat seat, Run entries, long applied) {
@@ -123,7 +127,7 @@ public final class RaftGroup {
           .send(
               leader,
               new PeerMessage.Appended(
-                  term(), run.last().index(), append.echo(), wallMillis, quick));
+                  term(), run.last().index(), append.echo(), wallMillis, quick, hasClient()));
     }
   }
 
@@ -248,6 +252,15 @@ public final class RaftGroup {
     }
   }
 
+  /** Hears that a client here may be waiting on the books, now and for a while. */
+  public void noteClient() {
+    clientUntilMillis = now() + CLIENT_MILLIS;
+  }
+
+  public boolean hasClient() {
+    return now() < clientUntilMillis;
+  }
+
   /** The quickest round trip to a majority that this leader has seen in its term. */
   public long distanceMillis() {
     return Objects.requireNonNull(leading).distanceMillis();
@@ -306,6 +319,10 @@ public final class RaftGroup {
   /** How many committed entries have yet to be applied. */
   public long unpolled() {
     return committed - polled;
+  }
+
+  public long unpolledBytes() {
+    return log.bytesBetween(polled, committed);
   }
 
   /** The next entry to apply. */

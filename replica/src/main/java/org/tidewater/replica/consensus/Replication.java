@@ -22,8 +22,11 @@ final class Replication {
 
   private static final int LAG_BYTES = 128 << 10;
 
-  /** Also the longest that entries are saved up for a spare. */
+  /** Also the longest that entries are saved up for a spare that has a client, or was idle. */
   private static final int HEARTBEAT_MILLIS = 250;
+
+  /** A spare need not watch closely: a follower that is counted on passes its doubts on. */
+  private static final int UNHURRIED_MILLIS = 1_000;
 
   /** Once a commit has waited this much longer than a spare would take, none is spare. */
   private static final int STAND_IN_MILLIS = 25;
@@ -104,7 +107,11 @@ final class Replication {
   void setWatchful(boolean wanted, long nowMillis) {
     if (wanted && !watchful) {
       long beatMillis = nextBeat(nowMillis, NEWS_MILLIS);
-      followers.forEach(follower -> follower.dueMillis = Math.min(follower.dueMillis, beatMillis));
+      for (Progress follower : followers) {
+        if (!follower.spare && follower.dueMillis > nowMillis + HEARTBEAT_MILLIS) {
+          follower.dueMillis = beatMillis;
+        }
+      }
     }
     watchful = wanted;
   }
@@ -117,6 +124,7 @@ final class Replication {
   void receive(int peer, PeerMessage.Appended reply, long nowMillis) {
     Progress follower = follower(peer);
     follower.answered(reply.echo(), nowMillis);
+    follower.hasClient = reply.hasClient();
     follower.accepted(Math.min(reply.index(), log.lastIndex()));
     promoteIfQuicker(follower, nowMillis);
     count();
@@ -254,7 +262,7 @@ final class Replication {
         || log.bytesBetween(sent, log.lastIndex()) >= LAG_BYTES) {
       return nowMillis;
     }
-    follower.dueMillis = Math.min(follower.dueMillis, nextBeat(nowMillis, HEARTBEAT_MILLIS));
+    follower.dueMillis = Math.min(follower.dueMillis, nextBeat(nowMillis, beatOf(follower)));
     return waitingSinceMillis == NEVER
         ? follower.dueMillis
         : Math.min(
@@ -285,6 +293,7 @@ final class Replication {
     if (wantsReply) {
       follower.asked(nowMillis);
     }
+    follower.busy = bearsEntries && !follower.probing;
     follower.sentRound = round;
     follower.toldCommitted = committedAt(follower);
     follower.dueMillis = nextWordMillis(follower, nowMillis);
@@ -312,10 +321,14 @@ final class Replication {
     if (follower.toldCommitted == log.lastIndex() && confirmations.isEmpty()) {
       boolean rests =
           !watchful && (follower.match == log.lastIndex() || isAbsent(follower, nowMillis));
-      int periodMillis = rests ? RaftGroup.REST_MILLIS : HEARTBEAT_MILLIS;
+      int periodMillis = rests ? RaftGroup.REST_MILLIS : beatOf(follower);
       return nextBeat(nowMillis + periodMillis / 5, periodMillis);
     }
-    return follower.spare ? nextBeat(nowMillis, HEARTBEAT_MILLIS) : nowMillis + NEWS_MILLIS;
+    return follower.spare ? nextBeat(nowMillis, beatOf(follower)) : nowMillis + NEWS_MILLIS;
+  }
+
+  private static int beatOf(Progress follower) {
+    return follower.spare && follower.busy && !follower.hasClient ? UNHURRIED_MILLIS : HEARTBEAT_MILLIS;
   }
 
   private static long nextBeat(long afterMillis, int periodMillis) {

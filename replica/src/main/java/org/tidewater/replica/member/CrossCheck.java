@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.consensus.Seat;
 import org.tidewater.replica.log.Position;
+import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.wire.PeerMessage;
 
@@ -13,14 +14,16 @@ import org.tidewater.replica.wire.PeerMessage;
  * Compares this replica's running digest with its peers'. A majority decides, not the leader, whose
  * books may be the wrong ones. Until one has, a replica that knows of a difference serves nobody.
  *
- * <p>It needs no timer: heartbeats and elections bring turns often enough.
+ * <p>It needs no timer: heartbeats and elections bring turns often enough. Frequent reports go only
+ * to the leader, beside an acknowledgement, and a leader that sees a difference tells everyone.
  */
 public final class CrossCheck {
   /** A peer that is further behind than this many entries does the comparing itself. */
   private static final int REMEMBERED = 1_024;
 
-  private static final int REPORT_MILLIS = 500;
-  private static final int IDLE_REPORT_MILLIS = 5_000;
+  private static final int LEADER_REPORT_MILLIS = 250;
+  private static final int LEADERLESS_REPORT_MILLIS = 500;
+  private static final int REPORT_MILLIS = 5_000;
   private static final int DISPUTE_REPORT_MILLIS = 20;
   private static final long NEVER = -1;
 
@@ -40,6 +43,7 @@ public final class CrossCheck {
   private Position applied = Position.START;
   private long reportedIndex = NEVER;
   private long reportedMillis;
+  private long toldLeaderMillis;
   private boolean asked;
   private boolean news;
   private boolean disputed;
@@ -64,7 +68,7 @@ public final class CrossCheck {
     terms[slot(position)] = position.term();
   }
 
-  public void receive(int peer, PeerMessage.Digest report) {
+  void receive(int peer, PeerMessage.Digest report) {
     Witness witness = witnesses.get(peer);
     // A replica that is always a little behind would never reach the newest report.
     if (witness.unjudged == null || report.applied().index() <= applied.index()) {
@@ -83,18 +87,25 @@ public final class CrossCheck {
     return disputed;
   }
 
-  void step(long nowMillis) {
+  void step(long nowMillis, int leader) {
     witnesses.forEach(this::judge);
     if (news) {
       news = false;
       countVotes();
     }
-    int gapMillis =
-        disputed
-            ? DISPUTE_REPORT_MILLIS
-            : applied.index() == reportedIndex ? IDLE_REPORT_MILLIS : REPORT_MILLIS;
-    if (asked || nowMillis - reportedMillis >= gapMillis) {
-      report(nowMillis);
+    boolean moved = applied.index() != reportedIndex;
+    int calmMillis = moved && leader == Vote.NOBODY ? LEADERLESS_REPORT_MILLIS : REPORT_MILLIS;
+    if (asked || nowMillis - reportedMillis >= (disputed ? DISPUTE_REPORT_MILLIS : calmMillis)) {
+      asked = false;
+      reportedMillis = nowMillis;
+      for (int peer = 0; peer < seat.size(); peer++) {
+        report(peer);
+      }
+    } else if (moved
+        && leader != Vote.NOBODY
+        && nowMillis - toldLeaderMillis >= LEADER_REPORT_MILLIS) {
+      toldLeaderMillis = nowMillis;
+      report(leader);
     }
   }
 
@@ -113,6 +124,7 @@ public final class CrossCheck {
       witness.agreedAt = Math.max(witness.agreedAt, at.index());
     } else if (witness.differedAt == NEVER) {
       witness.differedAt = at.index();
+      asked = true;
     }
     news |= disputed || witness.differedAt != NEVER;
   }
@@ -141,15 +153,10 @@ public final class CrossCheck {
     disputed = differing > 0;
   }
 
-  private void report(long nowMillis) {
-    asked = false;
-    reportedMillis = nowMillis;
+  private void report(int peer) {
     reportedIndex = applied.index();
-    PeerMessage report = new PeerMessage.Digest(applied, digests[slot(applied)], disputed);
-    for (int peer = 0; peer < seat.size(); peer++) {
-      if (peer != seat.self()) {
-        seat.peers().send(peer, report);
-      }
+    if (peer != seat.self()) {
+      seat.peers().send(peer, new PeerMessage.Digest(applied, digests[slot(applied)], disputed));
     }
   }
 

@@ -2,6 +2,7 @@ package org.tidewater.replica.member;
 
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.Snapshot;
@@ -73,6 +74,7 @@ public final class Member {
   private final CrossCheck crossCheck;
   private final Listener listener;
   private final Continuity continuity = new Continuity();
+  private final Deferral deferral = new Deferral();
   private Stage stage = Stage.PROBING;
   private RaftGroup raft;
   private Ledger ledger;
@@ -172,6 +174,18 @@ public final class Member {
     }
   }
 
+  public void receive(int peer, PeerMessage.Digest report) {
+    crossCheck.receive(peer, report);
+    if (report.disputed()) {
+      noteClient();
+    }
+  }
+
+  /** Someone may be waiting on the books here, for as long as a call can last. */
+  public void noteClient() {
+    raft.noteClient();
+  }
+
   public void receive(int peer, PeerMessage.CopyRequest request) {
     copySource.receive(peer, request, now());
   }
@@ -218,7 +232,10 @@ public final class Member {
     if (!isFollowing()) {
       applyCommitted();
     }
-    crossCheck.step(nowMillis);
+    crossCheck.step(nowMillis, readyLeader());
+    if (crossCheck.isDisputed()) {
+      IntStream.range(0, seat.size()).forEach(raft::attend);
+    }
     if (isDiverged()) {
       return;
     }
@@ -256,6 +273,7 @@ public final class Member {
       due = Math.min(due, nextProbeMillis);
     }
     due = nowMillis < standsFromMillis ? Math.min(due, standsFromMillis) : due;
+    due = Math.min(due, deferral.dueMillis(raft, nowMillis));
     due = Math.min(due, Math.max(nowMillis + 1, pages.nextRepairMillis()));
     return fetch == null ? due : Math.min(due, fetch.step(nowMillis));
   }
@@ -281,9 +299,9 @@ public final class Member {
     return caughtUp && leader != Vote.NOBODY && leader != seat.self();
   }
 
-  /** Whether {@link #applyCommitted} has work. */
+  /** Whether {@link #applyCommitted} has work that should wait no longer. */
   public boolean hasUnapplied() {
-    return raft.hasCommitted();
+    return deferral.isDue(raft, now());
   }
 
   public void applyCommitted() {
@@ -297,6 +315,9 @@ public final class Member {
       Entry entry = Objects.requireNonNull(raft.pollCommitted());
       apply(entry);
       bytes += entry.body().length;
+    }
+    if (bytes > 0 && !raft.hasCommitted()) {
+      deferral.drained(now());
     }
     return bytes;
   }

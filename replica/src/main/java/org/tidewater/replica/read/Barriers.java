@@ -37,6 +37,7 @@ public final class Barriers {
   private final List<Waiter> arrived = new ArrayList<>();
   private final List<Waiter> confirming = new ArrayList<>();
   private boolean confirmed;
+  private boolean askedAbove;
 
   public Barriers(
       Ledger ledger, RaftGroup raft, LinkEnds links, Function<LedgerName, RandomGenerator> nonces) {
@@ -91,7 +92,13 @@ public final class Barriers {
     for (SyncRounds tree : rounds.values()) {
       due = Math.min(due, tree.step(nowMillis));
     }
+    askedAbove = due != Long.MAX_VALUE;
     return due;
+  }
+
+  /** Whether a read was waiting for an answer at the last {@link #step}. */
+  public boolean isBusy() {
+    return askedAbove || !confirming.isEmpty();
   }
 
   private void askAbove(Waiter waiter) {

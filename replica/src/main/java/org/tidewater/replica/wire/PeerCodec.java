@@ -15,6 +15,9 @@ import org.tidewater.replica.log.Run;
 
 /** Encodes the messages between replicas of one ledger. */
 final class PeerCodec {
+  private static final int QUICK_DISK = 1;
+  private static final int HAS_CLIENT = 2;
+
   private PeerCodec() {}
 
   static void write(PeerMessage message, ByteWriter out) {
@@ -79,7 +82,7 @@ final class PeerCodec {
       }
       case PeerMessage.Appended m -> {
         write(m.echo(), out.writeByte(2).writeInt(m.term()).writeLong(m.index()));
-        out.writeLong(m.wallMillis()).writeBoolean(m.quickDisk());
+        out.writeLong(m.wallMillis()).writeByte((m.quickDisk() ? QUICK_DISK : 0) | (m.hasClient() ? HAS_CLIENT : 0));
       }
       case PeerMessage.Mismatch m -> {
         out.writeByte(3).writeInt(m.term()).writeLong(m.refused()).writeLong(m.hint());
@@ -117,8 +120,7 @@ final class PeerCodec {
               in.readBoolean(),
               in.readBoolean());
       case 2 ->
-          new PeerMessage.Appended(
-              in.readInt(), in.readLong(), readEcho(in), in.readLong(), in.readBoolean());
+readAppended(in);
       case 3 ->
           new PeerMessage.Mismatch(
               in.readInt(), in.readLong(), in.readLong(), readEcho(in), in.readLong());
@@ -154,6 +156,19 @@ final class PeerCodec {
       case 40 -> new PeerMessage.Digest(Position.read(in), in.readLong(), in.readBoolean());
       default -> throw new MalformedException("no such peer message: " + tag);
     };
+  }
+
+  private static PeerMessage readAppended(ByteReader in) {
+    int term = in.readInt();
+    long index = in.readLong();
+    PeerMessage.Echo echo = readEcho(in);
+    long wallMillis = in.readLong();
+    int flags = in.readByte();
+    if ((flags & ~(QUICK_DISK | HAS_CLIENT)) != 0) {
+      throw new MalformedException("no such flags: " + flags);
+    }
+    return new PeerMessage.Appended(
+        term, index, echo, wallMillis, (flags & QUICK_DISK) != 0, (flags & HAS_CLIENT) != 0);
   }
 
   private static Set<Tree> readTrees(ByteReader in) {

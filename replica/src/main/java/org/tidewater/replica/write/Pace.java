@@ -9,6 +9,10 @@ import java.util.function.LongSupplier;
  * <p>Neighbours' messages therefore get one entry a beat, after a short burst, so that a quiet
  * ledger never waits. Clients' batches alone use up nothing, since a client that sends one at a
  * time would only be slowed. Ledgers on one host share the beat, and so its sync and its packets.
+ *
+ * <p>An institution's work comes in a trickle, so a beat short enough for its trades would hardly
+ * fill an entry. Its beat is long, and work that finds the beat used is <em>held</em> for a fixed
+ * time from when it came. For the same longest wait that takes half as many entries.
  */
 public final class Pace {
   /**
@@ -16,20 +20,30 @@ public final class Pace {
    * So a millisecond of waiting buys the least at a root, and the most at a leaf.
    */
   public enum Place {
-    ROOT(5, 2_048),
-    HUB(6, 2_048),
-    LEAF(40, 256),
+    ROOT(5, 5, 2_048),
+    HUB(8, 8, 2_048),
+    /** An institution with funds, whose trades pass it five times. */
+    FUND_PARENT(40, 16, 1_024),
+    LEAF(125, 45, 256),
     /** Ledgers on one host split a turn's fixed cost, and a busy host's turns are long anyway. */
-    SHARED_HOST(3, 2_048);
+    SHARED_HOST(3, 3, 2_048);
 
     private final int beatMillis;
+
+    /** The longest that work waits for an entry. */
+    private final int holdMillis;
 
     /** With this many messages an entry's fixed cost no longer matters, and it need not wait. */
     private final int plenty;
 
-    Place(int beatMillis, int plenty) {
+    Place(int beatMillis, int holdMillis, int plenty) {
       this.beatMillis = beatMillis;
+      this.holdMillis = holdMillis;
       this.plenty = plenty;
+    }
+
+    private boolean holds() {
+      return holdMillis < beatMillis;
     }
   }
 
@@ -41,6 +55,9 @@ public final class Pace {
   /** More entries than one trade needs at any ledger. */
   private static final int BURST = 8;
 
+  /** How many beats may be borrowed for work that was held, so that a short lull frees none. */
+  private static final int OVERDRAFT = 2;
+
   private static final int MOST_IN_FLIGHT = 8;
 
   private final Place place;
@@ -51,6 +68,7 @@ public final class Pace {
 
   private long nextBeatMillis;
   private long dueMillis;
+  private int holdMillis;
   private boolean leftSomeOut;
   private boolean hadPlenty;
 
@@ -60,8 +78,8 @@ public final class Pace {
     this.distanceMillis = distanceMillis;
   }
 
-  /** When work that is waiting may be proposed, if no commit comes first. */
-  public long dueMillis(long entriesInFlight, long messagesWaiting) {
+  /** When work that has waited since then may be proposed, if no commit comes first. */
+  public long dueMillis(long entriesInFlight, long messagesWaiting, long queuedMillis) {
     if (entriesInFlight >= MOST_IN_FLIGHT) {
       return Long.MAX_VALUE;
     }
@@ -69,27 +87,37 @@ public final class Pace {
       return 0;
     }
     // Near its followers, a leader hears of the commit within the beat, and packs more meanwhile.
-    return entriesInFlight > 0 ? nextBeatMillis : dueMillis;
+    long beatMillis = entriesInFlight > 0 ? Math.max(dueMillis, nextBeatMillis) : dueMillis;
+    return Math.min(beatMillis, queuedMillis + holdMillis);
   }
 
-  /** Until when more input is unlikely to bring the next entry forward, with none in flight. */
-  public long napUntilMillis() {
-    return leftSomeOut || hadPlenty ? 0 : dueMillis;
+  /**
+   * Until when more input is unlikely to bring the next entry forward, with none in flight.
+   *
+   * @param queuedMillis since when work has waited, or {@code Long.MAX_VALUE} if none does
+   */
+  public long napUntilMillis(long queuedMillis) {
+    if (leftSomeOut || hadPlenty) {
+      return 0;
+    }
+    if (queuedMillis != Long.MAX_VALUE) {
+      return dueMillis(0, 0, queuedMillis);
+    }
+    return place.holds() ? 0 : dueMillis;
   }
 
   public void proposed(long messages, boolean full, long nowMillis) {
-    long beat = beatMillis();
+    int speedUp = distanceMillis.getAsLong() < DISTANT_MILLIS ? 1 : DISTANT_SPEED_UP;
+    long beat = place.beatMillis / speedUp;
+    holdMillis = place.holdMillis / speedUp;
     nextBeatMillis = nowMillis + beat - nowMillis % beat;
     leftSomeOut = full;
     hadPlenty = messages >= place.plenty;
     if (messages > 0) {
       long aheadMillis = (BURST - 1) * beat;
-      freeMillis = Math.clamp(freeMillis + beat, nextBeatMillis, nextBeatMillis + aheadMillis);
+      long lastMillis = nextBeatMillis + aheadMillis + (place.holds() ? OVERDRAFT * beat : 0);
+      freeMillis = Math.clamp(freeMillis + beat, nextBeatMillis, lastMillis);
       dueMillis = freeMillis - aheadMillis;
     }
-  }
-
-  private int beatMillis() {
-    return place.beatMillis / (distanceMillis.getAsLong() < DISTANT_MILLIS ? 1 : DISTANT_SPEED_UP);
   }
 }

@@ -21,6 +21,7 @@ class SpareTest {
 
   private final RaftLog log = new RaftLog(Run.emptyAfter(Position.START));
   private final List<Integer> sentEntries = new ArrayList<>();
+  private boolean hasClient;
 
   @Test
   void onAHostOfItsOwnALedgerCountsOnWhicheverFollowerAnswersFirst() {
@@ -47,12 +48,25 @@ class SpareTest {
   @ValueSource(longs = {1_001, 1_137, 1_249})
   void entriesThatWereHeldAtDifferentTimesGoToTheSpareOnOneBeat(long heldMillis) {
     Replication leader = leader(true);
+    hasClient = true;
     race(leader, FIRST, 1_000, 0);
     assertThat(countedOn(leader, heldMillis)).isEqualTo(FIRST);
 
     leader.flush(1_249);
     assertThat(sentEntries).containsExactly(FIRST);
     leader.flush(1_250);
+    assertThat(sentEntries).containsExactly(FIRST, SECOND);
+  }
+
+  @Test
+  void aBusySpareWithNoClientGetsOneBatchASecond() {
+    Replication leader = leader(false);
+    race(leader, FIRST, 1_000, 0);
+
+    for (long atMillis = 1_050; atMillis < 2_000; atMillis += 50) {
+      assertThat(countedOn(leader, atMillis)).isEqualTo(FIRST);
+    }
+    leader.flush(2_000);
     assertThat(sentEntries).containsExactly(FIRST, SECOND);
   }
 
@@ -93,6 +107,6 @@ class SpareTest {
 
   private void answer(Replication leader, int peer, long sentMillis, long atMillis) {
     PeerMessage.Echo echo = new PeerMessage.Echo(0, sentMillis);
-    leader.receive(peer, new PeerMessage.Appended(1, log.lastIndex(), echo, 0, false), atMillis);
+    leader.receive(peer, new PeerMessage.Appended(1, log.lastIndex(), echo, 0, false, hasClient), atMillis);
   }
 }

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class PaceTest {
   @Test
   void steadyMessagesGetOneEntryABeatAfterAShortBurst() {
-    assertThat(entriesInThreeSeconds(near(), 1, false)).isEqualTo(3_000 / 6 + 7);
+    assertThat(entriesInThreeSeconds(near(), 1, false)).isEqualTo(3_000 / 8 + 7);
   }
 
   @Test
@@ -26,14 +26,35 @@ class PaceTest {
     Pace pace = near();
     pace.proposed(0, false, 3_001);
 
-    assertThat(pace.dueMillis(1, 0)).isEqualTo(3_006);
-    assertThat(pace.dueMillis(8, 5_000)).isEqualTo(Long.MAX_VALUE);
+    assertThat(pace.dueMillis(1, 0, 3_002)).isEqualTo(3_008);
+    assertThat(pace.dueMillis(8, 5_000, 3_002)).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
   void aLeaderFarFromItsFollowersWaitsLess() {
     assertThat(entriesInThreeSeconds(new Pace(Pace.Place.HUB, () -> 20), 1, false))
         .isEqualTo(3_000 / 2 + 7);
+  }
+
+  @Test
+  void aBusyLeafHoldsWorkFromWhenItCameAndNapsMeanwhile() {
+    Pace pace = new Pace(Pace.Place.LEAF, () -> 1);
+    for (int entry = 0; entry < 10; entry++) {
+      pace.proposed(1, false, 3_000);
+    }
+
+    assertThat(pace.napUntilMillis(Long.MAX_VALUE)).isZero();
+    assertThat(pace.dueMillis(0, 1, 3_100)).isEqualTo(3_145);
+    assertThat(pace.napUntilMillis(3_100)).isEqualTo(3_145);
+  }
+
+  @Test
+  void aLeafWithAFewEntriesASecondNeverWaits() {
+    Pace pace = new Pace(Pace.Place.LEAF, () -> 1);
+    for (long nowMillis = 3_000; nowMillis < 60_000; nowMillis += 130) {
+      assertThat(pace.dueMillis(0, 1, nowMillis)).isLessThanOrEqualTo(nowMillis);
+      pace.proposed(1, false, nowMillis);
+    }
   }
 
   private static Pace near() {
@@ -43,7 +64,7 @@ class PaceTest {
   private static int entriesInThreeSeconds(Pace pace, int messages, boolean full) {
     int entries = 0;
     for (long nowMillis = 3_000; nowMillis < 6_000; nowMillis++) {
-      if (nowMillis >= pace.dueMillis(0, messages)) {
+      if (nowMillis >= pace.dueMillis(0, messages, nowMillis)) {
         pace.proposed(messages, full, nowMillis);
         entries++;
       }

@@ -150,6 +150,9 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
+  public void keepUp() {}
+
+  @Override
   public void onEvents(Runnable listener) {
     listeners.add(listener);
   }

@@ -65,6 +65,7 @@ final class Ending {
   private boolean haveMet(LedgerName ledger, Map<Long, Map<Integer, String>> hashesByIndex) {
     boolean met = false;
     for (Replica replica : cluster.replicas(ledger)) {
+      replica.keepUp();
       ReplicaStatus status = replica.status();
       Map<Integer, String> hashes =
           hashesByIndex.computeIfAbsent(status.appliedIndex(), _ -> new TreeMap<>());

@@ -210,6 +210,7 @@ public final class EventStream implements Flow {
       open.close();
     } else if (caller.ledger().hasLeader()) {
       missedHeartbeats = 0;
+      caller.replica().keepUp();
       var _ = open.send(new DefaultHttpContent(Unpooled.wrappedBuffer(HEARTBEAT)));
     } else if (++missedHeartbeats > MAX_MISSED_HEARTBEATS) {
       open.close();

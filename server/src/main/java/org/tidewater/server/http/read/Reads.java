@@ -112,6 +112,7 @@ public final class Reads {
       caller.requireOperator("hash");
     }
     Replica replica = caller.replica();
+    replica.keepUp();
     Ledger ledger = replica.inspect();
     ReplicaStatus status = replica.status();
     Health health = ledger.health(System.currentTimeMillis());
