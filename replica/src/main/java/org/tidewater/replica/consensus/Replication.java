@@ -328,7 +328,9 @@ final class Replication {
   }
 
   private static int beatOf(Progress follower) {
-    return follower.spare && follower.busy && !follower.hasClient ? UNHURRIED_MILLIS : HEARTBEAT_MILLIS;
+    return follower.spare && follower.busy && !follower.hasClient
+        ? UNHURRIED_MILLIS
+        : HEARTBEAT_MILLIS;
   }
 
   private static long nextBeat(long afterMillis, int periodMillis) {

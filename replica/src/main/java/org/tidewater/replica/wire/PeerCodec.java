@@ -82,7 +82,8 @@ final class PeerCodec {
       }
       case PeerMessage.Appended m -> {
         write(m.echo(), out.writeByte(2).writeInt(m.term()).writeLong(m.index()));
-        out.writeLong(m.wallMillis()).writeByte((m.quickDisk() ? QUICK_DISK : 0) | (m.hasClient() ? HAS_CLIENT : 0));
+        out.writeLong(m.wallMillis())
+            .writeByte((m.quickDisk() ? QUICK_DISK : 0) | (m.hasClient() ? HAS_CLIENT : 0));
       }
       case PeerMessage.Mismatch m -> {
         out.writeByte(3).writeInt(m.term()).writeLong(m.refused()).writeLong(m.hint());
@@ -119,8 +120,7 @@ final class PeerCodec {
               new PeerMessage.Pulse(in.readInt(), in.readInt(), in.readBoolean()),
               in.readBoolean(),
               in.readBoolean());
-      case 2 ->
-readAppended(in);
+      case 2 -> readAppended(in);
       case 3 ->
           new PeerMessage.Mismatch(
               in.readInt(), in.readLong(), in.readLong(), readEcho(in), in.readLong());

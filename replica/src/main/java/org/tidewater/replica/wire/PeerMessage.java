@@ -65,7 +65,8 @@ public sealed interface PeerMessage {
    * @param quickDisk none of its recent syncs was slow
    * @param hasClient someone may be waiting on its books, if only for events
    */
-  record Appended(int term, long index, Echo echo, long wallMillis, boolean quickDisk, boolean hasClient)
+  record Appended(
+      int term, long index, Echo echo, long wallMillis, boolean quickDisk, boolean hasClient)
       implements Raft {}
 
   /** The follower lacks the entry before {@code refused}; the one at {@code hint} may match. */

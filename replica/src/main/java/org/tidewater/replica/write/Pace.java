@@ -20,25 +20,29 @@ public final class Pace {
    * So a millisecond of waiting buys the least at a root, and the most at a leaf.
    */
   public enum Place {
-    ROOT(5, 5, 2_048),
-    HUB(8, 8, 2_048),
+    ROOT(5, 5, 8, 2_048),
+    HUB(8, 8, 8, 2_048),
     /** An institution with funds, whose trades pass it five times. */
-    FUND_PARENT(40, 16, 1_024),
-    LEAF(125, 45, 256),
+    FUND_PARENT(40, 16, 32, 1_024),
+    LEAF(125, 45, 64, 256),
     /** Ledgers on one host split a turn's fixed cost, and a busy host's turns are long anyway. */
-    SHARED_HOST(3, 3, 2_048);
+    SHARED_HOST(3, 3, 8, 2_048);
 
     private final int beatMillis;
 
     /** The longest that work waits for an entry. */
     private final int holdMillis;
 
+    /** How many unused beats are saved: more than one trade needs, or a desk's run of trades. */
+    private final int burst;
+
     /** With this many messages an entry's fixed cost no longer matters, and it need not wait. */
     private final int plenty;
 
-    Place(int beatMillis, int holdMillis, int plenty) {
+    Place(int beatMillis, int holdMillis, int burst, int plenty) {
       this.beatMillis = beatMillis;
       this.holdMillis = holdMillis;
+      this.burst = burst;
       this.plenty = plenty;
     }
 
@@ -51,9 +55,6 @@ public final class Pace {
   private static final int DISTANT_MILLIS = 8;
 
   private static final int DISTANT_SPEED_UP = 3;
-
-  /** More entries than one trade needs at any ledger. */
-  private static final int BURST = 8;
 
   /** How many beats may be borrowed for work that was held, so that a short lull frees none. */
   private static final int OVERDRAFT = 2;
@@ -114,7 +115,7 @@ public final class Pace {
     leftSomeOut = full;
     hadPlenty = messages >= place.plenty;
     if (messages > 0) {
-      long aheadMillis = (BURST - 1) * beat;
+      long aheadMillis = (place.burst - 1) * beat;
       long lastMillis = nextBeatMillis + aheadMillis + (place.holds() ? OVERDRAFT * beat : 0);
       freeMillis = Math.clamp(freeMillis + beat, nextBeatMillis, lastMillis);
       dueMillis = freeMillis - aheadMillis;

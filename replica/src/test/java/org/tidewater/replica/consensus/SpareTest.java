@@ -107,6 +107,7 @@ class SpareTest {
 
   private void answer(Replication leader, int peer, long sentMillis, long atMillis) {
     PeerMessage.Echo echo = new PeerMessage.Echo(0, sentMillis);
-    leader.receive(peer, new PeerMessage.Appended(1, log.lastIndex(), echo, 0, false, hasClient), atMillis);
+    leader.receive(
+        peer, new PeerMessage.Appended(1, log.lastIndex(), echo, 0, false, hasClient), atMillis);
   }
 }

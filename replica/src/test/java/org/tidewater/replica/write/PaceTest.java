@@ -39,7 +39,7 @@ class PaceTest {
   @Test
   void aBusyLeafHoldsWorkFromWhenItCameAndNapsMeanwhile() {
     Pace pace = new Pace(Pace.Place.LEAF, () -> 1);
-    for (int entry = 0; entry < 10; entry++) {
+    for (int entry = 0; entry < 70; entry++) {
       pace.proposed(1, false, 3_000);
     }
 
