@@ -55,6 +55,7 @@ public class RootLoad {
   static final class Mock {
     final LedgerName name, root;
     final Queue<Message> out = new ConcurrentLinkedQueue<>();
+    final Queue<LinkFrame.Messages> unacknowledged = new ArrayDeque<>();
     final Hasher hasher = new Hasher();
     Connections connections;
     HostId leader;
@@ -73,10 +74,18 @@ public class RootLoad {
       for (Envelope envelope : PacketCodec.decode(packet)) {
         leader = from;
         switch (envelope.frame()) {
-          case LinkFrame.Resume r when r.wantsReply() -> send(new LinkFrame.Resume(received, received, false));
+          case LinkFrame.Resume r -> {
+            if (r.wantsReply()) {
+              send(new LinkFrame.Resume(received, received, false));
+            }
+            unacknowledged.stream().filter(m -> end(m) > r.held()).forEach(this::send);
+          }
           case LinkFrame.Enquiry e -> send(new LinkFrame.Positions(e.nonce(), received, 0));
           case LinkFrame.Messages m -> {
             acknowledged = Math.max(acknowledged, m.acknowledged());
+            while (!unacknowledged.isEmpty() && end(unacknowledged.peek()) <= acknowledged) {
+              unacknowledged.remove();
+            }
             long position = m.firstPosition();
             for (Message message : MessageRun.of(m.messages()).decode(hasher)) {
               if (position++ == received + 1) {
@@ -90,18 +99,21 @@ public class RootLoad {
       }
     }
 
+    static long end(LinkFrame.Messages frame) {
+      return frame.firstPosition() + frame.messages().size() - 1;
+    }
+
     void hear(Message message) {
       switch (message) {
         case Message.Locked m when funding.containsKey(m.attempt().hash()) ->
             out.add(new Message.Claim(m.tree(), m.attempt(), funding.get(m.attempt().hash())));
-        case Message.Locked m when m.tree() == Tree.CASH -> {
-          Trade trade = open.get(m.attempt().hash());
+        case Message.Locked m when m.tree() == Tree.CASH && open.get(m.attempt().hash()) instanceof Trade trade -> {
           trade.dueMillis = System.currentTimeMillis() + SELLER_TRIP_MILLIS;
           unsold.add(trade);
         }
         case Message.Settled m when funding.containsKey(m.attempt().hash()) -> funding.remove(m.attempt().hash());
-        case Message.Settled m when m.tree() == Tree.SECURITIES && m.direction() == Direction.IN -> {
-          long wait = System.currentTimeMillis() - open.remove(m.attempt().hash()).bidMillis - SELLER_TRIP_MILLIS;
+        case Message.Settled m when m.tree() == Tree.SECURITIES && open.remove(m.attempt().hash()) instanceof Trade trade -> {
+          long wait = System.currentTimeMillis() - trade.bidMillis - SELLER_TRIP_MILLIS;
           waits[Math.clamp(wait, 0, waits.length - 1)]++;
           settled.incrementAndGet();
         }
@@ -116,7 +128,9 @@ public class RootLoad {
         for (Message next; batch.size() < BATCH && (next = out.poll()) != null; ) {
           batch.add(next);
         }
-        send(new LinkFrame.Messages(told = received, sent + 1, batch));
+        LinkFrame.Messages frame = new LinkFrame.Messages(told = received, sent + 1, MessageRun.of(batch));
+        unacknowledged.add(frame);
+        send(frame);
         sent += batch.size();
       }
     }
