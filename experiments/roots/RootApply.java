@@ -60,7 +60,6 @@ public class RootApply {
         commands.add(CommandCodec.read(in));
       }
       ledger.applyAll(nowMillis, commands);
-      ledger.nextTimerMillis();
       nanos.add(System.nanoTime() - start);
       for (Message message : across.after(sent, Integer.MAX_VALUE).decode(new Hasher())) {
         other.hear(ledger.config().name(), message);

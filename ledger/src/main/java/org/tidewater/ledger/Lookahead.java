@@ -11,6 +11,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.match.VenueLookahead;
 import org.tidewater.ledger.relay.RecordLookahead;
 import org.tidewater.ledger.trade.Parties;
 import org.tidewater.ledger.trade.PartyLookahead;
@@ -46,6 +47,7 @@ final class Lookahead {
 
   private final List<Step> steps;
   private final boolean isRoot;
+  private final @Nullable VenueLookahead venue;
   private final @Nullable RecordLookahead securities;
   private final @Nullable RecordLookahead cash;
   private final @Nullable PartyLookahead parties;
@@ -64,6 +66,10 @@ final class Lookahead {
     this.hasher = context.hasher();
     this.holdings = book.lookahead(2 * mostKeys);
     this.isRoot = role.isRoot();
+    this.venue =
+        isRoot
+            ? trees.venue(role.isIn(Tree.CASH) ? Tree.CASH : Tree.SECURITIES).lookahead(mostKeys)
+            : null;
     this.securities =
         role.isIn(Tree.SECURITIES)
             ? trees.relay(Tree.SECURITIES).lookahead(holdings, mostKeys)
@@ -120,6 +126,7 @@ final class Lookahead {
     sum += securities == null ? 0 : securities.run(owners);
     sum += cash == null ? 0 : cash.run(owners);
     sum += parties == null ? 0 : parties.run();
+    sum += venue == null ? 0 : venue.run();
     sum += holdings.run();
   }
 
@@ -137,6 +144,9 @@ final class Lookahead {
   }
 
   private void note(Link sender, @Nullable Message message) {
+    if (venue != null) {
+      venue.note(message);
+    }
     switch (message) {
       case Message.Settled m -> end(m.tree(), m.attempt(), m.direction());
       case Message.Expect m -> receiver(m.tree(), m.hash());

@@ -88,7 +88,7 @@ final class Trees implements Recovery.Children {
     return requireNonNull(relays.get(tree), "not in that tree");
   }
 
-  private Venue venue(Tree tree) {
+  Venue venue(Tree tree) {
     return requireNonNull(venues.get(tree), "this ledger decides nothing");
   }
 

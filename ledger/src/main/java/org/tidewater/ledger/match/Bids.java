@@ -44,6 +44,15 @@ final class Bids {
     return bid != null && bid.cutoffMillis() == attempt.cutoff().epochMillis() ? bid : null;
   }
 
+  Index index() {
+    return index;
+  }
+
+  /** Only starts the loads of a bid and its timer. */
+  long touch(int slot) {
+    return rows.touch(slot) + ends.touch(slot);
+  }
+
   /** The hash must have no bid. */
   Bid add(Attempt attempt, Tag tag, long refundMillis) {
     Bid bid = new Bid(rows, rows.add());

@@ -239,6 +239,11 @@ public final class CashVenue implements Venue {
   }
 
   @Override
+  public VenueLookahead lookahead(int mostMessages) {
+    return new VenueLookahead(context.salt(), matcher.used(), bids, mostMessages);
+  }
+
+  @Override
   public void runTimers() {
     long nowMillis = context.nowMillis();
     int openBefore = matcher.openAttempts();

@@ -44,6 +44,11 @@ final class Hashes {
     return slotOf(hash, salt.of(hash, 0)) != Rows.NONE;
   }
 
+  /** Only starts a load, as {@link Index#touch} does. */
+  long touch(long digest) {
+    return index.touch(digest);
+  }
+
   /** Whether it is new. */
   boolean add(HashLock hash) {
     long digest = salt.of(hash, 0);

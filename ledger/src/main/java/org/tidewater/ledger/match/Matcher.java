@@ -110,6 +110,10 @@ final class Matcher {
     return used.add(attempt);
   }
 
+  UsedAttempts used() {
+    return used;
+  }
+
   /** Rule 5: the EXPECT for this lock's hash, if every term is the same. */
   @Nullable OpenRecord offerFor(Message.Lock lock) {
     OpenRecord offer = offer(lock.attempt().hash());

@@ -123,6 +123,11 @@ public final class SecuritiesVenue implements Venue {
   }
 
   @Override
+  public VenueLookahead lookahead(int mostMessages) {
+    return new VenueLookahead(context.salt(), matcher.used(), null, mostMessages);
+  }
+
+  @Override
   public void runTimers() {
     matcher.expireOffers();
     matcher.closeUpTo(decidingMillis());

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.value.Attempt;
@@ -18,6 +19,11 @@ final class UsedAttempts {
   private final Salt salt;
   private long earliestMillis = Long.MAX_VALUE;
 
+  /** Bids' cut-offs are whole seconds, so nearly every look-up is for the same set as the last. */
+  private @Nullable Hashes latest;
+
+  private long latestMillis;
+
   UsedAttempts(Salt salt) {
     this.salt = salt;
   }
@@ -27,14 +33,28 @@ final class UsedAttempts {
     return at(attempt.cutoff().epochMillis()).add(attempt.hash());
   }
 
+  @Nullable Hashes find(long cutoffMillis) {
+    if (latest == null || latestMillis != cutoffMillis) {
+      latest = byCutoff.get(cutoffMillis);
+      latestMillis = cutoffMillis;
+    }
+    return latest;
+  }
+
   private Hashes at(long cutoffMillis) {
-    earliestMillis = Math.min(earliestMillis, cutoffMillis);
-    return byCutoff.computeIfAbsent(cutoffMillis, _ -> new Hashes(salt));
+    Hashes set = find(cutoffMillis);
+    if (set == null) {
+      set = new Hashes(salt);
+      byCutoff.put(cutoffMillis, set);
+      earliestMillis = Math.min(earliestMillis, cutoffMillis);
+    }
+    return set;
   }
 
   void forgetUpTo(long decidingMillis) {
     while (earliestMillis <= decidingMillis) {
       byCutoff.pollFirstEntry();
+      latest = null;
       earliestMillis = byCutoff.isEmpty() ? Long.MAX_VALUE : byCutoff.firstKey();
     }
   }

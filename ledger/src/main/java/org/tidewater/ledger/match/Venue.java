@@ -13,6 +13,8 @@ public sealed interface Venue permits SecuritiesVenue, CashVenue {
   /** A message from the top of the other tree. */
   void fromOtherVenue(Message.Across message);
 
+  VenueLookahead lookahead(int mostMessages);
+
   void runTimers();
 
   long nextTimerMillis();
