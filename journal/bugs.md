@@ -134,9 +134,9 @@ These were found by reading our code against [its sources](../docs/assumptions.m
 | Two references became one under the `C` locale, and one became two between JSON and CSV. Another `--deadline`, or an idle option, was accepted and dropped. | The same; `ReleaseIT`, `ClientCommandsTest`, `IdleOptionsTest` | `44caf0f` |
 | A listing missed rows whose status changed between pages, and a semt.002 marked complete was pieced together from different moments. | Changing the books between pages; `ListingTest`, `SnapshotsTest` | `271286b` |
 | A sese.024 guessed at matching, a repo was confirmed as `TRAD`, and a statement to 9999-12-31 was refused. | Ordinary use; `FilesTest`, `StatementApiTest` | `271286b` |
-| A look-up said `locked` after the other party was told `settled`, and a party with one leg booked was told that its lock was kept. | [Cutting off a custodian](false-answers.md); `LookUpTest`, `WaitsTest` | `31b0ae4` |
+| A look-up said `locked` after the other party was told `settled`, and a party with one leg booked was told that its lock was kept. | [Cutting off a custodian](false-answers.md); `LookUpTest`, `WaitingViewsTest` | `31b0ae4` |
 | A restore booked a move twice, and waited for ever for a child that had left. A forgotten token could be issued again. | Following the runbooks; `RunbooksTest`, `RecoveryTest`, `CredentialsTest` | `eb2666a` |
-| `status` said that none of 2,001 serving replicas answered. | Running it; `CanvassTest` | `692b328` |
+| `status` said that none of 2,001 serving replicas answered. | Running it; `ReplicaPollTest` | `692b328` |
 | A torn write ruined synced batches on its page, and a rotted last batch passed for a torn one. A replica that held what a vouch had lost spun for ever. | Damaging real files; `DamagedTailTest`, `RejoinTest` | `a229343` |
 | A start replayed the log under whatever code was running, and a changed constant silently lost acknowledged sales. | [Changing one constant](changing-the-rules.md); `RulesTest`, `StoredBooksTest` | `02eafb1` |
 | A lower priority took the funds of a higher one that was paused, refunded or backing off. | `BusyDayTest`; `PriorityTest` | [Liens](priority.md) |

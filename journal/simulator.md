@@ -26,7 +26,7 @@ the second into `BulkTest`. Refusals of bad input and the expiry of history are 
 
 Then one defence of the replica was removed at a time:
 
-| Removed | Random faults, 600 seeds | With faults timed around elections (`Skirmish`) |
+| Removed | Random faults, 600 seeds | With faults timed around elections (`ConsensusFaults`) |
 |---|---|---|
 | Syncing a snapshot | Caught by seed 1 | Not run |
 | Waiting to catch up before voting | Caught by seed 2 | Not run |
@@ -63,8 +63,8 @@ So we tried to make that bug common, on the code that still had it.
 |---|---|
 | The usual seeds | Once in 100,000 |
 | `RecoveryJudge`, which objects when any one replica forgets, with every ledger under random faults or skirmishes | Not in 600 |
-| That judge, with `Relapses` at every ledger: damage, and then crashes while it is mended | In 11 of the first 68 |
-| That judge, with `Relapses` at one ledger in 25, as seeds now are | At seed 185 of `df24d34`, and at 467 after later changes |
+| That judge, with `RecoveryFaults` at every ledger: damage, and then crashes while it is mended | In 11 of the first 68 |
+| That judge, with `RecoveryFaults` at one ledger in 25, as seeds now are | At seed 185 of `df24d34`, and at 467 after later changes |
 
 We had guessed that denser random faults would do. Those 600 seeds had some 10,000 corrupted disks, but a replica that is struck all the time seldom gets far enough to mend one.
 That is our reading, and was not measured. On the mended code, 5,838 such seeds found nothing, without the new judge.

@@ -19,7 +19,7 @@ import org.tidewater.api.json.*;
 import org.tidewater.rigs.bench.Bench;
 import org.tidewater.harness.audit.*;
 import org.tidewater.network.client.Clients;
-import org.tidewater.harness.ideal.*;
+import org.tidewater.harness.audit.*;
 import org.tidewater.harness.replay.*;
 import org.tidewater.harness.workload.*;
 import org.tidewater.server.pki.*;
@@ -54,7 +54,7 @@ public final class DriverCost {
       System.out.printf("prepared in %.1f s; %d MB live%n", (System.nanoTime() - began) / 1e9,
           ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
       Duration before = ProcessHandle.current().info().totalCpuDuration().orElseThrow();
-      Answers answers = replay.reportingEvery(Duration.ofSeconds(10)).run(System.out::println);
+      FinalAnswers answers = replay.reportingEvery(Duration.ofSeconds(10)).run(System.out::println);
       Duration used = ProcessHandle.current().info().totalCpuDuration().orElseThrow().minus(before);
       System.out.printf("%d answers; %.1f us a trade%n", answers.count(), used.toNanos() / 1e3 / trades.size());
       began = System.nanoTime();

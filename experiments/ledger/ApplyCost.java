@@ -1,4 +1,4 @@
-import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.network.holding.Holding;
 import module java.base;
 import org.tidewater.harness.generate.*;
@@ -190,8 +190,8 @@ public final class ApplyCost {
   }
 
   private void instruct(Trade trade, Ticket ticket, java.util.function.Consumer<Ticket> then) {
-    Account own = ticket == null ? trade.seller() : trade.buyer();
-    Account other = ticket == null ? trade.buyer() : trade.seller();
+    LedgerAccount own = ticket == null ? trade.seller() : trade.buyer();
+    LedgerAccount other = ticket == null ? trade.buyer() : trade.seller();
     var account = new AccountPath(own.path());
     nodes.get(own.ledger()).instruct(
         new Order.Settle(

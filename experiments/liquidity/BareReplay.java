@@ -1,9 +1,9 @@
-import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.network.holding.Holding;
 import module java.base;
 import org.tidewater.harness.audit.*;
 import org.tidewater.harness.generate.*;
-import org.tidewater.harness.ideal.*;
+import org.tidewater.harness.audit.*;
 import org.tidewater.harness.replay.*;
 import org.tidewater.network.topology.*;
 import org.tidewater.harness.workload.*;
@@ -40,7 +40,7 @@ public final class BareReplay {
   private final Random random = new Random(1);
   private final Workload workload;
   private final Topology topology;
-  private final Answers answers;
+  private final FinalAnswers answers;
   private final int hopMillis;
   private long nowMillis = ZERO - 60_000;
   private long scheduled;
@@ -121,7 +121,7 @@ public final class BareReplay {
     this.workload = workload;
     this.hopMillis = hopMillis;
     topology = workload.topology();
-    answers = new Answers(workload.trades().size());
+    answers = new FinalAnswers(workload.trades().size());
     workload.trades().forEach(t -> centsPerUnit.put(t.isin(), 1.0 * t.amount() / t.quantity()));
     for (var member : topology.members()) {
       Role role = Role.valueOf(member.kind().name());
@@ -188,15 +188,15 @@ public final class BareReplay {
         side, cash ? null : split, cash ? split : null, new Deadline(ZERO), Scope.NETWORK, 0, ticket);
   }
 
-  private Ticket instruct(int index, Party party, Ticket ticket) {
+  private Ticket instruct(int index, TradeSide party, Ticket ticket) {
     Trade trade = workload.trades().get(index);
-    Account own = party.account(trade);
+    LedgerAccount own = party.account(trade);
     var account = new AccountPath(own.path());
     return instruct(
         own.ledger(),
         party.name().substring(0, 1) + index,
         new Order.Settle(
-            party == Party.SELLER ? Side.DELIVER : Side.RECEIVE,
+            party == TradeSide.SELLER ? Side.DELIVER : Side.RECEIVE,
             Split.of(trade.isin(), new Amount(trade.quantity()), account),
             Split.of(trade.currency(), new Amount(trade.amount()), account),
             new Deadline(ZERO + trade.deadlineMillis()),
@@ -210,8 +210,8 @@ public final class BareReplay {
     if (!reference.startsWith("f")) {
       answers.tell(
           Integer.parseInt(reference.substring(1)),
-          reference.startsWith("S") ? Party.SELLER : Party.BUYER,
-          outcome.status() == Status.SETTLED ? Answer.SETTLED : Answer.REFUNDED,
+          reference.startsWith("S") ? TradeSide.SELLER : TradeSide.BUYER,
+          outcome.status() == Status.SETTLED ? FinalAnswer.SETTLED : FinalAnswer.REFUNDED,
           nowMillis - ZERO);
     }
   }
@@ -227,9 +227,9 @@ public final class BareReplay {
       at(
           ZERO + trade.sellerAtMillis(),
           () -> {
-            Ticket ticket = instruct(index, Party.SELLER, null);
+            Ticket ticket = instruct(index, TradeSide.SELLER, null);
             if (trade.hasBuyer()) {
-              at(ZERO + trade.buyerAtMillis(), () -> instruct(index, Party.BUYER, ticket));
+              at(ZERO + trade.buyerAtMillis(), () -> instruct(index, TradeSide.BUYER, ticket));
             }
           });
     }
@@ -242,8 +242,8 @@ public final class BareReplay {
     return this;
   }
 
-  private Figures figures() {
-    return Figures.of(workload.trades(), IdealSettler.settle(workload), answers);
+  private ReplayFigures figures() {
+    return ReplayFigures.of(workload.trades(), IdealSettler.settle(workload), answers);
   }
 
   /** Internal trades never reach the cash root, so they are left out. */

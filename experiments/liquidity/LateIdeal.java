@@ -1,6 +1,6 @@
 import module java.base;
 import org.tidewater.harness.generate.*;
-import org.tidewater.harness.ideal.*;
+import org.tidewater.harness.audit.*;
 import org.tidewater.harness.workload.*;
 
 /**

@@ -7,8 +7,8 @@ import java.util.regex.Pattern;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.simulator.fault.FaultKind;
 import org.tidewater.simulator.seed.Campaign;
+import org.tidewater.simulator.seed.RunCounts;
 import org.tidewater.simulator.seed.SeedRun;
-import org.tidewater.simulator.seed.Tally;
 import org.tidewater.simulator.world.Trace;
 import org.tidewater.simulator.world.Violation;
 import picocli.CommandLine.Command;
@@ -76,7 +76,7 @@ final class SimulateCommand extends Subcommand implements Campaign.Progress {
   }
 
   @Override
-  public void passed(Tally soFar) {
+  public void passed(RunCounts soFar) {
     if (System.nanoTime() - lastProgressNanos >= PROGRESS_NANOS) {
       lastProgressNanos = System.nanoTime();
       note(soFar.seeds() + " of " + seedCount + " seeds passed");
@@ -107,7 +107,7 @@ final class SimulateCommand extends Subcommand implements Campaign.Progress {
     }
   }
 
-  private void printTally(Tally tally) {
+  private void printTally(RunCounts tally) {
     printCount("settlements", tally.settlements());
     printCount("refunds", tally.refunds());
     printCount("attempts refunded", tally.refundedAttempts());
@@ -121,7 +121,7 @@ final class SimulateCommand extends Subcommand implements Campaign.Progress {
   }
 
   private int printResult(Campaign campaign, double seconds) {
-    Tally tally = campaign.tally();
+    RunCounts tally = campaign.tally();
     List<Long> failed = campaign.failures().stream().map(Campaign.Failure::seed).toList();
     if (!failed.isEmpty() || tally.seeds() != seedCount) {
       out()

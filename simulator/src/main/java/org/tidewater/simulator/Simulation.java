@@ -26,12 +26,12 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
-import org.tidewater.simulator.client.Clients;
+import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Deal;
-import org.tidewater.simulator.client.History;
-import org.tidewater.simulator.client.Party;
+import org.tidewater.simulator.client.DealSide;
 import org.tidewater.simulator.client.Reading;
-import org.tidewater.simulator.client.Stake;
+import org.tidewater.simulator.client.SimulatedClients;
+import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.fault.Faults;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.layout.Layout;
@@ -65,9 +65,9 @@ public final class Simulation {
 
   private final World world;
   private final Cluster cluster;
-  private final History history;
+  private final ClientHistory history;
   private final Oracle oracle;
-  private final Clients clients;
+  private final SimulatedClients clients;
   private final Faults faults;
   private int plannedActions;
 
@@ -75,9 +75,9 @@ public final class Simulation {
   public Simulation(Layout layout, long seed) {
     world = World.of(seed);
     cluster = new Cluster(world, layout);
-    history = new History(world);
+    history = new ClientHistory(world);
     oracle = new Oracle(cluster, history);
-    clients = new Clients(cluster, history);
+    clients = new SimulatedClients(cluster, history);
     faults = new Faults(cluster);
   }
 
@@ -104,7 +104,7 @@ public final class Simulation {
     return cluster;
   }
 
-  public History history() {
+  public ClientHistory history() {
     return history;
   }
 
@@ -112,7 +112,7 @@ public final class Simulation {
     return oracle;
   }
 
-  public Clients clients() {
+  public SimulatedClients clients() {
     return clients;
   }
 
@@ -143,7 +143,7 @@ public final class Simulation {
 
   /** The account that the short forms below use. */
   public static AccountPath mainAccount(LedgerName ledger) {
-    return new AccountPath(History.marker(ledger) + "main");
+    return new AccountPath(ClientHistory.marker(ledger) + "main");
   }
 
   public Deadline deadlineIn(long millis) {
@@ -184,26 +184,26 @@ public final class Simulation {
   }
 
   public void fund(String ledger, Asset asset, long amount) {
-    fund(List.of(Stake.of(ledger(ledger), main(ledger, asset, amount))));
+    fund(List.of(DealSide.of(ledger(ledger), main(ledger, asset, amount))));
   }
 
   /** Issues each stake's one leg at its root, and runs until it has been transferred down. */
-  public void fund(List<Stake> stakes) {
-    List<Party> parties = new ArrayList<>();
-    for (Stake stake : stakes) {
+  public void fund(List<DealSide> stakes) {
+    List<SimulatedParty> parties = new ArrayList<>();
+    for (DealSide stake : stakes) {
       Leg leg = Objects.requireNonNullElse(stake.securities(), stake.cash()).leg();
       LedgerName root = cluster.topology().root(leg.tree());
-      Party issue = clients.prepare(root, new Order.Issue(mainAccount(root), leg));
+      SimulatedParty issue = clients.prepare(root, new Order.Issue(mainAccount(root), leg));
       clients.instruct(issue);
       parties.add(issue);
       if (!root.equals(stake.ledger())) {
-        Stake issuer = Stake.of(root, Split.of(leg.asset(), leg.amount(), mainAccount(root)));
+        DealSide issuer = DealSide.of(root, Split.of(leg.asset(), leg.amount(), mainAccount(root)));
         Deal transfer = clients.agree(issuer, stake, deadlineIn(USUAL_DEADLINE_MILLIS));
         clients.instruct(transfer);
         parties.addAll(List.of(transfer.deliverer(), transfer.receiver()));
       }
     }
-    runUntil("the funding has settled", () -> parties.stream().allMatch(Party::isSettled));
+    runUntil("the funding has settled", () -> parties.stream().allMatch(SimulatedParty::isSettled));
   }
 
   /** Both parties instruct a sale of {@code SHARES} for {@code CASH}, due in twenty seconds. */
@@ -216,14 +216,15 @@ public final class Simulation {
   /** The same sale, which each party instructs when the script says so. */
   public Deal agreeTrade(
       String seller, String buyer, long quantity, long amount, Deadline deadline) {
-    Function<String, Stake> stake =
-        name -> new Stake(ledger(name), main(name, SHARES, quantity), main(name, CASH, amount), 0);
+    Function<String, DealSide> stake =
+        name ->
+            new DealSide(ledger(name), main(name, SHARES, quantity), main(name, CASH, amount), 0);
     return clients.agree(stake.apply(seller), stake.apply(buyer), deadline);
   }
 
   /** Both parties instruct a one-leg transfer, due in twenty seconds. */
   public Deal transfer(String payer, String receiver, Asset asset, long amount) {
-    Function<String, Stake> stake = name -> Stake.of(ledger(name), main(name, asset, amount));
+    Function<String, DealSide> stake = name -> DealSide.of(ledger(name), main(name, asset, amount));
     Deal deal =
         clients.agree(stake.apply(payer), stake.apply(receiver), deadlineIn(USUAL_DEADLINE_MILLIS));
     clients.instruct(deal);

@@ -16,13 +16,13 @@ import org.tidewater.ledger.command.Split;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.config.Tuning;
+import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Deal;
-import org.tidewater.simulator.client.History;
-import org.tidewater.simulator.client.Stake;
+import org.tidewater.simulator.client.DealSide;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.Machine;
-import org.tidewater.simulator.world.Weather;
+import org.tidewater.simulator.world.WireConditions;
 
 /** Sizes that seeds never reach: entries, packets, copies and snapshots of many parts. */
 class BulkTest {
@@ -37,22 +37,22 @@ class BulkTest {
   void theLargestBlocksSettleThroughEmptyDisksAndBadWeather() {
     List<AccountPath> accounts =
         IntStream.range(0, Split.MAX_ALLOCATIONS)
-            .mapToObj(
-                i -> new AccountPath(("g".repeat(60) + "/").repeat(4) + History.marker(ALICE) + i))
+            .mapToObj(i ->
+                new AccountPath(("g".repeat(60) + "/").repeat(4) + ClientHistory.marker(ALICE) + i))
             .toList();
     sim.open(Map.of(ALICE, accounts));
     sim.fund("bob", SHARES, 1_000_000);
     Split block =
         new Split(SHARES, accounts.stream().map(a -> new Allocation(a, new Amount(1))).toList());
-    Stake bob =
-        Stake.of(
+    DealSide bob =
+        DealSide.of(
             sim.ledger("bob"),
             Split.of(SHARES, block.leg().amount(), Simulation.mainAccount(sim.ledger("bob"))));
 
     settleUnderFaults(
         20,
         "alice",
-        () -> sim.clients().agree(bob, Stake.of(ALICE, block), sim.deadlineIn(DEADLINE_MILLIS)));
+        () -> sim.clients().agree(bob, DealSide.of(ALICE, block), sim.deadlineIn(DEADLINE_MILLIS)));
   }
 
   @Test
@@ -67,7 +67,7 @@ class BulkTest {
   }
 
   private void settleUnderFaults(int count, String victim, Supplier<Deal> agreement) {
-    Fault weather = sim.faults().spoil(sim.group(victim), new Weather(5, 5, 10, 200));
+    Fault weather = sim.faults().spoil(sim.group(victim), new WireConditions(5, 5, 10, 200));
     Fault away = sim.faults().isolate(sim.followers(victim).getFirst());
     List<Deal> deals = Stream.generate(agreement).limit(count).toList();
     deals.forEach(sim.clients()::instruct);

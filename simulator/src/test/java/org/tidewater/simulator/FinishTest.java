@@ -11,7 +11,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
-import org.tidewater.simulator.client.Party;
+import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.layout.Sketch;
 
@@ -24,7 +24,7 @@ class FinishTest {
     LedgerName root = sim.ledger(Sketch.DEPOSITORY);
     AccountPath account = Simulation.mainAccount(root);
     Leg leg = new Leg(SHARES, new Amount(100));
-    Party redemption = sim.clients().prepare(root, new Order.Redeem(account, leg));
+    SimulatedParty redemption = sim.clients().prepare(root, new Order.Redeem(account, leg));
     sim.clients().instruct(redemption);
     sim.heal();
     assertThat(redemption.refusal()).contains(Refusal.INSUFFICIENT_BALANCE);

@@ -9,9 +9,9 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Deal;
-import org.tidewater.simulator.client.History;
-import org.tidewater.simulator.client.Party;
+import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.layout.Sketch;
 
 /** What the buyer is shown while its custodian is cut off, and the seller knows the outcome. */
@@ -23,9 +23,9 @@ class LookUpTest {
   void itIsNeverLockedAndOnceOverdueItIsDecidedWithTheSharesToCome() {
     sim.history()
         .listen(
-            new History.Listener() {
+            new ClientHistory.Listener() {
               @Override
-              public void shown(Party party, Instruction instruction, long beganMicros) {
+              public void shown(SimulatedParty party, Instruction instruction, long beganMicros) {
                 shown.add(instruction);
               }
             });
@@ -47,7 +47,7 @@ class LookUpTest {
     sim.finish();
   }
 
-  private void lookUp(Party party) {
+  private void lookUp(SimulatedParty party) {
     sim.runFor(1);
     sim.clients().lookUp(party, sim.leader("bob"));
     sim.clients().list(party.ledger(), sim.leader("bob"));

@@ -14,8 +14,8 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
-import org.tidewater.simulator.client.Party;
 import org.tidewater.simulator.client.Reading;
+import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.fault.Faults;
 import org.tidewater.simulator.layout.Layout;
@@ -82,7 +82,7 @@ class OldDiskTest {
     loseAWrite(3, Loss.OLD, false);
     sim.faults().vouch(forgetful.getFirst(), sim.ledger(ROOT));
 
-    Party lost = List.copyOf(sim.history().parties()).getLast();
+    SimulatedParty lost = List.copyOf(sim.history().parties()).getLast();
     assertThatThrownBy(
             () -> {
               sim.runFor(5_000);

@@ -20,11 +20,11 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.simulator.cheat.Interception;
+import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Deal;
-import org.tidewater.simulator.client.History;
+import org.tidewater.simulator.world.OneWayWire;
 import org.tidewater.simulator.world.Violation;
 import org.tidewater.simulator.world.Violation.Promise;
-import org.tidewater.simulator.world.Wire;
 
 /** Each promise is broken behind the oracle's back, and the oracle must name it. */
 class OracleTest {
@@ -107,7 +107,7 @@ class OracleTest {
     sim.clients().instruct(trade);
     sim.runFor(2_000);
     Control release =
-        new Control.Hold(History.client(sim.ledger("bob")), trade.taker().reference(), false);
+        new Control.Hold(ClientHistory.client(sim.ledger("bob")), trade.taker().reference(), false);
     sim.clients().submit(sim.ledger("bob"), List.of(release), _ -> {});
 
     assertBreaks(Promise.CONTROL, sim::finish);
@@ -132,7 +132,7 @@ class OracleTest {
     assertBreaks(Promise.PROGRESS, sim::finish);
   }
 
-  private Wire wireFromBob() {
+  private OneWayWire wireFromBob() {
     return sim.world().wires().between(sim.leader("bob").id(), sim.leader("bob-bank").id());
   }
 

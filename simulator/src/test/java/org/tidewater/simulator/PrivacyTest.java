@@ -38,10 +38,10 @@ import org.tidewater.replica.Replica;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.simulator.cheat.Interception;
+import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Deal;
-import org.tidewater.simulator.client.History;
-import org.tidewater.simulator.client.Party;
-import org.tidewater.simulator.client.Stake;
+import org.tidewater.simulator.client.DealSide;
+import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.Machine;
@@ -62,7 +62,8 @@ class PrivacyTest {
     List<AccountPath> paths() {
       return IntStream.range(0, accounts)
           .mapToObj(i ->
-              new AccountPath((History.marker(ALICE) + i + "/").repeat(depth - 1) + "leaf-" + i))
+              new AccountPath(
+                  (ClientHistory.marker(ALICE) + i + "/").repeat(depth - 1) + "leaf-" + i))
           .toList();
     }
 
@@ -144,8 +145,8 @@ class PrivacyTest {
     sim.open(Map.of(ALICE, inside.paths()));
     sim.fund(
         List.of(
-            Stake.of(ALICE, inside.spread(SHARES, 10_000_000)),
-            Stake.of(ALICE, inside.spread(CASH, 10_000_000))));
+            DealSide.of(ALICE, inside.spread(SHARES, 10_000_000)),
+            DealSide.of(ALICE, inside.spread(CASH, 10_000_000))));
     sim.fund("bob", SHARES, 1_000_000);
     sim.fund("bob", CASH, 1_000_000);
     List<Deal> deals = Stream.generate(() -> agree(sim, inside, dice)).limit(DEALS).toList();
@@ -177,10 +178,10 @@ class PrivacyTest {
   private static Deal agree(Simulation sim, Inside inside, Dice dice) {
     long quantity = dice.between(1_000, 5_000);
     long amount = dice.between(1_000, 5_000);
-    Stake alice =
-        new Stake(
+    DealSide alice =
+        new DealSide(
             ALICE, inside.spread(SHARES, quantity), inside.spread(CASH, amount), inside.depth());
-    Stake bob =
+    DealSide bob =
         stake(sim.ledger("bob"), Simulation.mainAccount(sim.ledger("bob")), quantity, amount);
     Deadline deadline = sim.deadlineIn(60_000);
     return dice.nextBoolean()
@@ -189,30 +190,30 @@ class PrivacyTest {
   }
 
   private static void dealInside(Simulation sim, Inside inside) {
-    List<Party> parties = new ArrayList<>();
+    List<SimulatedParty> parties = new ArrayList<>();
     if (inside.accounts() > 1) {
       AccountPath one = inside.paths().getFirst();
       AccountPath other = inside.paths().getLast();
       Deal trade =
           sim.clients()
               .agree(stake(ALICE, one, 5, 50), stake(ALICE, other, 5, 50), sim.deadlineIn(10_000));
-      Party move =
+      SimulatedParty move =
           sim.clients().prepare(ALICE, new Order.Move(one, other, new Leg(CASH, new Amount(9))));
       parties.addAll(List.of(trade.maker(), trade.taker(), move));
     }
     parties.forEach(sim.clients()::instruct);
     sim.runFor(2_000);
-    assertThat(parties).allMatch(Party::isSettled);
+    assertThat(parties).allMatch(SimulatedParty::isSettled);
   }
 
   /**
    * Network trades that are held or dated and then cancelled, and a credential for each account.
    */
   private static void holdBack(Simulation sim, Inside inside) {
-    List<Party> sellers = new ArrayList<>();
+    List<SimulatedParty> sellers = new ArrayList<>();
     for (AccountPath account : inside.paths().stream().skip(1).toList()) {
-      Stake bob = stake(sim.ledger("bob"), Simulation.mainAccount(sim.ledger("bob")), 5, 50);
-      Party seller =
+      DealSide bob = stake(sim.ledger("bob"), Simulation.mainAccount(sim.ledger("bob")), 5, 50);
+      SimulatedParty seller =
           sim.clients().agree(stake(ALICE, account, 5, 50), bob, sim.deadlineIn(60_000)).maker();
       boolean held = sellers.size() % 2 == 0;
       seller.defer(held ? 0 : sim.deadlineIn(30_000).epochMillis(), held);
@@ -239,8 +240,9 @@ class PrivacyTest {
     assertThat(sellers).allMatch(seller -> seller.outcome().equals(Optional.of(Status.CANCELLED)));
   }
 
-  private static Stake stake(LedgerName ledger, AccountPath account, long quantity, long amount) {
-    return new Stake(
+  private static DealSide stake(
+      LedgerName ledger, AccountPath account, long quantity, long amount) {
+    return new DealSide(
         ledger,
         Split.of(SHARES, new Amount(quantity), account),
         Split.of(CASH, new Amount(amount), account),

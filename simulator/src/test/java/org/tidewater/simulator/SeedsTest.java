@@ -10,8 +10,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.simulator.fault.FaultKind;
 import org.tidewater.simulator.seed.Campaign;
+import org.tidewater.simulator.seed.RunCounts;
 import org.tidewater.simulator.seed.SeedRun;
-import org.tidewater.simulator.seed.Tally;
 import org.tidewater.simulator.world.Violation.Promise;
 
 class SeedsTest {
@@ -21,7 +21,7 @@ class SeedsTest {
     campaign.run(2);
 
     assertThat(campaign.failures()).isEmpty();
-    Tally tally = campaign.tally();
+    RunCounts tally = campaign.tally();
     assertThat(tally.seeds()).isEqualTo(100);
     assertThat(
             List.of(
@@ -52,7 +52,7 @@ class SeedsTest {
     List<String> story = new ArrayList<>();
     second.simulation().world().trace().tell(story::add);
 
-    Tally tally = first.run();
+    RunCounts tally = first.run();
     assertThat(second.run()).isEqualTo(tally);
     assertThat(new SeedRun(-seed).run().digest()).isNotEqualTo(tally.digest());
     assertThat(story).anyMatch(line -> line.contains("FAULT"));

@@ -64,7 +64,7 @@ final class Session {
   private final int replicas;
   private final long[] shunnedUntilNanos;
   private final Set<Subscription> subscriptions = new HashSet<>();
-  private final Lookout lookout = new Lookout(this);
+  private final LeaderProbe leaderProbe = new LeaderProbe(this);
   private int current;
   private int failuresInARow;
   private boolean closed;
@@ -199,7 +199,7 @@ final class Session {
 
   private void lookOut(int silent) {
     if (mayRoam() && !closed) {
-      lookout.ask(silent);
+      leaderProbe.ask(silent);
     }
   }
 

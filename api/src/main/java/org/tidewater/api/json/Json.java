@@ -24,7 +24,7 @@ public final class Json {
   /** Writes everything, and reads replies, skipping fields that a later server may add. */
   public static final JsonMapper MAPPER =
       dialect(new JsonFactory())
-          .addModule(Moments.module())
+          .addModule(InstantText.module())
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .enable(EnumFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
           .build();

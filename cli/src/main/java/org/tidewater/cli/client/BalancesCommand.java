@@ -32,7 +32,7 @@ public final class BalancesCommand extends BookCommand {
     page.accounts()
         .forEach(row -> addRows(rows, row.account() + (row.leaf() ? "" : "/"), row.holdings()));
     addRows(rows, account == null ? "(total)" : "(total of " + account + ")", page.totals());
-    return Lines.table(HEADINGS, rows, TEXT_COLUMNS) + caveat();
+    return DocumentText.table(HEADINGS, rows, TEXT_COLUMNS) + caveat();
   }
 
   private static void addRows(

@@ -14,7 +14,7 @@ public final class CancelCommand extends ReferenceCommand {
   @Override
   boolean run(DeskClient desk) {
     InstructionState state = desk.cancel(reference).join();
-    print(state, Lines.headline(state));
+    print(state, DocumentText.headline(state));
     boolean tooLate = state.status() == InstructionStatus.SETTLED;
     if (tooLate) {
       note("It had settled already, so it was not cancelled.");

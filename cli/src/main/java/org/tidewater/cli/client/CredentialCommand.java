@@ -42,7 +42,7 @@ public final class CredentialCommand {
       List.of("NAME", "CLIENT", "ROLE", "SUB-TREE", "ISSUED", "REVOKED");
 
   private static String table(List<IssuedCredential> credentials) {
-    return Lines.table(
+    return DocumentText.table(
         HEADINGS, credentials.stream().map(CredentialCommand::row).toList(), HEADINGS.size());
   }
 

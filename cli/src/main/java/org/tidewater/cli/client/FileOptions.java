@@ -15,7 +15,7 @@ import org.tidewater.files.instruct.Conventions;
 import org.tidewater.files.instruct.DateOrder;
 import org.tidewater.files.instruct.DecimalMark;
 import org.tidewater.files.instruct.InstructionFile;
-import org.tidewater.files.instruct.Row;
+import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.server.translate.FileRules;
 import picocli.CommandLine.Option;
 
@@ -81,7 +81,7 @@ final class FileOptions {
       description = "Columns of FILE that have no bearing on settlement.")
   private List<String> ignored = new ArrayList<>();
 
-  List<Row> read(Path file, byte[] bytes) {
+  List<InstructionRow> read(Path file, byte[] bytes) {
     return InstructionFile.read(
         file.toString(),
         bytes,

@@ -36,7 +36,7 @@ public final class FollowCommand extends LedgerCommand {
             start,
             outcome -> {
               if (!enough.isDone()) {
-                print(outcome, Lines.of(outcome));
+                print(outcome, DocumentText.of(outcome));
                 out().flush();
                 // Only the stream underneath knows of a pipe whose reader has gone.
                 if (System.out.checkError() || outcome.event() - start >= count) {

@@ -21,7 +21,7 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Share;
 import org.tidewater.api.json.Json;
 import org.tidewater.files.instruct.InstructionFile;
-import org.tidewater.files.instruct.Row;
+import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.files.instruct.Words;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -99,7 +99,7 @@ public final class InstructCommand extends SettlingCommand {
     }
     checkOptions();
     Path path = requireNonNull(file);
-    for (Row row : options.read(path, InstructionFile.load(path))) {
+    for (InstructionRow row : options.read(path, InstructionFile.load(path))) {
       out().append(Json.MAPPER.writeValueAsString(row.columns())).append('\n');
     }
     out().flush();
@@ -176,7 +176,7 @@ public final class InstructCommand extends SettlingCommand {
     Answer answer = send(client, path, bytes);
     if (answerFile == null) {
       for (FileReport.Line line : Json.MAPPER.readValue(answer.bytes(), FileReport.class).rows()) {
-        print(line, Lines.of(line));
+        print(line, DocumentText.of(line));
       }
     } else {
       // Private, since whoever holds a ticket can take the other side of it.

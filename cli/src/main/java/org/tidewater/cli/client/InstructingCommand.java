@@ -34,7 +34,7 @@ abstract class InstructingCommand extends LedgerCommand {
   final Receipt report(CompletableFuture<Receipt> sent) {
     try {
       Receipt receipt = sent.join();
-      print(receipt, Lines.of(receipt));
+      print(receipt, DocumentText.of(receipt));
       return receipt;
     } catch (CompletionException e) {
       ApiError error = ApiException.errorOf(e);

@@ -59,7 +59,7 @@ public final class InstructionsCommand extends LedgerCommand {
     InstructionPage all = client.snapshots().instructions(filter, freshness.consistency());
     print(
         all,
-        Lines.table(
+        DocumentText.table(
                 HEADINGS,
                 all.instructions().stream().map(InstructionsCommand::row).toList(),
                 HEADINGS.size())

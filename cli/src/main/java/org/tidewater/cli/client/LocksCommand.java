@@ -18,7 +18,7 @@ public final class LocksCommand extends BookCommand {
     LockPage all = client.snapshots().locks(request());
     print(
         all,
-        Lines.table(
+        DocumentText.table(
                 HEADINGS, all.locks().stream().map(LocksCommand::row).toList(), HEADINGS.size() - 1)
             + caveat());
     return true;

@@ -13,7 +13,7 @@ public final class LookupCommand extends ReferenceCommand {
   @Override
   boolean run(DeskClient desk) {
     InstructionState state = desk.lookUp(reference, freshness.consistency()).join();
-    print(state, Lines.of(state));
+    print(state, DocumentText.of(state));
     return true;
   }
 }

@@ -29,7 +29,7 @@ abstract class ReferenceCommand extends LedgerCommand {
   /** Prints the state after a change, which is in vain once the instruction has its outcome. */
   final boolean reportChange(CompletableFuture<InstructionState> sent) {
     InstructionState state = sent.join();
-    print(state, Lines.headline(state));
+    print(state, DocumentText.headline(state));
     if (state.status().isFinal()) {
       note("It had its outcome already, so nothing changed.");
     }

@@ -17,7 +17,7 @@ import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.text.SettlementDay;
 import org.tidewater.api.text.Times;
-import org.tidewater.cli.local.Patience;
+import org.tidewater.cli.local.Polling;
 import org.tidewater.protocol.value.Ticket;
 import picocli.CommandLine.Option;
 
@@ -78,8 +78,8 @@ abstract class SettlingCommand extends InstructingCommand {
     }
     out().flush();
     InstructionState state =
-        Patience.ENDLESS.poll(() -> lookUp(client), now -> now.status().isFinal());
-    print(state, Lines.headline(state));
+        Polling.ENDLESS.poll(() -> lookUp(client), now -> now.status().isFinal());
+    print(state, DocumentText.headline(state));
     return state.status() == InstructionStatus.SETTLED;
   }
 
@@ -94,15 +94,15 @@ abstract class SettlingCommand extends InstructingCommand {
     }
     if (deadline == null) {
       return ticket == null
-          ? fromNow(client, Term.DEFAULT)
+          ? fromNow(client, RelativeDeadline.DEFAULT)
           : Times.format(Ticket.parse(ticket).deadline());
     }
-    Term term = Term.parse(deadline);
+    RelativeDeadline term = RelativeDeadline.parse(deadline);
     return term == null ? deadline : fromNow(client, term);
   }
 
   /** A command that is run again keeps its first deadline, or it would conflict with itself. */
-  private String fromNow(LedgerClient client, Term term) {
+  private String fromNow(LedgerClient client, RelativeDeadline term) {
     InstructionState earlier = earlier(client);
     if (earlier != null && earlier.instruction() != null && earlier.timeline() != null) {
       String first = requireNonNull(earlier.instruction().deadline());

@@ -21,17 +21,17 @@ public final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory("tidewater-demo-");
     Narrator narrator = new Narrator(System.out);
-    Packing packing = Packing.unpacked(Cast.TOPOLOGY, 3);
+    Packing packing = Packing.unpacked(DemoNetwork.TOPOLOGY, 3);
     try (LocalNetwork network =
-            LocalNetwork.create(directory, Cast.TOPOLOGY, packing, Settings.DEFAULT);
+            LocalNetwork.create(directory, DemoNetwork.TOPOLOGY, packing, Settings.DEFAULT);
         Connector connector = new Connector(1)) {
       narrator.chapter("Starting " + network.plan().describe());
-      Cast.DIAGRAM.lines().forEach(narrator::say);
+      DemoNetwork.DIAGRAM.lines().forEach(narrator::say);
       network.startAndAwait(narrator::say);
       narrator.chapter("Issuing shares and cash at the roots, and paying them down");
-      network.fund(Cast.HOLDINGS, narrator::say);
+      network.fund(DemoNetwork.HOLDINGS, narrator::say);
       Callers callers = new Callers(network, connector);
-      new Trading(network, callers, narrator).tell();
+      new DemoTrades(network, callers, narrator).tell();
       new Viewpoints(network, callers, narrator).tell();
       network.checkNoneCrashed();
     } catch (IOException | RuntimeException e) {

@@ -1,16 +1,16 @@
 package org.tidewater.cli.demo;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static org.tidewater.cli.demo.Cast.ALDER;
-import static org.tidewater.cli.demo.Cast.BIRCH;
-import static org.tidewater.cli.demo.Cast.CASH;
-import static org.tidewater.cli.demo.Cast.DIVIDENDS;
-import static org.tidewater.cli.demo.Cast.HARBOR;
-import static org.tidewater.cli.demo.Cast.MERIDIAN;
-import static org.tidewater.cli.demo.Cast.MOMENTUM;
-import static org.tidewater.cli.demo.Cast.PENSIONS;
-import static org.tidewater.cli.demo.Cast.SHARES;
-import static org.tidewater.cli.demo.Cast.TOPOLOGY;
+import static org.tidewater.cli.demo.DemoNetwork.ALDER;
+import static org.tidewater.cli.demo.DemoNetwork.BIRCH;
+import static org.tidewater.cli.demo.DemoNetwork.CASH;
+import static org.tidewater.cli.demo.DemoNetwork.DIVIDENDS;
+import static org.tidewater.cli.demo.DemoNetwork.HARBOR;
+import static org.tidewater.cli.demo.DemoNetwork.MERIDIAN;
+import static org.tidewater.cli.demo.DemoNetwork.MOMENTUM;
+import static org.tidewater.cli.demo.DemoNetwork.PENSIONS;
+import static org.tidewater.cli.demo.DemoNetwork.SHARES;
+import static org.tidewater.cli.demo.DemoNetwork.TOPOLOGY;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,27 +29,27 @@ import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.NodeProcess;
-import org.tidewater.network.holding.Account;
-import org.tidewater.network.holding.Position;
+import org.tidewater.network.holding.AssetPosition;
+import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.network.topology.Member;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 
 /** What each party can see once the trades are over, and what it cannot. */
 final class Viewpoints {
-  private static final Map<Position, Long> EXPECTED =
+  private static final Map<AssetPosition, Long> EXPECTED =
       Map.of(
-          new Position(MOMENTUM, SHARES), 600L,
-          new Position(MOMENTUM, CASH), 12_500_00L,
-          new Position(DIVIDENDS, SHARES), 100L,
-          new Position(DIVIDENDS, CASH), 25_000_00L,
-          new Position(PENSIONS, SHARES), 300L,
-          new Position(PENSIONS, CASH), 62_500_00L);
+          new AssetPosition(MOMENTUM, SHARES), 600L,
+          new AssetPosition(MOMENTUM, CASH), 12_500_00L,
+          new AssetPosition(DIVIDENDS, SHARES), 100L,
+          new AssetPosition(DIVIDENDS, CASH), 25_000_00L,
+          new AssetPosition(PENSIONS, SHARES), 300L,
+          new AssetPosition(PENSIONS, CASH), 62_500_00L);
 
   private final LocalNetwork network;
   private final Callers callers;
   private final Narrator narrator;
-  private final Map<Position, Long> balances = new HashMap<>();
+  private final Map<AssetPosition, Long> balances = new HashMap<>();
   private long locked;
 
   Viewpoints(LocalNetwork network, Callers callers, Narrator narrator) {
@@ -61,7 +61,7 @@ final class Viewpoints {
   void tell() throws IOException {
     narrator.chapter("What each party can see");
     TOPOLOGY.names().reversed().forEach(this::show);
-    Map<Position, Long> parties = new HashMap<>(balances);
+    Map<AssetPosition, Long> parties = new HashMap<>(balances);
     parties.keySet().removeIf(held -> !Set.of(ALDER, BIRCH).contains(held.account().ledger()));
     narrator.check("the parties hold what the two settled trades leave", parties, EXPECTED);
     narrator.check(
@@ -100,8 +100,8 @@ final class Viewpoints {
       List<String> amounts = new ArrayList<>();
       for (BalancePage.Holding holding : account.holdings()) {
         if (account.leaf() && holding.balanceUnits() > 0) {
-          Account owner = new Account(ledger, account.account());
-          balances.put(new Position(owner, Asset.of(holding.asset())), holding.balanceUnits());
+          LedgerAccount owner = new LedgerAccount(ledger, account.account());
+          balances.put(new AssetPosition(owner, Asset.of(holding.asset())), holding.balanceUnits());
           locked += holding.lockedUnits();
           amounts.add(holding.balance() + " " + holding.asset());
         }
@@ -114,13 +114,14 @@ final class Viewpoints {
     }
   }
 
-  private List<Position> mismatches() {
-    List<Position> wrong = new ArrayList<>();
+  private List<AssetPosition> mismatches() {
+    List<AssetPosition> wrong = new ArrayList<>();
     for (Member child : TOPOLOGY.members()) {
       for (Asset asset : List.of(SHARES, CASH)) {
         LedgerName parent = child.parent(asset.tree());
         if (parent != null) {
-          Position omnibus = new Position(new Account(parent, "@" + child.name()), asset);
+          AssetPosition omnibus =
+              new AssetPosition(new LedgerAccount(parent, "@" + child.name()), asset);
           if (balances.getOrDefault(omnibus, 0L) != total(child.name(), asset)) {
             wrong.add(omnibus);
           }
@@ -145,7 +146,7 @@ final class Viewpoints {
       try (Stream<Path> tree = Files.walk(process.home())) {
         for (Path file : tree.filter(Files::isRegularFile).toList()) {
           // The cash root's name happens to contain alder's.
-          String text = Files.readString(file, ISO_8859_1).replace(Cast.CALDERA.value(), "");
+          String text = Files.readString(file, ISO_8859_1).replace(DemoNetwork.CALDERA.value(), "");
           if (Stream.of(words).anyMatch(text::contains)) {
             found.addAll(process.ledgers());
           }

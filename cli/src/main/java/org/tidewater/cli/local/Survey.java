@@ -24,7 +24,7 @@ public final class Survey implements AutoCloseable {
   private final Map<LedgerName, ClientProfile> profiles;
   private final Connector connector = new Connector(THREADS);
   private final Map<Target, LedgerClient> clients = new ConcurrentHashMap<>();
-  private final Canvass canvass = new Canvass(this::ask);
+  private final ReplicaPoll replicaPoll = new ReplicaPoll(this::ask);
 
   public Survey(Map<LedgerName, ClientProfile> profiles) {
     this.profiles = profiles;
@@ -32,7 +32,7 @@ public final class Survey implements AutoCloseable {
 
   /** Empty if that replica does not answer. It never fails. */
   public CompletableFuture<Optional<LedgerStatus>> ask(LedgerName ledger, int replica) {
-    return ask(ledger, replica, Canvass.USUAL);
+    return ask(ledger, replica, ReplicaPoll.USUAL);
   }
 
   private CompletableFuture<Optional<LedgerStatus>> ask(
@@ -44,7 +44,7 @@ public final class Survey implements AutoCloseable {
 
   /** Calls that replica only, and tries once. */
   public LedgerClient client(LedgerName ledger, int replica) {
-    return client(new Target(ledger, replica, Canvass.USUAL));
+    return client(new Target(ledger, replica, ReplicaPoll.USUAL));
   }
 
   private LedgerClient client(Target target) {
@@ -61,12 +61,12 @@ public final class Survey implements AutoCloseable {
 
   /** What each of these ledgers' replicas says, leaving out those that do not answer. */
   public Map<LedgerName, GroupStatus> ask(Collection<LedgerName> ledgers) {
-    return canvass.once(sizes(ledgers), Canvass.USUAL);
+    return replicaPoll.once(sizes(ledgers), ReplicaPoll.USUAL);
   }
 
   /** The same, for a caller who will not ask again. */
   public Map<LedgerName, GroupStatus> askPatiently(Collection<LedgerName> ledgers) {
-    return canvass.patiently(sizes(ledgers));
+    return replicaPoll.patiently(sizes(ledgers));
   }
 
   private Map<LedgerName, Integer> sizes(Collection<LedgerName> ledgers) {

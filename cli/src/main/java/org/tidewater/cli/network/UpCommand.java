@@ -69,16 +69,16 @@ public final class UpCommand implements Callable<Integer> {
       network.startAndAwait(System.out::println);
       // An operator that has joined has its own folder, and does not know the network's shape.
       if (Files.exists(files.topologyFile())) {
-        Playground playground = new Playground(TopologyFile.read(files.topologyFile()));
+        StarterHoldings starter = new StarterHoldings(TopologyFile.read(files.topologyFile()));
         Path funded = files.path().resolve("funded");
         if (!Files.exists(funded)) {
           WholeFile.save(funding, "");
-          network.fund(playground.holdings(), System.out::println);
+          network.fund(starter.holdings(), System.out::println);
           Files.move(funding, funded);
           Sync.one(files.path());
         }
-        playground.consoles(files).forEach(System.out::println);
-        playground.suggestions(folder.asArgument()).forEach(System.out::println);
+        starter.consoles(files).forEach(System.out::println);
+        starter.suggestions(folder.asArgument()).forEach(System.out::println);
       }
       network.detach();
     }

@@ -12,7 +12,7 @@ import org.tidewater.api.client.Connector;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.disk.WholeFile;
 import org.tidewater.cli.client.LedgerCommand;
-import org.tidewater.cli.local.Patience;
+import org.tidewater.cli.local.Polling;
 import org.tidewater.replica.backup.BackupReader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -66,7 +66,7 @@ public final class BackupCommand extends LedgerCommand {
     }
     ClientProfile profile = readProfile();
     ClientOptions options = ClientOptions.DEFAULT.withTimeout(timeout());
-    try (ReplicaGroup group = new ReplicaGroup(profile, new Patience(timeout()))) {
+    try (ReplicaGroup group = new ReplicaGroup(profile, new Polling(timeout()))) {
       return group
           .bestFollower()
           .map(replica -> connector.client(profile, options.pinnedTo(replica)))

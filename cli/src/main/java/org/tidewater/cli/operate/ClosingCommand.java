@@ -10,7 +10,7 @@ import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.client.OperatorClient;
 import org.tidewater.api.json.Condition;
 import org.tidewater.cli.client.LedgerCommand;
-import org.tidewater.cli.local.Patience;
+import org.tidewater.cli.local.Polling;
 import picocli.CommandLine.Option;
 
 /** What suspending and draining share: waiting until the work that was open has ended. */
@@ -37,7 +37,7 @@ abstract class ClosingCommand extends LedgerCommand {
     OperatorClient operator = client.operator();
     String done = close(operator);
     if (waitSeconds != null) {
-      Patience patience = new Patience(Duration.ofSeconds(waitSeconds));
+      Polling patience = new Polling(Duration.ofSeconds(waitSeconds));
       patience.await(() -> openWork(operator.condition().join()));
       awaitDelivery(operator, patience);
       done += ", and nothing is open";
@@ -47,7 +47,7 @@ abstract class ClosingCommand extends LedgerCommand {
   }
 
   /** An outcome that is still in an outbox would be stuck there if the ledger were now stopped. */
-  private void awaitDelivery(OperatorClient operator, Patience patience) throws IOException {
+  private void awaitDelivery(OperatorClient operator, Polling patience) throws IOException {
     Map<String, Long> sent = new HashMap<>();
     patience.await(() ->
         operator.condition().join().links().stream()

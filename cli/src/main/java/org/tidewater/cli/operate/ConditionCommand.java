@@ -8,9 +8,9 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Condition;
+import org.tidewater.cli.client.DocumentText;
 import org.tidewater.cli.client.LedgerCommand;
-import org.tidewater.cli.client.Lines;
-import org.tidewater.cli.local.Patience;
+import org.tidewater.cli.local.Polling;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -33,7 +33,7 @@ public final class ConditionCommand extends LedgerCommand {
   @Override
   protected boolean run(LedgerClient client) throws IOException {
     if (waitSeconds > 0) {
-      new Patience(Duration.ofSeconds(waitSeconds))
+      new Polling(Duration.ofSeconds(waitSeconds))
           .await(() -> {
             Condition now = client.operator().condition().join();
             return now.stage() == Condition.Stage.UNCONFIRMED
@@ -54,7 +54,7 @@ public final class ConditionCommand extends LedgerCommand {
               Long.toString(link.acknowledged()),
               Long.toString(link.received())));
     }
-    print(now, Lines.table(rows, 2) + "\n" + verdict(now) + alarms(now));
+    print(now, DocumentText.table(rows, 2) + "\n" + verdict(now) + alarms(now));
     return now.stage() == Condition.Stage.SERVING;
   }
 

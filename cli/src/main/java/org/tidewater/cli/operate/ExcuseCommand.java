@@ -7,7 +7,7 @@ import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.client.OperatorClient;
 import org.tidewater.api.json.Condition;
 import org.tidewater.cli.client.LedgerCommand;
-import org.tidewater.cli.local.Patience;
+import org.tidewater.cli.local.Polling;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -24,7 +24,7 @@ public final class ExcuseCommand extends LedgerCommand {
   @Override
   protected boolean run(LedgerClient client) throws IOException {
     OperatorClient operator = client.operator();
-    new Patience(timeout())
+    new Polling(timeout())
         .await(() -> {
           if (isDone(operator)) {
             return Optional.empty();

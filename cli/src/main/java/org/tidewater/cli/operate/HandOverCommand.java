@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Done;
 import org.tidewater.cli.client.LedgerCommand;
-import org.tidewater.cli.local.Patience;
+import org.tidewater.cli.local.Polling;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -27,7 +27,7 @@ public final class HandOverCommand extends LedgerCommand {
   @Override
   protected boolean run(LedgerClient client) throws IOException {
     client.operator().condition().join(); // Says so at once if the credential is not enough.
-    try (ReplicaGroup group = new ReplicaGroup(readProfile(), new Patience(timeout()))) {
+    try (ReplicaGroup group = new ReplicaGroup(readProfile(), new Polling(timeout()))) {
       int to = successor != null ? successor : group.bestSuccessor();
       if (to < 0 || to >= group.size()) {
         throw misuse("--to is from 0 to " + (group.size() - 1));

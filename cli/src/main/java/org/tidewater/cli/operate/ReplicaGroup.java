@@ -19,7 +19,7 @@ import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Condition;
 import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.cli.local.GroupStatus;
-import org.tidewater.cli.local.Patience;
+import org.tidewater.cli.local.Polling;
 import org.tidewater.cli.local.Survey;
 import org.tidewater.protocol.value.LedgerName;
 
@@ -27,10 +27,10 @@ import org.tidewater.protocol.value.LedgerName;
 public final class ReplicaGroup implements AutoCloseable {
   private final ClientProfile profile;
   private final LedgerName name;
-  private final Patience patience;
+  private final Polling patience;
   private final Survey survey;
 
-  public ReplicaGroup(ClientProfile profile, Patience patience) {
+  public ReplicaGroup(ClientProfile profile, Polling patience) {
     this.profile = profile;
     this.name = new LedgerName(profile.ledger());
     this.patience = patience;

@@ -13,7 +13,7 @@ import org.tidewater.cli.client.LedgerCommand;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.NodeProcess;
-import org.tidewater.cli.local.Patience;
+import org.tidewater.cli.local.Polling;
 import org.tidewater.protocol.value.LedgerName;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -55,7 +55,7 @@ public final class RestartCommand extends LedgerCommand {
 
   @Override
   protected boolean run(LedgerClient client) throws IOException {
-    Patience patience = new Patience(Duration.ofSeconds(waitSeconds));
+    Polling patience = new Polling(Duration.ofSeconds(waitSeconds));
     if (command != null) {
       requireOperator(client);
       List<ClientProfile> profiles = new ArrayList<>(List.of(readProfile()));
@@ -75,7 +75,7 @@ public final class RestartCommand extends LedgerCommand {
     client.operator().condition().join();
   }
 
-  private void restartLocally(LedgerClient client, Patience patience) throws IOException {
+  private void restartLocally(LedgerClient client, Polling patience) throws IOException {
     Path folder =
         localFolder().orElseThrow(() -> misuse("say how to restart a replica, with --with"));
     try (var _ = new NetworkFolder(folder).lock();
@@ -96,7 +96,7 @@ public final class RestartCommand extends LedgerCommand {
   }
 
   private void restart(
-      List<ClientProfile> profiles, RollingRestart.Restarter restarter, Patience patience)
+      List<ClientProfile> profiles, RollingRestart.Restarter restarter, Polling patience)
       throws IOException {
     List<ReplicaGroup> groups =
         profiles.stream().map(profile -> new ReplicaGroup(profile, patience)).toList();

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.tidewater.api.json.LedgerStatus;
-import org.tidewater.cli.local.Patience;
+import org.tidewater.cli.local.Polling;
 
 /**
  * Restarts one process after another. A replica that starts must hear from both its peers, so each
@@ -15,7 +15,7 @@ import org.tidewater.cli.local.Patience;
  * @param groups every ledger in those processes, with their replicas in the same order
  */
 public record RollingRestart(
-    List<ReplicaGroup> groups, Restarter restarter, Patience patience, Consumer<String> progress) {
+    List<ReplicaGroup> groups, Restarter restarter, Polling patience, Consumer<String> progress) {
 
   /** Has a process restarted. It need not wait for the new one to serve. */
   public interface Restarter {

@@ -2,11 +2,10 @@ package org.tidewater.cli.operate;
 
 import java.io.IOException;
 import java.util.Optional;
-import org.tidewater.cli.local.Patience;
+import org.tidewater.cli.local.Polling;
 
 /** Restarts a replica by the operator's own command, which is told which in its environment. */
-public record ShellRestarter(String command, Patience patience)
-    implements RollingRestart.Restarter {
+public record ShellRestarter(String command, Polling patience) implements RollingRestart.Restarter {
   @Override
   public void restart(int replica, String address) throws IOException {
     ProcessBuilder builder = new ProcessBuilder("sh", "-c", command).inheritIO();

@@ -22,9 +22,9 @@ import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.harness.audit.Books;
 import org.tidewater.network.client.Clients;
 import org.tidewater.network.funding.Funding;
-import org.tidewater.network.holding.Account;
 import org.tidewater.network.holding.Holding;
 import org.tidewater.network.holding.Instruments;
+import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Member;
 import org.tidewater.network.topology.Topology;
@@ -154,8 +154,8 @@ public final class LiveNetwork implements AutoCloseable {
   public void fund(List<LedgerName> institutions) {
     List<Holding> holdings = new ArrayList<>();
     for (LedgerName institution : institutions) {
-      holdings.add(new Holding(new Account(institution, ACCOUNT), SHARES, AMPLE));
-      holdings.add(new Holding(new Account(institution, ACCOUNT), CASH, AMPLE));
+      holdings.add(new Holding(new LedgerAccount(institution, ACCOUNT), SHARES, AMPLE));
+      holdings.add(new Holding(new LedgerAccount(institution, ACCOUNT), CASH, AMPLE));
     }
     try (Clients shared = new Clients(this::client)) {
       new Funding(topology, shared, _ -> {}).fund(holdings);

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.harness.audit.Books;
-import org.tidewater.network.holding.Account;
-import org.tidewater.network.holding.Position;
+import org.tidewater.network.holding.AssetPosition;
+import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
@@ -36,8 +36,8 @@ final class Reckoning {
 
   /** The traders' accounts moved by just the trades that settled. */
   static void checkBalances(List<Trading.Deal> deals, List<Books> opening, List<Books> closing) {
-    Map<Position, Long> expected = balances(opening);
-    Map<Position, Long> actual = balances(closing);
+    Map<AssetPosition, Long> expected = balances(opening);
+    Map<AssetPosition, Long> actual = balances(closing);
     for (Trading.Deal deal : deals) {
       if (deal.isSettled()) {
         expected.merge(trader(deal.seller(), SHARES), -deal.quantity(), Long::sum);
@@ -52,26 +52,27 @@ final class Reckoning {
 
   /** Each ledger's totals are its parents' figures for it, and nothing is still locked. */
   static void checkOmnibuses(Topology topology, List<Books> books) {
-    Map<Position, Long> balances = balances(books);
+    Map<AssetPosition, Long> balances = balances(books);
     for (Books own : books) {
       assertThat(own.lines()).filteredOn(line -> line.locked() != 0).as("locks").isEmpty();
       own.totals()
           .forEach((asset, total) -> {
             LedgerName parent = topology.member(own.ledger()).parent(asset.tree());
             if (parent != null) {
-              Position omnibus = new Position(new Account(parent, "@" + own.ledger()), asset);
+              AssetPosition omnibus =
+                  new AssetPosition(new LedgerAccount(parent, "@" + own.ledger()), asset);
               assertThat(balances.getOrDefault(omnibus, 0L)).as("%s", omnibus).isEqualTo(total);
             }
           });
     }
   }
 
-  private static Position trader(LedgerName ledger, Asset asset) {
-    return new Position(new Account(ledger, ACCOUNT), asset);
+  private static AssetPosition trader(LedgerName ledger, Asset asset) {
+    return new AssetPosition(new LedgerAccount(ledger, ACCOUNT), asset);
   }
 
-  private static Map<Position, Long> balances(List<Books> books) {
-    Map<Position, Long> balances = new HashMap<>();
+  private static Map<AssetPosition, Long> balances(List<Books> books) {
+    Map<AssetPosition, Long> balances = new HashMap<>();
     books.forEach(
         own -> own.lines().forEach(line -> balances.put(line.position(), line.balance())));
     return balances;

@@ -12,13 +12,13 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.harness.audit.Books;
-import org.tidewater.network.holding.Account;
-import org.tidewater.network.holding.Position;
+import org.tidewater.network.holding.AssetPosition;
+import org.tidewater.network.holding.LedgerAccount;
 
 /** Each check can fail. */
 class ReckoningTest {
-  private static final Position HELD =
-      new Position(new Account(ALDER, LiveNetwork.ACCOUNT), SHARES);
+  private static final AssetPosition HELD =
+      new AssetPosition(new LedgerAccount(ALDER, LiveNetwork.ACCOUNT), SHARES);
   private static final List<Books> BOOKS =
       List.of(new Books(ALDER, Map.of(SHARES, 10L), List.of(new Books.Line(HELD, 10, 0))));
 

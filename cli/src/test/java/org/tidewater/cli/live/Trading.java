@@ -23,7 +23,7 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.harness.audit.Books;
-import org.tidewater.harness.exercise.Crew;
+import org.tidewater.harness.exercise.JobGroup;
 import org.tidewater.protocol.value.LedgerName;
 
 /** Two institutions trade both ways in the background, through whatever a test does meanwhile. */
@@ -52,7 +52,7 @@ public final class Trading implements AutoCloseable {
 
   private final LiveNetwork live;
   private final List<Books> opening;
-  private final Crew traders = new Crew();
+  private final JobGroup traders = new JobGroup();
   private final Queue<Deal> deals = new ConcurrentLinkedQueue<>();
   private final AtomicLong started = new AtomicLong();
   private final AtomicLong newestSettled = new AtomicLong();

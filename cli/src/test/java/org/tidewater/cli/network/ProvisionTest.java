@@ -24,8 +24,8 @@ import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.Heap;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
-import org.tidewater.server.tls.NodeTls;
 import org.tidewater.server.trust.Directory;
+import org.tidewater.server.trust.NodeTls;
 import org.tidewater.server.trust.Operator;
 
 class ProvisionTest {

@@ -13,7 +13,7 @@ import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.live.LiveNetwork;
 import org.tidewater.cli.local.NodeProcess;
-import org.tidewater.cli.local.Patience;
+import org.tidewater.cli.local.Polling;
 import org.tidewater.harness.generate.Networks;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.ConfigFiles;
@@ -44,7 +44,7 @@ class MemoryRaiseTest {
       // A replica replays only what it knows to be committed, which a later entry tells it.
       live.succeed("open --ledger alder --replica 2 later");
       restartWithHeap(last, heap - 10);
-      Patience.KEEN.poll(last::state, NodeProcess.State.CRASHED::equals);
+      Polling.KEEN.poll(last::state, NodeProcess.State.CRASHED::equals);
       assertThat(last.lastWords()).contains("limit of " + limit + " MiB needs a heap of " + heap);
       restartWithHeap(last, heap);
       live.awaitWhole();

@@ -31,7 +31,7 @@ import org.tidewater.cli.live.Trading;
 import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.cli.manual.Manual;
 import org.tidewater.cli.manual.Terminal;
-import org.tidewater.harness.exercise.Crew;
+import org.tidewater.harness.exercise.JobGroup;
 import org.tidewater.harness.generate.Networks;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Ticket;
@@ -105,7 +105,7 @@ class RunbooksTest {
 
     List<Optional<Long>> before = pids(CUSTODIAN);
     Path asked = folder.resolve("asked");
-    try (Crew supervisor = new Crew()) {
+    try (JobGroup supervisor = new JobGroup()) {
       supervisor.start(() -> supervise(asked));
       live.succeed(restart + " --with", "echo $HOST $REPLICA >> " + Terminal.quoted(asked));
       supervisor.finish();

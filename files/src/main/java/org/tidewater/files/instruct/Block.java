@@ -22,16 +22,16 @@ final class Block {
           Column.SECURITIES_ACCOUNT.title(),
           Column.CASH_ACCOUNT.title());
 
-  private final Row first;
+  private final InstructionRow first;
   private final Map<String, BigDecimal> securities = new LinkedHashMap<>();
   private final Map<String, BigDecimal> cash = new LinkedHashMap<>();
 
-  Block(Row first) {
+  Block(InstructionRow first) {
     this.first = first;
     allocate(first.instruction());
   }
 
-  void add(Row row, Problems problems) {
+  void add(InstructionRow row, Problems problems) {
     Map<String, String> mine = first.columns();
     Map<String, String> theirs = row.columns();
     for (Column column : Column.values()) {
@@ -56,12 +56,13 @@ final class Block {
   }
 
   /** The whole instruction, or null if it has a problem. */
-  @Nullable Row finish(Rules rules, Problems problems) {
+  @Nullable InstructionRow finish(ApiRules rules, Problems problems) {
     try {
-      return new Row(
+      return new InstructionRow(
           first.number(),
           rules.plainest(
-              Accounts.with(first.instruction(), null, null, shares(securities), shares(cash))));
+              NamedAccounts.with(
+                  first.instruction(), null, null, shares(securities), shares(cash))));
     } catch (ApiException e) {
       problems.add(new Problem(first.number(), Column.BLOCK.title(), e.error().message()));
       return null;

@@ -38,18 +38,18 @@ public final class InstructionFile {
   private record Use(long row, boolean inBlock) {}
 
   /** {@code instruction} is null if the draft has problems. */
-  private record Checked(Draft draft, @Nullable InstructionRequest instruction) {}
+  private record Checked(InstructionDraft draft, @Nullable InstructionRequest instruction) {}
 
   private final Checkers<Checked> checkers = new Checkers<>(this::add);
-  private final Rules rules;
+  private final ApiRules rules;
   private final Problems problems;
   private final int maxRows;
-  private final List<Row> rows = new ArrayList<>();
+  private final List<InstructionRow> rows = new ArrayList<>();
   private final Map<String, Use> uses = new HashMap<>();
   private final Map<String, Block> blocks = new LinkedHashMap<>();
   private int count;
 
-  private InstructionFile(String source, Rules rules, int maxRows) {
+  private InstructionFile(String source, ApiRules rules, int maxRows) {
     this.rules = rules;
     this.problems = new Problems(source, checkers::catchUp);
     this.maxRows = maxRows;
@@ -74,8 +74,8 @@ public final class InstructionFile {
    *
    * @param source what error messages call the file
    */
-  public static List<Row> read(
-      String source, byte[] bytes, Conventions conventions, Rules rules, int maxRows) {
+  public static List<InstructionRow> read(
+      String source, byte[] bytes, Conventions conventions, ApiRules rules, int maxRows) {
     InstructionFile file = new InstructionFile(source, rules, maxRows);
     Problems problems = file.problems;
     String start = new String(bytes, 0, Math.min(bytes.length, TELLING_BYTES), ISO_8859_1);
@@ -87,22 +87,23 @@ public final class InstructionFile {
       conventions.refuseForXml(problems);
       Sese023.read(bytes, problems, file::check);
     } else {
-      new Sheet(conventions).read(bytes, problems, draft -> file.check(COLUMNS, () -> draft));
+      new CsvInstructions(conventions)
+          .read(bytes, problems, draft -> file.check(COLUMNS, () -> draft));
     }
     return file.finish();
   }
 
-  private void check(int fields, Supplier<Draft> drafting) {
+  private void check(int fields, Supplier<InstructionDraft> drafting) {
     checkers.add(
         fields,
         () -> {
-          Draft draft = drafting.get();
+          InstructionDraft draft = drafting.get();
           return new Checked(draft, draft.finish(rules));
         });
   }
 
   private void add(Checked checked) {
-    Draft draft = checked.draft();
+    InstructionDraft draft = checked.draft();
     InstructionRequest instruction = checked.instruction();
     if (++count > maxRows) {
       throw problems.stop(draft.number(), "a file has at most " + maxRows + " rows; split it");
@@ -121,7 +122,7 @@ public final class InstructionFile {
       }
       return;
     }
-    Row row = new Row(draft.number(), instruction);
+    InstructionRow row = new InstructionRow(draft.number(), instruction);
     Block block = blocks.get(instruction.reference());
     if (!inBlock) {
       rows.add(row);
@@ -132,16 +133,16 @@ public final class InstructionFile {
     }
   }
 
-  private List<Row> finish() {
+  private List<InstructionRow> finish() {
     checkers.catchUp();
     for (Block block : blocks.values()) {
-      Row whole = block.finish(rules, problems);
+      InstructionRow whole = block.finish(rules, problems);
       if (whole != null) {
         rows.add(whole);
       }
     }
     problems.throwIfAny();
-    rows.sort(Comparator.comparingLong(Row::number));
+    rows.sort(Comparator.comparingLong(InstructionRow::number));
     return rows;
   }
 }

@@ -60,15 +60,17 @@ final class Sese023 {
       Pattern.compile("\\+?(\\d{1,30}(\\.\\d{0,30})?|\\.\\d{1,30})");
 
   private final Element message;
-  private final Draft draft;
+  private final InstructionDraft draft;
 
   private Sese023(long number, Element message) {
     this.message = message;
-    this.draft = new Draft(number, column -> PATHS.getOrDefault(column, List.of("")).getFirst());
+    this.draft =
+        new InstructionDraft(number, column -> PATHS.getOrDefault(column, List.of("")).getFirst());
   }
 
   /** Gives the action each message's size, and a step that any thread may take to draft it. */
-  static void read(byte[] bytes, Problems problems, BiConsumer<Integer, Supplier<Draft>> action) {
+  static void read(
+      byte[] bytes, Problems problems, BiConsumer<Integer, Supplier<InstructionDraft>> action) {
     Messages.read(
         bytes,
         "sese.023",
@@ -78,7 +80,7 @@ final class Sese023 {
             action.accept(message.size(), () -> new Sese023(number, message).draft()));
   }
 
-  private Draft draft() {
+  private InstructionDraft draft() {
     set(Column.REFERENCE, Sese023::id);
     set(Column.SIDE, Sese023::side);
     set(Column.ISIN, UnaryOperator.identity());

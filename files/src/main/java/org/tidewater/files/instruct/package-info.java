@@ -1,7 +1,4 @@
-/**
- * Instruction files, as people, spreadsheets and ISO 20022 systems write them. What could mean two
- * things is refused.
- */
+/** Instruction files, as CSV or sese.023, and what a ledger says back to them. */
 @NullMarked
 package org.tidewater.files.instruct;
 

@@ -11,16 +11,16 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.harness.replay.Answer;
-import org.tidewater.harness.replay.Answers;
-import org.tidewater.harness.replay.Party;
+import org.tidewater.harness.replay.FinalAnswer;
+import org.tidewater.harness.replay.FinalAnswers;
+import org.tidewater.harness.replay.TradeSide;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Trades;
 import org.tidewater.harness.workload.Workload;
+import org.tidewater.network.holding.AssetPosition;
 import org.tidewater.network.holding.Catalogue;
 import org.tidewater.network.holding.Holding;
 import org.tidewater.network.holding.Holdings;
-import org.tidewater.network.holding.Position;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
@@ -32,17 +32,17 @@ public final class Audit {
   private record Omnibus(@Nullable LedgerName parent, LedgerName child, Asset asset) {}
 
   private final Workload workload;
-  private final Answers answers;
+  private final FinalAnswers answers;
   private final List<Books> books;
 
-  private Audit(Workload workload, Answers answers, List<Books> books) {
+  private Audit(Workload workload, FinalAnswers answers, List<Books> books) {
     this.workload = workload;
     this.answers = answers;
     this.books = books;
   }
 
   /** The workload's holdings must be all that the network held before the replay. */
-  public static List<Check> of(Workload workload, Answers answers, List<Books> books) {
+  public static List<Check> of(Workload workload, FinalAnswers answers, List<Books> books) {
     Audit audit = new Audit(workload, answers, books);
     return Stream.<Supplier<Check>>of(
             audit::neverOneLeg,
@@ -60,9 +60,9 @@ public final class Audit {
     Check check = new Check("no trade is half done");
     for (int index = 0; index < workload.trades().size(); index++) {
       String id = workload.trades().id(index);
-      Answer seller = answers.answer(index, Party.SELLER);
-      Answer buyer = answers.answer(index, Party.BUYER);
-      if ((seller == Answer.SETTLED) != (buyer == Answer.SETTLED)) {
+      FinalAnswer seller = answers.answer(index, TradeSide.SELLER);
+      FinalAnswer buyer = answers.answer(index, TradeSide.BUYER);
+      if ((seller == FinalAnswer.SETTLED) != (buyer == FinalAnswer.SETTLED)) {
         check.fail(id + ": the seller's answer is " + seller + " and the buyer's is " + buyer);
       } else if (answers.isContradicted(index)) {
         check.fail(id + ": one party was given two different answers");
@@ -73,17 +73,17 @@ public final class Audit {
 
   private Check toldByTheDeadline() {
     Check check = new Check("every party was told by the deadline");
-    Party[] parties = Party.values();
+    TradeSide[] parties = TradeSide.values();
     for (int index = 0; index < workload.trades().size(); index++) {
       Trade trade = workload.trades().get(index);
-      for (Party party : parties) {
-        Answer answer = answers.answer(index, party);
+      for (TradeSide party : parties) {
+        FinalAnswer answer = answers.answer(index, party);
         long lateMillis = answers.millis(index, party) - trade.deadlineMillis();
         boolean cameTooLate =
-            answer == Answer.REFUSED && party.atMillis(trade) >= trade.deadlineMillis();
-        if (party.instructs(trade) && answer == Answer.NONE) {
+            answer == FinalAnswer.REFUSED && party.atMillis(trade) >= trade.deadlineMillis();
+        if (party.instructs(trade) && answer == FinalAnswer.NONE) {
           check.fail(describe(trade, party) + " was never told");
-        } else if (answer != Answer.NONE && lateMillis > 0 && !cameTooLate) {
+        } else if (answer != FinalAnswer.NONE && lateMillis > 0 && !cameTooLate) {
           check.fail(describe(trade, party) + " was told " + lateMillis + " ms late");
         }
       }
@@ -102,7 +102,7 @@ public final class Audit {
     books.parallelStream()
         .forEach(ledger -> {
           LedgerName name = ledger.ledger();
-          Map<Position, Long> expected = HashMap.newHashMap(ledger.lines().size());
+          Map<AssetPosition, Long> expected = HashMap.newHashMap(ledger.lines().size());
           for (int index : opening.getOrDefault(name, NONE)) {
             expected.merge(holdings.get(index).position(), holdings.amount(index), Long::sum);
           }
@@ -116,7 +116,7 @@ public final class Audit {
             expected.merge(trade.buyerShares(), trade.quantity(), Long::sum);
             expected.merge(trade.buyerCash(), -trade.amount(), Long::sum);
           }
-          check.compare(expected, Holding.tableOf(ledger.holdings()), Position::toString);
+          check.compare(expected, Holding.tableOf(ledger.holdings()), AssetPosition::toString);
         });
     return check;
   }
@@ -194,7 +194,7 @@ public final class Audit {
     return totals;
   }
 
-  private static String describe(Trade trade, Party party) {
+  private static String describe(Trade trade, TradeSide party) {
     String side = party.name().toLowerCase(Locale.ROOT);
     return trade.id() + ": the " + side + " at " + party.account(trade).ledger();
   }

@@ -10,10 +10,10 @@ import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Wire;
 import org.tidewater.network.client.Clients;
 import org.tidewater.network.client.Parallel;
-import org.tidewater.network.client.Progress;
-import org.tidewater.network.holding.Account;
+import org.tidewater.network.client.ProgressReport;
+import org.tidewater.network.holding.AssetPosition;
 import org.tidewater.network.holding.Holding;
-import org.tidewater.network.holding.Position;
+import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
@@ -30,7 +30,7 @@ public record Books(LedgerName ledger, Map<Asset, Long> totals, List<Line> lines
   private static final int READS_AT_ONCE = 32;
 
   /** One asset in one account. The balance includes what is locked. */
-  public record Line(Position position, long balance, long locked) {
+  public record Line(AssetPosition position, long balance, long locked) {
     public boolean isOmnibus() {
       return position.account().path().startsWith(OMNIBUS);
     }
@@ -43,7 +43,7 @@ public record Books(LedgerName ledger, Map<Asset, Long> totals, List<Line> lines
 
   /** Fresh reads of every ledger. Pages are separate snapshots, so the network must be at rest. */
   public static List<Books> read(Topology topology, Clients clients, Consumer<String> out) {
-    Progress progress = new Progress(out, "ledgers read", topology.members().size());
+    ProgressReport progress = new ProgressReport(out, "ledgers read", topology.members().size());
     return Parallel.map(
         topology.names(),
         READS_AT_ONCE,
@@ -70,11 +70,11 @@ public record Books(LedgerName ledger, Map<Asset, Long> totals, List<Line> lines
         totals.put(assets.computeIfAbsent(total.asset(), Asset::of), total.balanceUnits());
       }
       for (BalancePage.Account row : page.accounts()) {
-        Account account = new Account(ledger, row.account());
+        LedgerAccount account = new LedgerAccount(ledger, row.account());
         for (BalancePage.Holding held :
             row.leaf() ? row.holdings() : List.<BalancePage.Holding>of()) {
-          Position position =
-              new Position(account, assets.computeIfAbsent(held.asset(), Asset::of));
+          AssetPosition position =
+              new AssetPosition(account, assets.computeIfAbsent(held.asset(), Asset::of));
           lines.add(new Line(position, held.balanceUnits(), held.lockedUnits()));
         }
       }

@@ -8,12 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
-import org.tidewater.harness.reads.Reading;
-import org.tidewater.harness.replay.Answers;
-import org.tidewater.harness.replay.Party;
+import org.tidewater.harness.replay.FinalAnswers;
+import org.tidewater.harness.replay.TradeSide;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
-import org.tidewater.network.holding.Position;
+import org.tidewater.network.holding.AssetPosition;
 
 /**
  * A fresh read must show each settlement of which its account was told before the read was sent,
@@ -21,17 +20,17 @@ import org.tidewater.network.holding.Position;
  * way.
  */
 public final class ReadAudit {
-  private final Map<Position, Subject> subjects = new HashMap<>();
+  private final Map<AssetPosition, Subject> subjects = new HashMap<>();
 
-  private ReadAudit(List<Reading> readings) {
+  private ReadAudit(List<TimedRead> readings) {
     readings.stream()
-        .filter(Reading::isAnswered)
-        .collect(groupingBy(Reading::subject))
+        .filter(TimedRead::isAnswered)
+        .collect(groupingBy(TimedRead::subject))
         .forEach((position, own) -> subjects.put(position, new Subject(own)));
   }
 
   /** The workload's holdings must be all that the network held before the replay. */
-  public static Check of(Workload workload, Answers answers, List<Reading> readings) {
+  public static Check of(Workload workload, FinalAnswers answers, List<TimedRead> readings) {
     ReadAudit audit = new ReadAudit(readings);
     workload
         .holdings()
@@ -40,8 +39,8 @@ public final class ReadAudit {
       if (answers.isSettled(index)) {
         audit.book(
             workload.trades().get(index),
-            answers.millis(index, Party.SELLER),
-            answers.millis(index, Party.BUYER));
+            answers.millis(index, TradeSide.SELLER),
+            answers.millis(index, TradeSide.BUYER));
       }
     }
     Check check = new Check("every balance read was answered, and was fresh");
@@ -60,9 +59,9 @@ public final class ReadAudit {
     at(trade.buyerCash(), subject -> subject.debits.add(trade.amount(), from, buyerTold));
   }
 
-  private void at(Position leaf, Consumer<Subject> change) {
-    Position group = leaf.topGroup();
-    for (Position position : group.equals(leaf) ? List.of(leaf) : List.of(leaf, group)) {
+  private void at(AssetPosition leaf, Consumer<Subject> change) {
+    AssetPosition group = leaf.topGroup();
+    for (AssetPosition position : group.equals(leaf) ? List.of(leaf) : List.of(leaf, group)) {
       Subject subject = subjects.get(position);
       if (subject != null) {
         change.accept(subject);
@@ -70,18 +69,18 @@ public final class ReadAudit {
     }
   }
 
-  private static String describe(Reading reading) {
+  private static String describe(TimedRead reading) {
     return reading.subject() + ", read at " + reading.sentMillis() + " ms,";
   }
 
   /** One balance that was read. */
   private static final class Subject {
-    final List<Reading> readings;
+    final List<TimedRead> readings;
     final Movements credits;
     final Movements debits;
     long opening;
 
-    Subject(List<Reading> readings) {
+    Subject(List<TimedRead> readings) {
       this.readings = readings;
       credits = new Movements(readings);
       debits = new Movements(readings);
@@ -90,7 +89,7 @@ public final class ReadAudit {
     void judge(Check check) {
       credits.accumulate();
       debits.accumulate();
-      for (Reading reading : readings) {
+      for (TimedRead reading : readings) {
         long least = opening + credits.certain(reading) - debits.possible(reading);
         long most = opening + credits.possible(reading) - debits.certain(reading);
         // By differences, because turnover may pass 63 bits although no balance does.
@@ -108,9 +107,9 @@ public final class ReadAudit {
     private final Running begun;
     private final Running told;
 
-    Movements(List<Reading> readings) {
-      begun = new Running(readings, Reading::answeredMillis);
-      told = new Running(readings, Reading::sentMillis);
+    Movements(List<TimedRead> readings) {
+      begun = new Running(readings, TimedRead::answeredMillis);
+      told = new Running(readings, TimedRead::sentMillis);
     }
 
     void add(long amount, long begunMillis, long toldMillis) {
@@ -124,11 +123,11 @@ public final class ReadAudit {
       Arrays.parallelPrefix(told.sums, Long::sum);
     }
 
-    long possible(Reading reading) {
+    long possible(TimedRead reading) {
       return begun.at(reading.answeredMillis());
     }
 
-    long certain(Reading reading) {
+    long certain(TimedRead reading) {
       return told.at(reading.sentMillis());
     }
   }
@@ -138,7 +137,7 @@ public final class ReadAudit {
     final long[] sums;
     private final long[] moments;
 
-    Running(List<Reading> readings, ToLongFunction<Reading> moment) {
+    Running(List<TimedRead> readings, ToLongFunction<TimedRead> moment) {
       moments = readings.stream().mapToLong(moment).sorted().distinct().toArray();
       sums = new long[moments.length + 1];
     }

@@ -10,12 +10,12 @@ import java.util.function.Predicate;
 import org.tidewater.files.csv.CsvOutput;
 import org.tidewater.files.csv.CsvTable;
 import org.tidewater.harness.audit.Books.Line;
-import org.tidewater.harness.replay.Answer;
-import org.tidewater.harness.replay.Answers;
-import org.tidewater.harness.replay.Party;
+import org.tidewater.harness.replay.FinalAnswer;
+import org.tidewater.harness.replay.FinalAnswers;
+import org.tidewater.harness.replay.TradeSide;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
-import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.LedgerAccount;
 
 /** The three files that a run leaves in its folder. */
 public record ResultFiles(Path folder) {
@@ -31,7 +31,7 @@ public record ResultFiles(Path folder) {
     }
   }
 
-  public void writeOutcomes(List<Trade> trades, Answers answers) throws IOException {
+  public void writeOutcomes(List<Trade> trades, FinalAnswers answers) throws IOException {
     CsvOutput.write(
         folder.resolve(OUTCOMES),
         CsvTable.of("id", "seller_outcome", "buyer_outcome", "seller_final_ms", "buyer_final_ms"),
@@ -39,21 +39,21 @@ public record ResultFiles(Path folder) {
         index ->
             List.of(
                 trades.get(index).id(),
-                answers.answer(index, Party.SELLER).label(),
-                answers.answer(index, Party.BUYER).label(),
-                time(answers, index, Party.SELLER),
-                time(answers, index, Party.BUYER)));
+                answers.answer(index, TradeSide.SELLER).label(),
+                answers.answer(index, TradeSide.BUYER).label(),
+                time(answers, index, TradeSide.SELLER),
+                time(answers, index, TradeSide.BUYER)));
   }
 
   /** The accounts that the workload names, and every omnibus account. */
   public void writeBooks(Workload workload, List<Books> books) throws IOException {
-    Set<Account> named = new HashSet<>(workload.holdings().accounts());
+    Set<LedgerAccount> named = new HashSet<>(workload.holdings().accounts());
     CsvOutput.write(
         folder.resolve(BALANCES),
         CsvTable.of("ledger", "account", "asset", "balance", "locked"),
         lines(books, line -> named.contains(line.position().account())),
         line -> {
-          Account account = line.position().account();
+          LedgerAccount account = line.position().account();
           return List.of(
               account.ledger(),
               account.path(),
@@ -80,7 +80,7 @@ public record ResultFiles(Path folder) {
         .toList();
   }
 
-  private static Object time(Answers answers, int trade, Party party) {
-    return answers.answer(trade, party) == Answer.NONE ? "" : answers.millis(trade, party);
+  private static Object time(FinalAnswers answers, int trade, TradeSide party) {
+    return answers.answer(trade, party) == FinalAnswer.NONE ? "" : answers.millis(trade, party);
   }
 }

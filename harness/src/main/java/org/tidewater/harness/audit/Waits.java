@@ -6,8 +6,7 @@ import java.util.Locale;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.tidewater.harness.reads.Reading;
-import org.tidewater.harness.replay.Answers;
+import org.tidewater.harness.replay.FinalAnswers;
 import org.tidewater.harness.workload.Trade;
 
 /** How long some trades waited, from the buyer's time to the later of the two final answers. */
@@ -18,7 +17,7 @@ public final class Waits {
   private final long[] sortedMillis;
 
   /** Of the trades whose indexes are chosen. */
-  public Waits(List<Trade> trades, Answers answers, IntPredicate chosen) {
+  public Waits(List<Trade> trades, FinalAnswers answers, IntPredicate chosen) {
     this(
         IntStream.range(0, trades.size())
             .filter(chosen)
@@ -29,7 +28,7 @@ public final class Waits {
   }
 
   /** Of balance reads, each from when it fell due. */
-  public Waits(List<Reading> readings) {
+  public Waits(List<TimedRead> readings) {
     this(
         readings.stream()
             .mapToLong(

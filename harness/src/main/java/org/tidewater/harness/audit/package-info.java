@@ -1,4 +1,7 @@
-/** Judges a finished replay: reads the books, checks them, and works out its figures. */
+/**
+ * Judges a replay: its answers, its fresh reads and the books, and its count against an ideal
+ * settler's.
+ */
 @NullMarked
 package org.tidewater.harness.audit;
 

@@ -7,9 +7,9 @@ import java.util.stream.Collectors;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.Json;
-import org.tidewater.harness.history.Entry.Fault;
-import org.tidewater.harness.history.Entry.Request;
-import org.tidewater.harness.history.Order;
+import org.tidewater.harness.history.HistoryEntry.Fault;
+import org.tidewater.harness.history.HistoryEntry.Request;
+import org.tidewater.harness.history.SentOrder;
 
 /** What happened in a run, counted by kind. A trade counts once, not once for each party. */
 final class Activity {
@@ -20,7 +20,7 @@ final class Activity {
   private final boolean settledUnderFaults;
   private final long late;
 
-  Activity(Facts facts) {
+  Activity(IndexedHistory facts) {
     List<Fault> injected = facts.history().all(Fault.class);
     injected.forEach(fault -> faults.merge(fault.kind(), 1L, Long::sum));
     for (Request request : facts.history().all(Request.class)) {
@@ -35,7 +35,7 @@ final class Activity {
       }
     }
     List<Operation> parties = ended.stream().filter(each -> each.instruction() != null).toList();
-    long firstFault = injected.stream().mapToLong(Fault::began).min().orElse(Facts.NEVER);
+    long firstFault = injected.stream().mapToLong(Fault::began).min().orElse(IndexedHistory.NEVER);
     settledUnderFaults =
         parties.stream().anyMatch(party -> party.isSettled() && party.told() > firstFault);
     late = parties.stream().filter(party -> party.told() > party.deadline()).count();
@@ -59,15 +59,15 @@ final class Activity {
 
   private static String kind(Operation operation) {
     return switch (operation.order()) {
-      case Order.Instruct(InstructionRequest request) ->
+      case SentOrder.Instruct(InstructionRequest request) ->
           (request.internal() == null ? "" : "internal ")
               + (request.securitiesAllocations() == null && request.cashAllocations() == null
                   ? ""
                   : "block ")
               + (request.isin() != null && request.currency() != null ? "trade" : "transfer");
-      case Order.Move _ -> "move";
-      case Order.Issue _ -> "issue";
-      case Order.Redeem _ -> "redemption";
+      case SentOrder.Move _ -> "move";
+      case SentOrder.Issue _ -> "issue";
+      case SentOrder.Redeem _ -> "redemption";
     };
   }
 

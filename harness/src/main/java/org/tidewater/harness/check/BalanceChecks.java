@@ -12,22 +12,22 @@ import java.util.Objects;
 import java.util.Set;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Consistency;
-import org.tidewater.harness.history.Entry.Call;
-import org.tidewater.harness.history.Entry.Read;
 import org.tidewater.harness.history.History;
+import org.tidewater.harness.history.HistoryEntry.Call;
+import org.tidewater.harness.history.HistoryEntry.Read;
 
 /** Holds every figure of every fresh read against the settlements that clients were told of. */
 final class BalanceChecks {
   private static final Bounds UNTOUCHED = new Bounds(List.of());
 
-  private record Place(String ledger, Cell cell) {}
+  private record Place(String ledger, BookFigure cell) {}
 
-  private final Facts facts;
+  private final IndexedHistory facts;
   private final Verdict verdict;
-  private final Map<String, Map<Cell, Bounds>> books = new HashMap<>();
+  private final Map<String, Map<BookFigure, Bounds>> books = new HashMap<>();
   private final Map<String, BigDecimal> supply = new HashMap<>();
 
-  BalanceChecks(Facts facts, Verdict verdict) {
+  BalanceChecks(IndexedHistory facts, Verdict verdict) {
     this.facts = facts;
     this.verdict = verdict;
     Map<Place, List<Bounds.Change>> changes = new HashMap<>();
@@ -65,7 +65,7 @@ final class BalanceChecks {
           read.call(),
           page.consistency());
       if (read.request().consistency() == Consistency.FRESH) {
-        withinBounds(read, Cell.of(read.request(), page));
+        withinBounds(read, BookFigure.of(read.request(), page));
       }
       if (facts.isFinal(read.call()) && read.request().equals(History.WHOLE_LEDGER)) {
         closing.add(read);
@@ -88,16 +88,18 @@ final class BalanceChecks {
       String account = posting.account();
       for (String ledger : route) {
         List<String> rows = new ArrayList<>();
-        for (String row = account; !row.isEmpty(); row = Cell.above(row)) {
+        for (String row = account; !row.isEmpty(); row = BookFigure.above(row)) {
           rows.add(row);
         }
         // The ledger that decides books both parties in one step, so its total never moves.
         if (!instructed || !ledger.equals(route.getLast())) {
-          rows.add(Cell.TOTAL);
+          rows.add(BookFigure.TOTAL);
         }
         for (String row : rows) {
           effects.merge(
-              new Place(ledger, new Cell(row, posting.asset())), posting.change(), BigDecimal::add);
+              new Place(ledger, new BookFigure(row, posting.asset())),
+              posting.change(),
+              BigDecimal::add);
         }
         account = "@" + ledger;
       }
@@ -105,23 +107,23 @@ final class BalanceChecks {
     return effects;
   }
 
-  private void withinBounds(Read read, Map<Cell, BalancePage.Holding> shown) {
+  private void withinBounds(Read read, Map<BookFigure, BalancePage.Holding> shown) {
     Call call = read.call();
-    Map<Cell, Bounds> book = book(call.ledger());
-    Set<Cell> cells = new HashSet<>(shown.keySet());
+    Map<BookFigure, Bounds> book = book(call.ledger());
+    Set<BookFigure> cells = new HashSet<>(shown.keySet());
     book.keySet().stream().filter(cell -> cell.isAskedFor(read.request())).forEach(cells::add);
-    for (Cell cell : cells) {
+    for (BookFigure cell : cells) {
       Bounds bounds = book.getOrDefault(cell, UNTOUCHED);
       BigDecimal least = bounds.least(call);
       BigDecimal most = bounds.most(call);
-      BigDecimal balance = Cell.balance(shown.get(cell));
+      BigDecimal balance = BookFigure.balance(shown.get(cell));
       Rule rule = Rule.FRESH_BALANCE;
-      if (cell.row().equals(Cell.TOTAL) && facts.shape().isRoot(call.ledger())) {
+      if (cell.row().equals(BookFigure.TOTAL) && facts.shape().isRoot(call.ledger())) {
         rule = Rule.CONSERVED;
       } else if (facts.isFinal(call)) {
         rule = Rule.BOOKS_MATCH_OUTCOMES;
       } else if (least.compareTo(most) == 0
-          && bounds.changedBetween(call.sent() - Facts.SECOND, call.sent())) {
+          && bounds.changedBetween(call.sent() - IndexedHistory.SECOND, call.sent())) {
         rule = Rule.FRESH_JUST_AFTER;
       }
       verdict.check(
@@ -145,13 +147,14 @@ final class BalanceChecks {
         .flatMap(page -> page.accounts().stream())
         .filter(row -> row.leaf() && !row.account().startsWith("@"))
         .flatMap(row -> row.holdings().stream())
-        .forEach(held -> missing.merge(held.asset(), Cell.balance(held).negate(), BigDecimal::add));
+        .forEach(held ->
+            missing.merge(held.asset(), BookFigure.balance(held).negate(), BigDecimal::add));
     missing.forEach((asset, amount) ->
         verdict.check(
             Rule.CONSERVED, amount.signum() == 0, "%s %s is in no account", amount, asset));
   }
 
-  private Map<Cell, Bounds> book(String ledger) {
+  private Map<BookFigure, Bounds> book(String ledger) {
     return books.computeIfAbsent(ledger, _ -> new HashMap<>());
   }
 }

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
-import org.tidewater.harness.history.Entry.Call;
+import org.tidewater.harness.history.HistoryEntry.Call;
 
 /**
  * What one figure may be at any time. A settlement may be in it once both parties have instructed,

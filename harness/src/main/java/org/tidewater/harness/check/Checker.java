@@ -7,7 +7,7 @@ public final class Checker {
   private Checker() {}
 
   public static Verdict judge(History history) {
-    Facts facts = new Facts(history);
+    IndexedHistory facts = new IndexedHistory(history);
     Verdict verdict = new Verdict(new Activity(facts));
     new OutcomeChecks(facts, verdict).run();
     new DeadlineChecks(facts, verdict).run();

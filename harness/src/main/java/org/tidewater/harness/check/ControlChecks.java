@@ -6,19 +6,19 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionStatus;
-import org.tidewater.harness.history.Entry.Call;
-import org.tidewater.harness.history.Entry.Change;
-import org.tidewater.harness.history.Entry.Credentialed;
-import org.tidewater.harness.history.Entry.Presented;
+import org.tidewater.harness.history.HistoryEntry.Call;
+import org.tidewater.harness.history.HistoryEntry.Change;
+import org.tidewater.harness.history.HistoryEntry.Credentialed;
+import org.tidewater.harness.history.HistoryEntry.Presented;
 
 /** Holds, settlement dates and credentials are obeyed. */
-record ControlChecks(Facts facts, Verdict verdict) {
+record ControlChecks(IndexedHistory facts, Verdict verdict) {
   /** The recorder's monotonic clock may drift this far from the ledgers' wall clock. */
-  private static final long DRIFT = Facts.SECOND / 20;
+  private static final long DRIFT = IndexedHistory.SECOND / 20;
 
   void run() {
     for (Operation party : facts.operations()) {
-      if (party.instruction() != null && party.acknowledged() != Facts.NEVER) {
+      if (party.instruction() != null && party.acknowledged() != IndexedHistory.NEVER) {
         staysHeld(party);
         if (party.notBefore() > 0) {
           verdict.check(
@@ -40,7 +40,8 @@ record ControlChecks(Facts facts, Verdict verdict) {
 
   /** The status "held" says that nothing is locked, so no attempt is left that could settle. */
   private void staysHeld(Operation party) {
-    long released = party.calls(Change.RELEASE).mapToLong(Call::sent).min().orElse(Facts.NEVER);
+    long released =
+        party.calls(Change.RELEASE).mapToLong(Call::sent).min().orElse(IndexedHistory.NEVER);
     long held =
         party.startsHeld()
             ? 0
@@ -48,7 +49,7 @@ record ControlChecks(Facts facts, Verdict verdict) {
                 .filter(seen -> seen.status() == InstructionStatus.HELD)
                 .mapToLong(Operation.Sighting::at)
                 .min()
-                .orElse(Facts.NEVER);
+                .orElse(IndexedHistory.NEVER);
     if (held >= released) {
       return;
     }
@@ -77,7 +78,7 @@ record ControlChecks(Facts facts, Verdict verdict) {
         .filter(Operation::isSettled)
         .mapToLong(Operation::told)
         .min()
-        .orElse(Facts.NEVER);
+        .orElse(IndexedHistory.NEVER);
   }
 
   private void judge(Presented use, List<Credentialed> changes) {
@@ -112,6 +113,6 @@ record ControlChecks(Facts facts, Verdict verdict) {
         .filter(each -> each.revoke() == revoke && each.call().error() == null)
         .mapToLong(each -> each.call().returned())
         .min()
-        .orElse(Facts.NEVER);
+        .orElse(IndexedHistory.NEVER);
   }
 }

@@ -10,26 +10,26 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.tidewater.api.json.InstructionStatus;
-import org.tidewater.harness.history.Entry.Fault;
+import org.tidewater.harness.history.HistoryEntry.Fault;
 import org.tidewater.protocol.value.Tree;
 
 /** Instructions end in time, and settle when nothing stands in their way. */
 final class DeadlineChecks {
   /** A funded trade instructed this long before its deadline is promised to settle. */
-  private static final long NOTICE = 10 * Facts.SECOND;
+  private static final long NOTICE = 10 * IndexedHistory.SECOND;
 
   /** The same, while leaders are failing over. */
-  private static final long NOTICE_UNDER_FAULTS = 15 * Facts.SECOND;
+  private static final long NOTICE_UNDER_FAULTS = 15 * IndexedHistory.SECOND;
 
   private record Purse(String ledger, String account, String asset) {}
 
-  private final Facts facts;
+  private final IndexedHistory facts;
   private final Verdict verdict;
   private final List<Fault> faults;
   private final List<Fault> outages;
   private final Map<Purse, Long> amplyFundedFrom = new HashMap<>();
 
-  DeadlineChecks(Facts facts, Verdict verdict) {
+  DeadlineChecks(IndexedHistory facts, Verdict verdict) {
     this.facts = facts;
     this.verdict = verdict;
     faults = facts.history().all(Fault.class);
@@ -45,7 +45,7 @@ final class DeadlineChecks {
 
   void run() {
     for (Operation party : facts.operations()) {
-      if (party.instruction() != null && party.acknowledged() != Facts.NEVER) {
+      if (party.instruction() != null && party.acknowledged() != IndexedHistory.NEVER) {
         toldInTime(party);
         endedForCause(party);
         Operation other = party.counterparty();
@@ -111,8 +111,8 @@ final class DeadlineChecks {
   private boolean isFunded(Operation party, long moment) {
     return party.postings().stream()
         .filter(posting -> posting.change().signum() < 0)
-        .allMatch(
-            debit -> amplyFundedFrom.getOrDefault(purse(party, debit), Facts.NEVER) <= moment);
+        .allMatch(debit ->
+            amplyFundedFrom.getOrDefault(purse(party, debit), IndexedHistory.NEVER) <= moment);
   }
 
   /** Finds when each account had been credited more than the whole run ever asks of it. */
@@ -142,7 +142,7 @@ final class DeadlineChecks {
 
   /** The ledgers from a party to the one whose clock decides. */
   private Set<String> path(Operation party) {
-    Shape shape = facts.shape();
+    Parentage shape = facts.shape();
     Set<String> path = new HashSet<>();
     for (Posting posting : party.postings()) {
       path.addAll(shape.route(party.ledger(), posting.tree(), party.internal()));
@@ -158,7 +158,7 @@ final class DeadlineChecks {
         .anyMatch(fault ->
             ledgers.contains(fault.ledger())
                 && fault.began() <= until
-                && Objects.requireNonNullElse(fault.recovered(), Facts.NEVER) >= from);
+                && Objects.requireNonNullElse(fault.recovered(), IndexedHistory.NEVER) >= from);
   }
 
   private static Purse purse(Operation operation, Posting posting) {

@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Outcome;
-import org.tidewater.harness.history.Entry.Call;
-import org.tidewater.harness.history.Entry.Listed;
-import org.tidewater.harness.history.Entry.StreamFailed;
-import org.tidewater.harness.history.Entry.Streamed;
+import org.tidewater.harness.history.HistoryEntry.Call;
+import org.tidewater.harness.history.HistoryEntry.Listed;
+import org.tidewater.harness.history.HistoryEntry.StreamFailed;
+import org.tidewater.harness.history.HistoryEntry.Streamed;
 
 /** Each ledger has one sequence of events, whichever replica tells it. */
 final class EventChecks {
@@ -17,12 +17,12 @@ final class EventChecks {
 
   private record Follower(String ledger, @Nullable Integer replica) {}
 
-  private final Facts facts;
+  private final IndexedHistory facts;
   private final Verdict verdict;
   private final HighWater newest;
   private final Map<Slot, Outcome> firstTold = new HashMap<>();
 
-  EventChecks(Facts facts, Verdict verdict) {
+  EventChecks(IndexedHistory facts, Verdict verdict) {
     this.facts = facts;
     this.verdict = verdict;
     newest = HighWater.ofEvents(facts);
@@ -42,7 +42,7 @@ final class EventChecks {
       Follower lister = new Follower(call.ledger(), call.replica());
       if (facts.isFinal(call) && list.after() == listedUpTo.getOrDefault(lister, 0L)) {
         listedUpTo.put(lister, last);
-        if (last == newest.before(call.ledger(), Facts.NEVER)) {
+        if (last == newest.before(call.ledger(), IndexedHistory.NEVER)) {
           wholeLists.add(call);
         }
       }

@@ -26,7 +26,7 @@ final class HighWater {
   }
 
   /** The newest event that each ledger had told of. */
-  static HighWater ofEvents(Facts facts) {
+  static HighWater ofEvents(IndexedHistory facts) {
     HighWater events = new HighWater();
     for (Operation operation : facts.operations()) {
       Operation.Sighting outcome = operation.outcome();

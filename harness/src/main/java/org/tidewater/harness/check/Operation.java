@@ -14,12 +14,12 @@ import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.text.SettlementDay;
-import org.tidewater.harness.history.Entry.Call;
-import org.tidewater.harness.history.Entry.Change;
-import org.tidewater.harness.history.Entry.Controlled;
-import org.tidewater.harness.history.Entry.Queried;
-import org.tidewater.harness.history.Entry.Submitted;
-import org.tidewater.harness.history.Order;
+import org.tidewater.harness.history.HistoryEntry.Call;
+import org.tidewater.harness.history.HistoryEntry.Change;
+import org.tidewater.harness.history.HistoryEntry.Controlled;
+import org.tidewater.harness.history.HistoryEntry.Queried;
+import org.tidewater.harness.history.HistoryEntry.Submitted;
+import org.tidewater.harness.history.SentOrder;
 
 /** All that a history shows of one reference at one ledger. */
 final class Operation {
@@ -38,8 +38,8 @@ final class Operation {
   private final Submitted first;
   private final List<Posting> postings;
   private @Nullable Sighting firstFinal;
-  private long acknowledged = Facts.NEVER;
-  private long streamed = Facts.NEVER;
+  private long acknowledged = IndexedHistory.NEVER;
+  private long streamed = IndexedHistory.NEVER;
   private @Nullable Operation counterparty;
 
   /** The order that was sent first is the one meant; any other is a deliberate conflict. */
@@ -75,7 +75,7 @@ final class Operation {
     return first.call().ledger();
   }
 
-  Order order() {
+  SentOrder order() {
     return first.order();
   }
 
@@ -84,17 +84,19 @@ final class Operation {
   }
 
   @Nullable InstructionRequest instruction() {
-    return order() instanceof Order.Instruct(InstructionRequest request) ? request : null;
+    return order() instanceof SentOrder.Instruct(InstructionRequest request) ? request : null;
   }
 
   @Nullable Integer internal() {
-    return order() instanceof Order.Instruct(InstructionRequest request)
+    return order() instanceof SentOrder.Instruct(InstructionRequest request)
         ? request.internal()
         : null;
   }
 
   @Nullable String presentedTicket() {
-    return order() instanceof Order.Instruct(InstructionRequest request) ? request.ticket() : null;
+    return order() instanceof SentOrder.Instruct(InstructionRequest request)
+        ? request.ticket()
+        : null;
   }
 
   /** Every ticket that any answer gave for it. */
@@ -129,7 +131,7 @@ final class Operation {
 
   /** When any answer first gave its outcome. */
   long told() {
-    return firstFinal == null ? Facts.NEVER : firstFinal.at();
+    return firstFinal == null ? IndexedHistory.NEVER : firstFinal.at();
   }
 
   /** When a client that follows events in the ordinary way learnt its outcome. */
@@ -163,14 +165,14 @@ final class Operation {
   /** From when no hold or date can stand in its way. A hold with no answer may yet arrive. */
   long freeFrom() {
     if (calls(Change.HOLD).anyMatch(call -> call.error() != null)) {
-      return Facts.NEVER;
+      return IndexedHistory.NEVER;
     }
     long released =
         calls(Change.RELEASE)
             .filter(call -> call.error() == null)
             .mapToLong(Call::returned)
             .min()
-            .orElse(Facts.NEVER);
+            .orElse(IndexedHistory.NEVER);
     boolean wasHeld = startsHeld() || calls(Change.HOLD).findAny().isPresent();
     return Math.max(Math.max(acknowledged, notBefore()), wasHeld ? released : 0);
   }

@@ -3,10 +3,10 @@ package org.tidewater.harness.check;
 import java.util.Objects;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
-import org.tidewater.harness.history.Entry.Queried;
+import org.tidewater.harness.history.HistoryEntry.Queried;
 
 /** Both parties get one outcome, and it stands. */
-record OutcomeChecks(Facts facts, Verdict verdict) {
+record OutcomeChecks(IndexedHistory facts, Verdict verdict) {
   void run() {
     for (Operation operation : facts.operations()) {
       Operation.Sighting outcome = operation.outcome();

@@ -9,21 +9,21 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.SupplyRequest;
-import org.tidewater.harness.history.Order;
+import org.tidewater.harness.history.SentOrder;
 import org.tidewater.protocol.value.Tree;
 
 /** What an order does to one of its own accounts if it settles. */
 record Posting(String account, String asset, BigDecimal change) {
-  static List<Posting> of(Order order) {
+  static List<Posting> of(SentOrder order) {
     return switch (order) {
-      case Order.Instruct(InstructionRequest request) -> of(request);
-      case Order.Move(MoveRequest move) ->
+      case SentOrder.Instruct(InstructionRequest request) -> of(request);
+      case SentOrder.Move(MoveRequest move) ->
           List.of(
               of(move.from(), move.asset(), move.amount(), false),
               of(move.to(), move.asset(), move.amount(), true));
-      case Order.Issue(SupplyRequest issue) ->
+      case SentOrder.Issue(SupplyRequest issue) ->
           List.of(of(issue.account(), issue.asset(), issue.amount(), true));
-      case Order.Redeem(SupplyRequest redemption) ->
+      case SentOrder.Redeem(SupplyRequest redemption) ->
           List.of(of(redemption.account(), redemption.asset(), redemption.amount(), false));
     };
   }

@@ -1,17 +1,17 @@
 package org.tidewater.harness.check;
 
-import org.tidewater.harness.history.Entry.Door;
-import org.tidewater.harness.history.Entry.Knocked;
-import org.tidewater.harness.history.Entry.Response;
-import org.tidewater.harness.history.Entry.Searched;
-import org.tidewater.harness.history.Entry.Source;
+import org.tidewater.harness.history.HistoryEntry.Door;
+import org.tidewater.harness.history.HistoryEntry.Knocked;
+import org.tidewater.harness.history.HistoryEntry.Response;
+import org.tidewater.harness.history.HistoryEntry.Searched;
+import org.tidewater.harness.history.HistoryEntry.Source;
 import org.tidewater.protocol.value.Tree;
 
 /**
  * Judges searches and knocks. What should be found, or let in, must be: otherwise a blind search or
  * a wrong address would pass.
  */
-record PrivacyChecks(Facts facts, Verdict verdict) {
+record PrivacyChecks(IndexedHistory facts, Verdict verdict) {
   void run() {
     facts.history().all(Searched.class).forEach(this::judge);
     facts.history().all(Knocked.class).forEach(this::judge);

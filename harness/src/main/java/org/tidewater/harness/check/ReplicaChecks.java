@@ -10,24 +10,24 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.LedgerStatus;
-import org.tidewater.harness.history.Entry.Call;
-import org.tidewater.harness.history.Entry.Crashed;
-import org.tidewater.harness.history.Entry.Fault;
-import org.tidewater.harness.history.Entry.Read;
-import org.tidewater.harness.history.Entry.Surveyed;
 import org.tidewater.harness.history.History;
+import org.tidewater.harness.history.HistoryEntry.Call;
+import org.tidewater.harness.history.HistoryEntry.Crashed;
+import org.tidewater.harness.history.HistoryEntry.Fault;
+import org.tidewater.harness.history.HistoryEntry.Read;
+import org.tidewater.harness.history.HistoryEntry.Surveyed;
 import org.tidewater.protocol.value.Tree;
 
 /** Replicas come back, agree, and never answer from the past. */
 final class ReplicaChecks {
   private record Point(String ledger, long number) {}
 
-  private final Facts facts;
+  private final IndexedHistory facts;
   private final Verdict verdict;
   private final List<Fault> faults;
   private final List<Surveyed> surveys;
 
-  ReplicaChecks(Facts facts, Verdict verdict) {
+  ReplicaChecks(IndexedHistory facts, Verdict verdict) {
     this.facts = facts;
     this.verdict = verdict;
     faults = facts.history().all(Fault.class);

@@ -7,15 +7,15 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.Receipt;
-import org.tidewater.harness.history.Entry.Change;
-import org.tidewater.harness.history.Entry.Controlled;
-import org.tidewater.harness.history.Entry.Queried;
-import org.tidewater.harness.history.Entry.Request;
-import org.tidewater.harness.history.Entry.Submitted;
-import org.tidewater.harness.history.Order;
+import org.tidewater.harness.history.HistoryEntry.Change;
+import org.tidewater.harness.history.HistoryEntry.Controlled;
+import org.tidewater.harness.history.HistoryEntry.Queried;
+import org.tidewater.harness.history.HistoryEntry.Request;
+import org.tidewater.harness.history.HistoryEntry.Submitted;
+import org.tidewater.harness.history.SentOrder;
 
 /** What a client may conclude from each answer to a write or a look-up. */
-record RequestChecks(Facts facts, Verdict verdict) {
+record RequestChecks(IndexedHistory facts, Verdict verdict) {
   static final Set<ErrorCode> FROM_FAULTS =
       EnumSet.of(
           ErrorCode.UNAVAILABLE,
@@ -27,7 +27,7 @@ record RequestChecks(Facts facts, Verdict verdict) {
     for (Operation operation : facts.operations()) {
       resends(operation);
       refusals(operation);
-      if (operation.acknowledged() != Facts.NEVER) {
+      if (operation.acknowledged() != IndexedHistory.NEVER) {
         survives(operation);
       }
     }
@@ -94,7 +94,7 @@ record RequestChecks(Facts facts, Verdict verdict) {
             .filter(query -> query.cancel() && query.state() != null)
             .mapToLong(query -> query.call().returned())
             .min()
-            .orElse(Facts.NEVER);
+            .orElse(IndexedHistory.NEVER);
     for (Queried query : operation.queries) {
       InstructionState state = query.state();
       if (query.call().sent() > operation.acknowledged() && !metFault(query)) {
@@ -115,15 +115,15 @@ record RequestChecks(Facts facts, Verdict verdict) {
 
   private static List<Posting> postings(InstructionState state) {
     if (state.instruction() != null) {
-      return Posting.of(new Order.Instruct(state.instruction()));
+      return Posting.of(new SentOrder.Instruct(state.instruction()));
     } else if (state.move() != null) {
-      return Posting.of(new Order.Move(state.move()));
+      return Posting.of(new SentOrder.Move(state.move()));
     } else if (state.issue() != null) {
-      return Posting.of(new Order.Issue(state.issue()));
+      return Posting.of(new SentOrder.Issue(state.issue()));
     }
     return state.redemption() == null
         ? List.of()
-        : Posting.of(new Order.Redeem(state.redemption()));
+        : Posting.of(new SentOrder.Redeem(state.redemption()));
   }
 
   /** Whether an unknown reference or a conflict is deserved is for the rules above to say. */

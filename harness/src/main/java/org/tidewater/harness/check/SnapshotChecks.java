@@ -14,8 +14,8 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.tidewater.api.json.BalancePage;
-import org.tidewater.harness.history.Entry.Call;
-import org.tidewater.harness.history.Entry.Read;
+import org.tidewater.harness.history.HistoryEntry.Call;
+import org.tidewater.harness.history.HistoryEntry.Read;
 import org.tidewater.protocol.value.Tree;
 
 /** Each read, fresh or not, is one consistent snapshot that agrees with the parent's. */
@@ -25,12 +25,12 @@ final class SnapshotChecks {
   /** The parent's figure, which held from its key's link position up to this one. */
   private record Span(long until, BigDecimal balance) {}
 
-  private final Facts facts;
+  private final IndexedHistory facts;
   private final Verdict verdict;
   private final Map<Omnibus, NavigableMap<Long, Span>> parentFigures = new HashMap<>();
   private final Set<String> assets = new HashSet<>();
 
-  SnapshotChecks(Facts facts, Verdict verdict) {
+  SnapshotChecks(IndexedHistory facts, Verdict verdict) {
     this.facts = facts;
     this.verdict = verdict;
     facts.operations().forEach(each -> each.postings().forEach(to -> assets.add(to.asset())));
@@ -40,7 +40,7 @@ final class SnapshotChecks {
     List<Read> reads = facts.history().all(Read.class);
     for (Read read : reads) {
       if (read.page() != null) {
-        Map<Cell, BalancePage.Holding> cells = Cell.of(read.request(), read.page());
+        Map<BookFigure, BalancePage.Holding> cells = BookFigure.of(read.request(), read.page());
         cells.forEach((cell, holding) -> isSound(read.call(), cell, holding));
         addsUp(read, cells, holding -> new BigDecimal(holding.balance()));
         addsUp(read, cells, holding -> new BigDecimal(holding.locked()));
@@ -56,14 +56,14 @@ final class SnapshotChecks {
     }
   }
 
-  private void isSound(Call call, Cell cell, BalancePage.Holding holding) {
+  private void isSound(Call call, BookFigure cell, BalancePage.Holding holding) {
     BigDecimal locked = new BigDecimal(holding.locked());
     BigDecimal available = new BigDecimal(holding.available());
     verdict.check(
         Rule.NEVER_NEGATIVE,
         locked.signum() >= 0
             && available.signum() >= 0
-            && locked.add(available).compareTo(Cell.balance(holding)) == 0,
+            && locked.add(available).compareTo(BookFigure.balance(holding)) == 0,
         "%s gave %s as %s",
         call,
         cell,
@@ -82,21 +82,22 @@ final class SnapshotChecks {
 
   private void addsUp(
       Read read,
-      Map<Cell, BalancePage.Holding> cells,
+      Map<BookFigure, BalancePage.Holding> cells,
       Function<BalancePage.Holding, BigDecimal> figure) {
-    String top = Cell.top(read.request());
+    String top = BookFigure.top(read.request());
     Set<String> leaves = new HashSet<>();
     requireNonNull(read.page()).accounts().stream()
         .filter(BalancePage.Account::leaf)
         .forEach(row -> leaves.add(row.account()));
-    Map<Cell, BigDecimal> unexplained = new HashMap<>();
+    Map<BookFigure, BigDecimal> unexplained = new HashMap<>();
     cells.forEach((cell, holding) -> {
-      boolean opened = Cell.depth(cell.row()) - Cell.depth(top) < read.request().levels();
+      boolean opened =
+          BookFigure.depth(cell.row()) - BookFigure.depth(top) < read.request().levels();
       if (opened && !leaves.contains(cell.row())) {
         unexplained.merge(cell, figure.apply(holding), BigDecimal::add);
       }
       if (!cell.row().equals(top)) {
-        Cell group = new Cell(Cell.above(cell.row()), cell.asset());
+        BookFigure group = new BookFigure(BookFigure.above(cell.row()), cell.asset());
         unexplained.merge(group, figure.apply(holding).negate(), BigDecimal::add);
       }
     });
@@ -119,7 +120,7 @@ final class SnapshotChecks {
       Omnibus omnibus = new Omnibus(row.account().substring(1), holding.asset());
       long since = Objects.requireNonNullElse(holding.since(), 0L);
       NavigableMap<Long, Span> spans = parentFigures.computeIfAbsent(omnibus, _ -> new TreeMap<>());
-      Span span = new Span(position, Cell.balance(holding));
+      Span span = new Span(position, BookFigure.balance(holding));
       Span known = spans.getOrDefault(since, span);
       verdict.check(
           Rule.PARENT_AGREES,
@@ -143,11 +144,11 @@ final class SnapshotChecks {
               ? page.parentPositions().cash()
               : page.parentPositions().securities();
       NavigableMap<Long, Span> spans = parentFigures.get(new Omnibus(read.call().ledger(), asset));
-      if (spans == null || !new Cell(Cell.TOTAL, asset).isAskedFor(read.request())) {
+      if (spans == null || !new BookFigure(BookFigure.TOTAL, asset).isAskedFor(read.request())) {
         continue;
       }
       Map.Entry<Long, Span> span = position == null ? null : spans.floorEntry(position);
-      BigDecimal total = Cell.balance(totals.get(asset));
+      BigDecimal total = BookFigure.balance(totals.get(asset));
       if (position == null) {
         verdict.check(
             Rule.PARENT_AGREES, false, "%s states no position for %s", read.call(), asset);

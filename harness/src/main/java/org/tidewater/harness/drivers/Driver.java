@@ -6,22 +6,22 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.harness.replay.Answer;
-import org.tidewater.harness.replay.Party;
+import org.tidewater.harness.replay.FinalAnswer;
 import org.tidewater.harness.replay.Replay;
 import org.tidewater.harness.replay.Share;
+import org.tidewater.harness.replay.TradeSide;
 import org.tidewater.network.client.Clients;
 import org.tidewater.protocol.value.LedgerName;
 
 /** Replays its part of each list of trades that one lead sends. */
 public final class Driver implements AutoCloseable {
-  private final Line line;
+  private final DriverConnection line;
   private final Clients clients;
   private final Consumer<String> out;
 
   /** Throws, and closes the socket, unless a lead is at its other end. */
   public Driver(Socket socket, Clients clients, Consumer<String> out) throws IOException {
-    line = new Line(socket);
+    line = new DriverConnection(socket);
     this.clients = clients;
     this.out = out;
   }
@@ -31,19 +31,19 @@ public final class Driver implements AutoCloseable {
     Deque<Part> prepared = new ArrayDeque<>();
     Part part = null;
     try {
-      Signal signal = line.next();
-      if (signal != Signal.NETWORK) {
+      DriverMessage signal = line.next();
+      if (signal != DriverMessage.NETWORK) {
         throw new IOException("the lead began with " + signal);
       }
       Assignment assignment = Assignment.read(line.in);
       out.accept("Driving " + assignment.ledgers().size() + " ledgers");
-      while ((signal = line.next()) != Signal.END) {
-        if (signal == Signal.TRADES) {
-          prepared.push(new Part(assignment, Excerpt.read(line.in, assignment)));
-          line.send(Signal.READY);
+      while ((signal = line.next()) != DriverMessage.END) {
+        if (signal == DriverMessage.TRADES) {
+          prepared.push(new Part(assignment, DriverTrades.read(line.in, assignment)));
+          line.send(DriverMessage.READY);
           continue;
         }
-        part = signal == Signal.GO ? prepared.poll() : part;
+        part = signal == DriverMessage.GO ? prepared.poll() : part;
         if (part == null) {
           throw new IOException("the lead sent " + signal + " before any trades");
         }
@@ -65,25 +65,25 @@ public final class Driver implements AutoCloseable {
   }
 
   private void fail(Exception cause) {
-    line.send(Signal.FAILED, to -> to.writeUTF(String.valueOf(cause.getMessage())));
+    line.send(DriverMessage.FAILED, to -> to.writeUTF(String.valueOf(cause.getMessage())));
     line.flush();
   }
 
   /** One replay. */
   private final class Part implements Share {
     private final Assignment assignment;
-    private final Excerpt excerpt;
+    private final DriverTrades excerpt;
     private final Replay replay;
     private @Nullable Thread thread;
     private long startEpochMillis;
 
-    Part(Assignment assignment, Excerpt excerpt) {
+    Part(Assignment assignment, DriverTrades excerpt) {
       this.assignment = assignment;
       this.excerpt = excerpt;
       replay = new Replay(assignment.topology(), excerpt.trades, clients, this);
     }
 
-    void take(Signal signal) throws IOException {
+    void take(DriverMessage signal) throws IOException {
       switch (signal) {
         case GO -> {
           startEpochMillis = line.in.readLong();
@@ -104,7 +104,7 @@ public final class Driver implements AutoCloseable {
     private void run() {
       try {
         var _ = replay.run(_ -> {});
-        line.send(Signal.DONE);
+        line.send(DriverMessage.DONE);
       } catch (InterruptedException | RuntimeException e) {
         fail(e);
       }
@@ -128,7 +128,7 @@ public final class Driver implements AutoCloseable {
     @Override
     public void passTicket(int trade, String ticket) {
       line.send(
-          Signal.TICKET,
+          DriverMessage.TICKET,
           to -> {
             to.writeInt(excerpt.number(trade));
             to.writeUTF(ticket);
@@ -136,23 +136,23 @@ public final class Driver implements AutoCloseable {
     }
 
     @Override
-    public void told(int trade, Party party, Answer answer) {
+    public void told(int trade, TradeSide party, FinalAnswer answer) {
       line.send(
-          Signal.TOLD,
+          DriverMessage.TOLD,
           to -> {
             to.writeInt(excerpt.number(trade));
-            Line.write(to, party);
-            Line.write(to, answer);
+            DriverConnection.write(to, party);
+            DriverConnection.write(to, answer);
           });
     }
 
     @Override
-    public void refused(int trade, Party party, String reason) {
+    public void refused(int trade, TradeSide party, String reason) {
       line.send(
-          Signal.REFUSED,
+          DriverMessage.REFUSED,
           to -> {
             to.writeInt(excerpt.number(trade));
-            Line.write(to, party);
+            DriverConnection.write(to, party);
             to.writeUTF(reason);
           });
     }

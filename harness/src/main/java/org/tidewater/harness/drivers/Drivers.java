@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.tidewater.harness.replay.Playback;
+import org.tidewater.harness.replay.PreparedReplay;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.protocol.value.LedgerName;
@@ -18,10 +18,10 @@ public final class Drivers implements AutoCloseable {
     Socket dial(String driver) throws IOException;
   }
 
-  record Remote(String name, Line line, Assignment assignment) {}
+  record Remote(String name, DriverConnection line, Assignment assignment) {}
 
   private final List<Remote> remotes = new ArrayList<>();
-  private final Map<LedgerName, Line> lineOfLedger = new HashMap<>();
+  private final Map<LedgerName, DriverConnection> lineOfLedger = new HashMap<>();
 
   /** Divides the ledgers among the drivers by how busy the workload makes them. */
   public Drivers(List<String> names, Dialler dialler, Workload workload) throws IOException {
@@ -30,10 +30,10 @@ public final class Drivers implements AutoCloseable {
     for (String name : names) {
       Assignment assignment = assignments.get(remotes.size());
       try {
-        Line line = new Line(dialler.dial(name));
+        DriverConnection line = new DriverConnection(dialler.dial(name));
         remotes.add(new Remote(name, line, assignment));
         assignment.ledgers().forEach(ledger -> lineOfLedger.put(ledger, line));
-        line.send(Signal.NETWORK, assignment::writeTo);
+        line.send(DriverMessage.NETWORK, assignment::writeTo);
       } catch (IOException e) {
         close();
         throw new IOException("cannot use the driver at " + name + ": " + e.getMessage(), e);
@@ -42,7 +42,7 @@ public final class Drivers implements AutoCloseable {
   }
 
   /** Returns once every driver has its part. Not during a replay; the last prepared runs first. */
-  public Playback prepare(List<Trade> trades) {
+  public PreparedReplay prepare(List<Trade> trades) {
     return new SharedReplay(remotes, lineOfLedger, trades);
   }
 
@@ -50,7 +50,7 @@ public final class Drivers implements AutoCloseable {
   @Override
   public void close() {
     for (Remote remote : remotes) {
-      remote.line.send(Signal.END);
+      remote.line.send(DriverMessage.END);
       remote.line.flush();
       remote.line.close();
     }

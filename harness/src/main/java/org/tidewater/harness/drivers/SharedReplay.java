@@ -11,12 +11,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.harness.drivers.Drivers.Remote;
-import org.tidewater.harness.replay.Answer;
-import org.tidewater.harness.replay.Answers;
-import org.tidewater.harness.replay.Party;
-import org.tidewater.harness.replay.Playback;
+import org.tidewater.harness.replay.FinalAnswer;
+import org.tidewater.harness.replay.FinalAnswers;
+import org.tidewater.harness.replay.PreparedReplay;
 import org.tidewater.harness.replay.Replay;
 import org.tidewater.harness.replay.Report;
+import org.tidewater.harness.replay.TradeSide;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.network.client.Parallel;
 import org.tidewater.protocol.value.LedgerName;
@@ -25,19 +25,19 @@ import org.tidewater.protocol.value.LedgerName;
  * The lead's side of one replay. A driver starts when it hears of time zero, and an answer is timed
  * when it gets here. So no two clocks are compared, and a wait can only be overstated.
  */
-final class SharedReplay implements Playback {
+final class SharedReplay implements PreparedReplay {
   private static final long TICK_MILLIS = 10;
 
   /** Longer than a driver waits for an answer after the last deadline. */
   private static final long SILENCE_MILLIS = 60_000;
 
-  private static final Party[] PARTIES = Party.values();
-  private static final Answer[] ANSWERS = Answer.values();
+  private static final TradeSide[] PARTIES = TradeSide.values();
+  private static final FinalAnswer[] ANSWERS = FinalAnswer.values();
 
   private final List<Remote> remotes;
-  private final Map<LedgerName, Line> lineOfLedger;
+  private final Map<LedgerName, DriverConnection> lineOfLedger;
   private final List<Trade> trades;
-  private final Answers answers;
+  private final FinalAnswers answers;
   private final Report report;
   private final long lastMillis;
 
@@ -47,11 +47,12 @@ final class SharedReplay implements Playback {
   private volatile long startNanos;
   private volatile @Nullable IllegalStateException failure;
 
-  SharedReplay(List<Remote> remotes, Map<LedgerName, Line> lineOfLedger, List<Trade> trades) {
+  SharedReplay(
+      List<Remote> remotes, Map<LedgerName, DriverConnection> lineOfLedger, List<Trade> trades) {
     this.remotes = remotes;
     this.lineOfLedger = lineOfLedger;
     this.trades = trades;
-    answers = new Answers(trades.size());
+    answers = new FinalAnswers(trades.size());
     report = new Report(trades, answers);
     lastMillis = trades.stream().mapToLong(SharedReplay::lastMillis).max().orElse(0);
     dueBySecond = countDue();
@@ -59,16 +60,18 @@ final class SharedReplay implements Playback {
   }
 
   @Override
-  public Playback reportingEvery(Duration period) {
+  public PreparedReplay reportingEvery(Duration period) {
     report.every(period);
     return this;
   }
 
   @Override
-  public Answers run(Consumer<String> progress, Runnable atTimeZero) throws InterruptedException {
+  public FinalAnswers run(Consumer<String> progress, Runnable atTimeZero)
+      throws InterruptedException {
     startNanos = System.nanoTime();
     long epochMillis = System.currentTimeMillis();
-    remotes.forEach(remote -> remote.line().send(Signal.GO, to -> to.writeLong(epochMillis)));
+    remotes.forEach(
+        remote -> remote.line().send(DriverMessage.GO, to -> to.writeLong(epochMillis)));
     atTimeZero.run();
     CountDownLatch busy = new CountDownLatch(remotes.size());
     for (Remote remote : remotes) {
@@ -93,10 +96,10 @@ final class SharedReplay implements Playback {
   }
 
   private void brief(Remote remote) {
-    remote.line().send(Signal.TRADES, Excerpt.of(trades, remote.assignment())::writeTo);
+    remote.line().send(DriverMessage.TRADES, DriverTrades.of(trades, remote.assignment())::writeTo);
     try {
-      Signal signal = remote.line().next();
-      if (signal != Signal.READY) {
+      DriverMessage signal = remote.line().next();
+      if (signal != DriverMessage.READY) {
         throw unexpected(signal, remote.line());
       }
     } catch (IOException e) {
@@ -105,9 +108,9 @@ final class SharedReplay implements Playback {
   }
 
   private void listen(Remote remote, CountDownLatch busy) {
-    Line line = remote.line();
+    DriverConnection line = remote.line();
     try {
-      for (Signal signal = line.next(); signal != Signal.DONE; signal = line.next()) {
+      for (DriverMessage signal = line.next(); signal != DriverMessage.DONE; signal = line.next()) {
         switch (signal) {
           case TICKET -> passTicket(line.in.readInt(), line.in.readUTF());
           case TOLD -> tell(line.in.readInt(), line.read(PARTIES), line.read(ANSWERS));
@@ -124,24 +127,24 @@ final class SharedReplay implements Playback {
   private void passTicket(int trade, String ticket) {
     lineOfBuyer(trade)
         .send(
-            Signal.TICKET,
+            DriverMessage.TICKET,
             to -> {
               to.writeInt(trade);
               to.writeUTF(ticket);
             });
   }
 
-  private synchronized void tell(int trade, Party party, Answer answer) {
+  private synchronized void tell(int trade, TradeSide party, FinalAnswer answer) {
     report.tell(trade, party, answer, now());
   }
 
-  private void refuse(Line from, int trade, Party party, String reason) {
+  private void refuse(DriverConnection from, int trade, TradeSide party, String reason) {
     long atMillis = reason.equals(Replay.NO_TICKET) ? trades.get(trade).buyerAtMillis() : now();
     synchronized (this) {
       answers.refuse(trade, party, reason, atMillis);
     }
-    if (party == Party.SELLER && !lineOfBuyer(trade).equals(from)) {
-      lineOfBuyer(trade).send(Signal.NO_TICKET, to -> to.writeInt(trade));
+    if (party == TradeSide.SELLER && !lineOfBuyer(trade).equals(from)) {
+      lineOfBuyer(trade).send(DriverMessage.NO_TICKET, to -> to.writeInt(trade));
     }
   }
 
@@ -158,14 +161,14 @@ final class SharedReplay implements Playback {
     progress.accept(line);
   }
 
-  private Line lineOfBuyer(int trade) {
+  private DriverConnection lineOfBuyer(int trade) {
     return requireNonNull(lineOfLedger.get(trades.get(trade).buyer().ledger()));
   }
 
   private int[] countDue() {
     int[] due = new int[(int) (lastMillis / 1_000) + 1];
     for (Trade trade : trades) {
-      for (Party party : PARTIES) {
+      for (TradeSide party : PARTIES) {
         if (party.instructs(trade)) {
           due[(int) (party.atMillis(trade) / 1_000)]++;
         }
@@ -182,8 +185,10 @@ final class SharedReplay implements Playback {
         trade.deadlineMillis(), Math.max(trade.sellerAtMillis(), trade.buyerAtMillis()));
   }
 
-  private static IOException unexpected(Signal signal, Line line) throws IOException {
-    return new IOException(signal == Signal.FAILED ? line.in.readUTF() : "it sent " + signal);
+  private static IOException unexpected(DriverMessage signal, DriverConnection line)
+      throws IOException {
+    return new IOException(
+        signal == DriverMessage.FAILED ? line.in.readUTF() : "it sent " + signal);
   }
 
   private static IllegalStateException failureOf(Remote remote, Exception cause) {

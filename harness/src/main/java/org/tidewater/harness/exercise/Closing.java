@@ -9,12 +9,12 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Wire;
-import org.tidewater.harness.history.Entry.Drained;
 import org.tidewater.harness.history.History;
+import org.tidewater.harness.history.HistoryEntry.Drained;
 import org.tidewater.harness.history.Recorder;
 
 /** Waits for a healed network to go quiet, then takes every replica's final word. */
-record Closing(Floor floor, Recorder recorder) {
+record Closing(RecordingClients allClients, Recorder recorder) {
   /** Past every deadline. What is open after this is left for the checker to find. */
   private static final long DRAIN_MILLIS = 60_000;
 
@@ -22,17 +22,17 @@ record Closing(Floor floor, Recorder recorder) {
   private static final Duration POLL = Duration.ofMillis(200);
 
   void run() throws IOException, InterruptedException {
-    Instant end = Floor.inMillis(DRAIN_MILLIS);
+    Instant end = RecordingClients.inMillis(DRAIN_MILLIS);
     // Twice running, since one pass could miss work that moves from ledger to ledger.
     for (int quiet = 0; quiet < 2 && Instant.now().isBefore(end); Thread.sleep(POLL)) {
       quiet = isQuiet() ? quiet + 1 : 0;
     }
     recorder.add(new Drained(recorder.now()));
-    Crew.forEach(floor.callers().values(), caller -> () -> finalWord(caller));
+    JobGroup.forEach(allClients.callers().values(), caller -> () -> finalWord(caller));
   }
 
   private boolean isQuiet() throws InterruptedException {
-    for (Caller caller : floor.callers().values()) {
+    for (RecordingClient caller : allClients.callers().values()) {
       for (int replica : caller.replicas()) {
         LedgerStatus status = caller.survey(replica, false).status();
         if (status == null
@@ -47,10 +47,10 @@ record Closing(Floor floor, Recorder recorder) {
     return true;
   }
 
-  private static void finalWord(Caller caller) throws IOException, InterruptedException {
-    Instant end = Floor.inMillis(ANSWER_MILLIS);
+  private static void finalWord(RecordingClient caller) throws IOException, InterruptedException {
+    Instant end = RecordingClients.inMillis(ANSWER_MILLIS);
     for (int replica : caller.replicas()) {
-      Clerk.insist(end, () -> caller.read(replica, History.WHOLE_LEDGER));
+      OrderSender.insist(end, () -> caller.read(replica, History.WHOLE_LEDGER));
       listAll(caller, replica, end);
     }
     // A root's log never rests, so it can take a few tries to find its replicas at one index.
@@ -59,11 +59,12 @@ record Closing(Floor floor, Recorder recorder) {
     }
   }
 
-  private static void listAll(Caller caller, int replica, Instant end) throws InterruptedException {
+  private static void listAll(RecordingClient caller, int replica, Instant end)
+      throws InterruptedException {
     for (long next = 0; ; ) {
       long after = next;
       Outcome.Page page =
-          Clerk.insist(end, () -> caller.list(replica, after, Wire.DEFAULT_PAGE_SIZE)).page();
+          OrderSender.insist(end, () -> caller.list(replica, after, Wire.DEFAULT_PAGE_SIZE)).page();
       if (page == null || page.events().isEmpty()) {
         return;
       }
@@ -71,9 +72,10 @@ record Closing(Floor floor, Recorder recorder) {
     }
   }
 
-  private static boolean hashAtOneIndex(Caller caller) throws IOException, InterruptedException {
+  private static boolean hashAtOneIndex(RecordingClient caller)
+      throws IOException, InterruptedException {
     Queue<Long> indexes = new ConcurrentLinkedQueue<>();
-    Crew.forEach(
+    JobGroup.forEach(
         caller.replicas(),
         replica ->
             () -> {

@@ -28,14 +28,14 @@ public final class Exercise implements AutoCloseable {
   }
 
   private final Connector connector = new Connector(2);
-  private final Crew traders = new Crew();
-  private final Crew readers = new Crew();
+  private final JobGroup traders = new JobGroup();
+  private final JobGroup readers = new JobGroup();
   private final Recorder recorder;
   private final SplittableRandom random;
   private final int dealsPerSecond;
-  private final Floor floor;
-  private final Trading trading;
-  private final List<Witness> witnesses;
+  private final RecordingClients allClients;
+  private final WorkMix trading;
+  private final List<BalanceWitness> witnesses;
   private final String tokenWord = Tokens.draw();
   private volatile boolean reading = true;
 
@@ -48,33 +48,34 @@ public final class Exercise implements AutoCloseable {
     this.recorder = recorder;
     this.dealsPerSecond = dealsPerSecond;
     random = new SplittableRandom(seed);
-    Map<LedgerName, Caller> callers = new LinkedHashMap<>();
+    Map<LedgerName, RecordingClient> callers = new LinkedHashMap<>();
     for (LedgerName name : topology.names()) {
       callers.put(
-          name, new Caller(profiles.apply(name), Accounts.draw(random), connector, recorder));
+          name,
+          new RecordingClient(profiles.apply(name), OwnAccounts.draw(random), connector, recorder));
     }
-    floor = new Floor(topology, callers);
-    trading = new Trading(floor);
-    witnesses = Witness.upTo(Math.ceilDiv(dealsPerSecond, DEALS_A_WITNESS), floor);
+    allClients = new RecordingClients(topology, callers);
+    trading = new WorkMix(allClients);
+    witnesses = BalanceWitness.upTo(Math.ceilDiv(dealsPerSecond, DEALS_A_WITNESS), allClients);
   }
 
   /** Opens and funds the accounts. */
   public void open() throws IOException, InterruptedException {
     List<Asset> assets = witnesses.stream().flatMap(each -> each.assets().stream()).toList();
-    new Opening(floor, assets).run(random);
+    new Opening(allClients, assets).run(random);
   }
 
   /** Starts new work for so long, on time whatever becomes of earlier work. Readers carry on. */
   public void trade(Duration length) throws InterruptedException {
     Instant start = Instant.now();
     Instant end = start.plus(length);
-    for (Caller caller : floor.callers().values()) {
+    for (RecordingClient caller : allClients.callers().values()) {
       for (int replica : caller.replicas()) {
-        repeat(readers, () -> reading, new Reader(floor, caller, replica)::next);
+        repeat(readers, () -> reading, new ReplicaReader(allClients, caller, replica)::next);
       }
     }
-    for (Caller caller : floor.institutions()) {
-      repeat(readers, () -> reading, new Keyholder(caller, tokenWord(caller.name()))::next);
+    for (RecordingClient caller : allClients.institutions()) {
+      repeat(readers, () -> reading, new CredentialTrials(caller, tokenWord(caller.name()))::next);
     }
     witnesses.forEach(each -> repeat(traders, () -> Instant.now().isBefore(end), each::next));
     for (Instant due = start; due.isBefore(end); ) {
@@ -87,7 +88,7 @@ public final class Exercise implements AutoCloseable {
 
   /** Whether each replica gives a fresh answer, which takes a leader that it has caught up with. */
   public boolean everyReplicaAnswers(LedgerName ledger) throws InterruptedException {
-    Caller caller = floor.caller(ledger);
+    RecordingClient caller = allClients.caller(ledger);
     for (int replica : caller.replicas()) {
       if (caller.list(replica, caller.newestEvent(), 1).page() == null) {
         return false;
@@ -101,12 +102,12 @@ public final class Exercise implements AutoCloseable {
     traders.finish();
     reading = false;
     readers.finish();
-    new Closing(floor, recorder).run();
+    new Closing(allClients, recorder).run();
   }
 
   /** The word that is in all of a ledger's account names and references. */
   public String marker(LedgerName ledger) {
-    return floor.caller(ledger).accounts().marker();
+    return allClients.caller(ledger).accounts().marker();
   }
 
   /** The word that is in every token that a ledger has issued. */
@@ -126,7 +127,7 @@ public final class Exercise implements AutoCloseable {
     connector.close();
   }
 
-  private void repeat(Crew crew, BooleanSupplier wanted, Routine routine) {
+  private void repeat(JobGroup crew, BooleanSupplier wanted, Routine routine) {
     SplittableRandom own = random.split();
     crew.start(() -> {
       while (wanted.getAsBoolean()) {

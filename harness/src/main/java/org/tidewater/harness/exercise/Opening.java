@@ -14,19 +14,20 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.SupplyRequest;
-import org.tidewater.harness.history.Order;
+import org.tidewater.harness.history.SentOrder;
 import org.tidewater.protocol.value.Asset;
 
 /** Opens and funds every account, by issues and transfers that are part of the history. */
-record Opening(Floor floor, List<Asset> witnessAssets) {
+record Opening(RecordingClients allClients, List<Asset> witnessAssets) {
   private static final long AMPLE = 1_000_000_000_000L;
   private static final long TIME_ALLOWED_MILLIS = 90_000;
 
   void run(SplittableRandom random) throws IOException, InterruptedException {
-    Instant end = Floor.inMillis(TIME_ALLOWED_MILLIS);
-    Crew.forEach(floor.callers().values(), caller -> () -> open(caller, end));
-    try (Crew crew = new Crew()) {
-      for (Asset asset : Stream.concat(Floor.ASSETS.stream(), witnessAssets.stream()).toList()) {
+    Instant end = RecordingClients.inMillis(TIME_ALLOWED_MILLIS);
+    JobGroup.forEach(allClients.callers().values(), caller -> () -> open(caller, end));
+    try (JobGroup crew = new JobGroup()) {
+      for (Asset asset :
+          Stream.concat(RecordingClients.ASSETS.stream(), witnessAssets.stream()).toList()) {
         SplittableRandom own = random.split();
         crew.start(() -> fund(asset, end, own));
       }
@@ -34,9 +35,10 @@ record Opening(Floor floor, List<Asset> witnessAssets) {
     }
   }
 
-  private static void open(Caller caller, Instant end) throws IOException, InterruptedException {
+  private static void open(RecordingClient caller, Instant end)
+      throws IOException, InterruptedException {
     for (String account : caller.accounts().leaves()) {
-      ApiError error = Clerk.insist(end, () -> caller.open(account)).call().error();
+      ApiError error = OrderSender.insist(end, () -> caller.open(account)).call().error();
       if (error != null) {
         throw new IOException("cannot open an account at " + caller.name() + ": " + error);
       }
@@ -45,26 +47,26 @@ record Opening(Floor floor, List<Asset> witnessAssets) {
 
   private void fund(Asset asset, Instant end, SplittableRandom random)
       throws IOException, InterruptedException {
-    Caller root = floor.root(asset);
+    RecordingClient root = allClients.root(asset);
     for (String account : root.accounts().ample()) {
       SupplyRequest issue = SupplyRequest.of(root.newReference(), account, asset, 1_000 * AMPLE);
-      Clerk.submit(root, new Order.Issue(issue), end, random);
+      OrderSender.submit(root, new SentOrder.Issue(issue), end, random);
     }
-    List<Deal> transfers = new ArrayList<>();
-    for (Caller holder :
-        witnessAssets.contains(asset) ? floor.institutions() : floor.holders(asset)) {
+    List<PlannedDeal> transfers = new ArrayList<>();
+    for (RecordingClient holder :
+        witnessAssets.contains(asset) ? allClients.institutions() : allClients.holders(asset)) {
       if (!holder.equals(root)) {
         Map<String, Long> shares = shares(holder.accounts(), asset);
         long total = shares.values().stream().reduce(0L, Long::sum);
         Map<String, Long> source = Map.of(root.accounts().ample().getFirst(), total);
         transfers.add(
-            floor.deal(
+            allClients.deal(
                 root, holder, caller -> Map.of(asset, caller.equals(root) ? source : shares), end));
-        Clerk.instruct(transfers.getLast(), random);
+        OrderSender.instruct(transfers.getLast(), random);
       }
     }
-    for (Deal transfer : transfers) {
-      Deal.Side buyer = transfer.buyer();
+    for (PlannedDeal transfer : transfers) {
+      PlannedDeal.Side buyer = transfer.buyer();
       long leftMillis = Duration.between(Instant.now(), end).toMillis();
       Outcome outcome =
           buyer.outcome().copy().completeOnTimeout(null, leftMillis, TimeUnit.MILLISECONDS).join();
@@ -75,11 +77,12 @@ record Opening(Floor floor, List<Asset> witnessAssets) {
     }
   }
 
-  private Map<String, Long> shares(Accounts accounts, Asset asset) {
+  private Map<String, Long> shares(OwnAccounts accounts, Asset asset) {
     if (witnessAssets.contains(asset)) {
       return Map.of(accounts.witness(), AMPLE);
     }
-    Map<String, Long> shares = new TreeMap<>(Map.of(accounts.thin(), (long) Floor.LARGEST));
+    Map<String, Long> shares =
+        new TreeMap<>(Map.of(accounts.thin(), (long) RecordingClients.LARGEST));
     accounts.ample().forEach(account -> shares.put(account, AMPLE));
     return shares;
   }

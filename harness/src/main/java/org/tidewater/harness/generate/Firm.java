@@ -3,7 +3,7 @@ package org.tidewater.harness.generate;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.protocol.value.LedgerName;
 
 /**
@@ -11,19 +11,21 @@ import org.tidewater.protocol.value.LedgerName;
  *
  * @param portfolio the ranks of the instruments that it holds, popular ones many times over
  */
-record Firm(LedgerName ledger, List<Account> accounts, List<Integer> portfolio) {
+record Firm(LedgerName ledger, List<LedgerAccount> accounts, List<Integer> portfolio) {
   private static final int[] LEVELS = {5, 4, 3, 5, 2, 4, 5, 1, 3, 4, 5};
   private static final String[] GROUPS = {"fund-", "desk-", "book-", "sleeve-"};
   private static final int FAN_OUT = 7;
 
   static Firm withAccounts(LedgerName ledger, int count, List<Integer> portfolio) {
-    List<Account> accounts =
-        IntStream.range(0, count).mapToObj(number -> new Account(ledger, path(number))).toList();
+    List<LedgerAccount> accounts =
+        IntStream.range(0, count)
+            .mapToObj(number -> new LedgerAccount(ledger, path(number)))
+            .toList();
     return new Firm(ledger, accounts, portfolio);
   }
 
   /** A tenth of the accounts do more than half of the trading. */
-  Account drawAccount(RandomGenerator random) {
+  LedgerAccount drawAccount(RandomGenerator random) {
     double even = random.nextDouble();
     return accounts.get((int) (accounts.size() * (even * even) * (even * even)));
   }
@@ -33,8 +35,8 @@ record Firm(LedgerName ledger, List<Account> accounts, List<Integer> portfolio) 
   }
 
   /** An account that is never credited, so that whatever it owes stays short. */
-  Account emptyAccount() {
-    return new Account(ledger, "unfunded");
+  LedgerAccount emptyAccount() {
+    return new LedgerAccount(ledger, "unfunded");
   }
 
   private static String path(int number) {

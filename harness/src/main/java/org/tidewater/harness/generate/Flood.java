@@ -9,8 +9,8 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
+import org.tidewater.network.holding.AssetPosition;
 import org.tidewater.network.holding.Holding;
-import org.tidewater.network.holding.Position;
 
 /**
  * Any amount of fully funded trading, on the routes and accounts of {@link Recipe#SMALL}. Nobody is
@@ -40,7 +40,7 @@ public final class Flood {
 
   /** The network and its holdings, with a sample of the trades. */
   public Workload opening() {
-    Map<Position, Long> balances = new LinkedHashMap<>();
+    Map<AssetPosition, Long> balances = new LinkedHashMap<>();
     for (Trade model : models) {
       balances.put(model.sellerShares(), FLOAT);
       balances.put(model.buyerCash(), FLOAT);

@@ -4,12 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.tidewater.harness.generate.Draft.Lot;
-import org.tidewater.harness.generate.Draft.Timing;
+import org.tidewater.harness.generate.WorkloadDraft.Lot;
+import org.tidewater.harness.generate.WorkloadDraft.Timing;
 import org.tidewater.harness.workload.Workload;
-import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.AssetPosition;
 import org.tidewater.network.holding.Instruments;
-import org.tidewater.network.holding.Position;
+import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.ladder.Ladder;
@@ -43,18 +43,19 @@ final class Market {
 
   private static final int REGULAR_PAIRS = 200_000;
 
-  private record Pair(Firm selling, Firm buying, Account seller, Account buyer, int instrument) {}
+  private record Pair(
+      Firm selling, Firm buying, LedgerAccount seller, LedgerAccount buyer, int instrument) {}
 
   private final Topology topology;
   private final RandomGenerator random;
-  private final Draft draft;
+  private final WorkloadDraft draft;
   private final List<Asset> instruments;
   private final List<Firm> firms = new ArrayList<>();
 
   Market(Topology topology, int accounts, int instrumentCount, RandomGenerator random) {
     this.topology = topology;
     this.random = random;
-    draft = new Draft(topology);
+    draft = new WorkloadDraft(topology);
     instruments = Instruments.first(instrumentCount);
     List<LedgerName> institutions = topology.names(LedgerKind.INSTITUTION);
     WeightedChoice size = activity(institutions.size());
@@ -69,7 +70,7 @@ final class Market {
     }
   }
 
-  Workload trade(Load load, Pace pace, Focus focus) {
+  Workload trade(Load load, Arrivals pace, Focus focus) {
     List<Firm> traders =
         focus == Focus.DEEPEST ? firms.stream().filter(this::isDeepest).toList() : firms;
     if (traders.size() < 2) {
@@ -100,10 +101,10 @@ final class Market {
   }
 
   private Pair pair(Firm selling, Firm buying, boolean hot) {
-    Account seller = selling.drawAccount(random);
-    Account buyer = buying.drawAccount(random);
+    LedgerAccount seller = selling.drawAccount(random);
+    LedgerAccount buyer = buying.drawAccount(random);
     if (hot && random.nextBoolean()) {
-      Account dealer = new Account(firms.getFirst().ledger(), "dealer");
+      LedgerAccount dealer = new LedgerAccount(firms.getFirst().ledger(), "dealer");
       if (random.nextBoolean()) {
         seller = dealer;
       } else {
@@ -115,8 +116,8 @@ final class Market {
   }
 
   private void addTrade(Pair pair, long atMillis) {
-    Account seller = pair.seller();
-    Account buyer = pair.buyer();
+    LedgerAccount seller = pair.seller();
+    LedgerAccount buyer = pair.buyer();
     Lot lot = lot(pair.instrument());
     long buyerAtMillis = atMillis + random.nextInt(BUYER_LAG_MILLIS);
     Timing timing = new Timing(atMillis, buyerAtMillis, atMillis + DEADLINE_MILLIS);
@@ -141,11 +142,11 @@ final class Market {
   }
 
   private void fillIdleAccounts(Firm firm) {
-    for (Account account : firm.accounts()) {
+    for (LedgerAccount account : firm.accounts()) {
       if (!draft.isOpen(account)) {
         boolean cash = random.nextInt(4) == 0;
         Asset asset = cash ? Instruments.CURRENCY : instruments.get(firm.drawInstrument(random));
-        draft.hold(new Position(account, asset), 1 + random.nextInt(1_000_000));
+        draft.hold(new AssetPosition(account, asset), 1 + random.nextInt(1_000_000));
       }
     }
   }

@@ -87,14 +87,14 @@ public enum Recipe {
       case TINY -> steady(new Market(on.apply(Networks.tiny()), 20, 10, random), load);
       case SMALL -> steady(new Market(on.apply(Networks.small()), 5_000, 2_000, random), load);
       case MEDIUM -> steady(medium(on, random), load);
-      case MEDIUM_HOT -> medium(on, random).trade(load, Pace.SPIKES, Focus.HOT_SPOTS);
+      case MEDIUM_HOT -> medium(on, random).trade(load, Arrivals.SPIKES, Focus.HOT_SPOTS);
       case FULL -> steady(full(on, random), load);
-      case FULL_SPIKES -> full(on, random).trade(load, Pace.SPIKES, Focus.NONE);
-      case FULL_RAMP -> full(on, random).trade(load, Pace.RAMP, Focus.NONE);
-      case FULL_HOT -> full(on, random).trade(load, Pace.SPIKES, Focus.HOT_SPOTS);
-      case FULL_DEEP -> full(on, random).trade(load, Pace.SPIKES, Focus.DEEPEST);
-      case FULL_REGULARS -> full(on, random).trade(load, Pace.STEADY, Focus.REGULARS);
-      case FULL_STAIRS -> full(on, random).trade(load, Pace.STAIRS, Focus.REGULARS);
+      case FULL_SPIKES -> full(on, random).trade(load, Arrivals.SPIKES, Focus.NONE);
+      case FULL_RAMP -> full(on, random).trade(load, Arrivals.RAMP, Focus.NONE);
+      case FULL_HOT -> full(on, random).trade(load, Arrivals.SPIKES, Focus.HOT_SPOTS);
+      case FULL_DEEP -> full(on, random).trade(load, Arrivals.SPIKES, Focus.DEEPEST);
+      case FULL_REGULARS -> full(on, random).trade(load, Arrivals.STEADY, Focus.REGULARS);
+      case FULL_STAIRS -> full(on, random).trade(load, Arrivals.STAIRS, Focus.REGULARS);
       case CHAINS -> new Scarcity(load, random).chains();
       case DEALER -> new Scarcity(load, random).dealer();
       case RESALE -> new Scarcity(load, random).resale();
@@ -119,6 +119,6 @@ public enum Recipe {
   }
 
   private static Workload steady(Market market, Load load) {
-    return market.trade(load, Pace.STEADY, Focus.NONE);
+    return market.trade(load, Arrivals.STEADY, Focus.NONE);
   }
 }

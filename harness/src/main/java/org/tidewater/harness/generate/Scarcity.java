@@ -5,13 +5,13 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.tidewater.harness.generate.Draft.Lot;
-import org.tidewater.harness.generate.Draft.Timing;
+import org.tidewater.harness.generate.WorkloadDraft.Lot;
+import org.tidewater.harness.generate.WorkloadDraft.Timing;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
-import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.AssetPosition;
 import org.tidewater.network.holding.Instruments;
-import org.tidewater.network.holding.Position;
+import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.Asset;
@@ -27,7 +27,7 @@ final class Scarcity {
 
   private final Load load;
   private final RandomGenerator random;
-  private final Draft draft;
+  private final WorkloadDraft draft;
   private final List<LedgerName> institutions;
   private final List<Asset> instruments = Instruments.first(20);
   private int accounts;
@@ -36,7 +36,7 @@ final class Scarcity {
     this.load = load;
     this.random = random;
     Topology topology = Networks.small();
-    draft = new Draft(topology);
+    draft = new WorkloadDraft(topology);
     institutions = topology.names(LedgerKind.INSTITUTION);
   }
 
@@ -51,16 +51,16 @@ final class Scarcity {
    */
   Workload backlog() {
     Timing atOnce = new Timing(0, 0, DEADLINE_MILLIS);
-    List<Account> dealers = List.of(newAccount(), newAccount(), newAccount());
+    List<LedgerAccount> dealers = List.of(newAccount(), newAccount(), newAccount());
     return every(
         2 * CHAIN_LENGTH + 10,
         _ -> {
           chain(() -> atOnce);
           chain(() -> atOnce);
           for (int pair = 0; pair < 5; pair++) {
-            Account dealer = pick(dealers);
+            LedgerAccount dealer = pick(dealers);
             Lot lot = newLot();
-            draft.hold(new Position(dealer, Instruments.CURRENCY), lot.amount() / 20);
+            draft.hold(new AssetPosition(dealer, Instruments.CURRENCY), lot.amount() / 20);
             draft.fundBuyer(draft.trade(dealer, newAccount(), lot, atOnce));
             draft.fundSeller(draft.trade(newAccount(), dealer, lot, atOnce));
           }
@@ -73,7 +73,7 @@ final class Scarcity {
    * purchase costs about four times all its cash.
    */
   Workload dealer() {
-    Account dealer = newAccount();
+    LedgerAccount dealer = newAccount();
     long tooMany = (long) load.rate() * MAX_QUANTITY / 4;
     Lot hopeless = new Lot(instruments.getFirst(), tooMany, tooMany * PRICE_CENTS);
     draft.fundSeller(draft.trade(newAccount(), dealer, hopeless, timing(0)));
@@ -82,7 +82,8 @@ final class Scarcity {
         at -> {
           for (int pair = 0; pair < 2; pair++) {
             Lot lot = unevenLot();
-            draft.hold(new Position(dealer, Instruments.CURRENCY), lot.amount() / load.seconds());
+            draft.hold(
+                new AssetPosition(dealer, Instruments.CURRENCY), lot.amount() / load.seconds());
             draft.fundSeller(draft.trade(newAccount(), dealer, lot, tight(at)));
             Timing later = tight(at + random.nextInt(2_000));
             draft.fundBuyer(draft.trade(dealer, newAccount(), lot, later));
@@ -101,14 +102,14 @@ final class Scarcity {
    * are all one busy desk, which waits too.
    */
   Workload resale() {
-    Account desk = newAccount();
+    LedgerAccount desk = newAccount();
     Lot deskLot = newLot();
     return every(
         15,
         at -> {
           Lot lot = newLot();
-          Account holder = newAccount();
-          draft.hold(new Position(holder, lot.isin()), lot.quantity());
+          LedgerAccount holder = newAccount();
+          draft.hold(new AssetPosition(holder, lot.isin()), lot.quantity());
           promiseAndResell(holder, lot, at);
           buyPromiseAndResell(newAccount(), lot, at);
           buyPromiseAndResell(desk, deskLot, at);
@@ -116,12 +117,12 @@ final class Scarcity {
         });
   }
 
-  private void buyPromiseAndResell(Account seller, Lot lot, long at) {
+  private void buyPromiseAndResell(LedgerAccount seller, Lot lot, long at) {
     draft.fundedTrade(newAccount(), seller, lot, tight(at + random.nextInt(1_000)));
     promiseAndResell(seller, lot, at);
   }
 
-  private void promiseAndResell(Account seller, Lot lot, long at) {
+  private void promiseAndResell(LedgerAccount seller, Lot lot, long at) {
     for (int promise = 0; promise < 3; promise++) {
       draft.trade(seller, newAccount(), lot, timing(at).withoutBuyer());
     }
@@ -134,8 +135,8 @@ final class Scarcity {
     return every(
         3,
         at -> {
-          Account seller = newAccount();
-          Account prompt = newAccount();
+          LedgerAccount seller = newAccount();
+          LedgerAccount prompt = newAccount();
           Lot lot = newLot();
           long lateAt = at + 8_000 + random.nextInt(6_000);
           Timing late = new Timing(at, lateAt, lateAt + SHORT_DEADLINE_MILLIS);
@@ -171,7 +172,7 @@ final class Scarcity {
     Lot large = new Lot(small.isin(), 100 * small.quantity(), 100 * small.amount());
     long largeAt = load.millis() / 6;
     Timing largeTiming = new Timing(largeAt, largeAt, largeAt + SHORT_DEADLINE_MILLIS);
-    Account[] desks = new Account[Math.max(1, load.rate() / 200)];
+    LedgerAccount[] desks = new LedgerAccount[Math.max(1, load.rate() / 200)];
     for (int index = 0; index < desks.length; index++) {
       desks[index] = newAccount();
       draft.fundedTrade(desks[index], newAccount(), large, largeTiming);
@@ -179,7 +180,7 @@ final class Scarcity {
     return every(
         2,
         at -> {
-          Account desk = desks[random.nextInt(desks.length)];
+          LedgerAccount desk = desks[random.nextInt(desks.length)];
           draft.fundedTrade(newAccount(), desk, small, timing(at));
           draft.fundBuyer(draft.trade(desk, newAccount(), small, timing(at)));
         });
@@ -192,7 +193,7 @@ final class Scarcity {
   Workload trickle() {
     Lot small = new Lot(instruments.getFirst(), 10, 10 * PRICE_CENTS);
     Lot large = new Lot(small.isin(), 10 * small.quantity(), 10 * small.amount());
-    Account desk = newAccount();
+    LedgerAccount desk = newAccount();
     draft.fundBuyer(draft.trade(desk, newAccount(), large, tight(0)));
     return every(
         2,
@@ -207,17 +208,19 @@ final class Scarcity {
    * short and many trades can never settle. One buyer in twenty never comes.
    */
   Workload thinMarket() {
-    List<Account> traders = Stream.generate(this::newAccount).limit(40).toList();
+    List<LedgerAccount> traders = Stream.generate(this::newAccount).limit(40).toList();
     List<Asset> traded = instruments.subList(0, 4);
-    for (Account trader : traders) {
-      draft.hold(new Position(trader, Instruments.CURRENCY), MAX_QUANTITY * PRICE_CENTS);
-      traded.forEach(isin -> draft.hold(new Position(trader, isin), random.nextInt(MAX_QUANTITY)));
+    for (LedgerAccount trader : traders) {
+      draft.hold(new AssetPosition(trader, Instruments.CURRENCY), MAX_QUANTITY * PRICE_CENTS);
+      traded.forEach(
+          isin -> draft.hold(new AssetPosition(trader, isin), random.nextInt(MAX_QUANTITY)));
     }
     return every(
         1,
         at -> {
-          Account seller = pick(traders);
-          Account buyer = pick(traders.stream().filter(other -> !other.equals(seller)).toList());
+          LedgerAccount seller = pick(traders);
+          LedgerAccount buyer =
+              pick(traders.stream().filter(other -> !other.equals(seller)).toList());
           Lot size = unevenLot();
           Timing timing = new Timing(at, at + random.nextInt(500), at + DEADLINE_MILLIS);
           draft.trade(
@@ -230,7 +233,7 @@ final class Scarcity {
 
   /** One account sells half as much again as it buys, so the choice of sales decides the count. */
   Workload oversold() {
-    Account desk = newAccount();
+    LedgerAccount desk = newAccount();
     Supplier<Lot> lots =
         () -> {
           Lot size = unevenLot();
@@ -256,7 +259,7 @@ final class Scarcity {
     return every(
         3,
         at -> {
-          Account desk = newAccount();
+          LedgerAccount desk = newAccount();
           Lot lot = newLot();
           draft.fundedTrade(newAccount(), desk, lot, tight(at));
           draft.fundedTrade(desk, newAccount(), lot, tight(at));
@@ -269,11 +272,11 @@ final class Scarcity {
     return every(
         6,
         at -> {
-          List<Account> ring = List.of(newAccount(), newAccount(), newAccount());
+          List<LedgerAccount> ring = List.of(newAccount(), newAccount(), newAccount());
           Lot size = newLot();
           for (int index = 0; index < ring.size(); index++) {
             Lot lot = new Lot(instruments.get(index), size.quantity(), size.amount());
-            Account buyer = ring.get((index + 1) % ring.size());
+            LedgerAccount buyer = ring.get((index + 1) % ring.size());
             draft.fundSeller(draft.trade(ring.get(index), buyer, lot, timing(at)));
             draft.fundedTrade(newAccount(), newAccount(), newLot(), timing(at));
           }
@@ -282,9 +285,9 @@ final class Scarcity {
 
   private void chain(Supplier<Timing> timingOfLink) {
     Lot lot = newLot();
-    Account buyer = newAccount();
+    LedgerAccount buyer = newAccount();
     for (int link = CHAIN_LENGTH; link > 0; link--) {
-      Account seller = newAccount();
+      LedgerAccount seller = newAccount();
       Trade trade = draft.trade(seller, buyer, lot, timingOfLink.get());
       draft.fundBuyer(trade);
       if (link == 1) {
@@ -297,7 +300,7 @@ final class Scarcity {
   /** Repeats a pattern of so many trades, often enough to make the rate. */
   private Workload every(int trades, LongConsumer patternAt) {
     for (long at :
-        Pace.STEADY.arrivals(Math.ceilDiv(load.trades(), trades), load.seconds(), random)) {
+        Arrivals.STEADY.arrivals(Math.ceilDiv(load.trades(), trades), load.seconds(), random)) {
       patternAt.accept(at);
     }
     return draft.build();
@@ -326,10 +329,10 @@ final class Scarcity {
     return new Lot(pick(instruments), quantity, quantity * PRICE_CENTS);
   }
 
-  private Account newAccount() {
+  private LedgerAccount newAccount() {
     accounts++;
     LedgerName ledger = institutions.get(random.nextInt(institutions.size()));
-    return new Account(ledger, "desk-" + accounts % 100 + "/a" + accounts);
+    return new LedgerAccount(ledger, "desk-" + accounts % 100 + "/a" + accounts);
   }
 
   private Lot newLot() {

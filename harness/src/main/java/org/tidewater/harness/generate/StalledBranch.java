@@ -5,13 +5,13 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.tidewater.harness.generate.Draft.Lot;
-import org.tidewater.harness.generate.Draft.Timing;
+import org.tidewater.harness.generate.WorkloadDraft.Lot;
+import org.tidewater.harness.generate.WorkloadDraft.Timing;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
-import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.AssetPosition;
 import org.tidewater.network.holding.Instruments;
-import org.tidewater.network.holding.Position;
+import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Member;
 import org.tidewater.network.topology.Topology;
@@ -45,7 +45,7 @@ public final class StalledBranch {
   private static final long LATE_RELEASE_MILLIS = QUIET_MILLIS + 1_000;
 
   /** Outside the branch. It sells only to the clients, and is short until the stall is old. */
-  public static final Account LATE_SELLER = sellerShortUntil(LATE_RELEASE_MILLIS);
+  public static final LedgerAccount LATE_SELLER = sellerShortUntil(LATE_RELEASE_MILLIS);
 
   private static final long DEADLINE_MILLIS = 120_000;
   private static final int ACCOUNTS_A_LEDGER = 20;
@@ -54,7 +54,7 @@ public final class StalledBranch {
 
   private final RandomGenerator random;
   private final List<LedgerName> others;
-  private final Draft draft;
+  private final WorkloadDraft draft;
 
   private StalledBranch(long seed) {
     random = new SplittableRandom(seed);
@@ -65,7 +65,7 @@ public final class StalledBranch {
     LedgerName bank = small.names(LedgerKind.BANK).getFirst();
     members.add(new Member(CUSTODIAN, LedgerKind.CUSTODIAN, parent, null));
     CLIENTS.forEach(name -> members.add(new Member(name, LedgerKind.INSTITUTION, CUSTODIAN, bank)));
-    draft = new Draft(new Topology(members));
+    draft = new WorkloadDraft(new Topology(members));
   }
 
   /**
@@ -112,8 +112,8 @@ public final class StalledBranch {
 
   /** The clients are already waiting to buy when their seller, outside, gets its shares. */
   private void purchasesReleasedAt(long atMillis, int count) {
-    Account seller = sellerShortUntil(atMillis);
-    draft.hold(new Position(seller, ISIN), 0);
+    LedgerAccount seller = sellerShortUntil(atMillis);
+    draft.hold(new AssetPosition(seller, ISIN), 0);
     for (int purchase = 0; purchase < count; purchase++) {
       long millis = earlyMillis();
       Timing timing = new Timing(millis, millis, DEADLINE_MILLIS);
@@ -121,18 +121,19 @@ public final class StalledBranch {
     }
     Lot all = new Lot(ISIN, count * LOT.quantity(), count * LOT.amount());
     Timing timing = new Timing(atMillis, atMillis, DEADLINE_MILLIS);
-    draft.fundedTrade(new Account(others.getLast(), "lender"), seller, all, timing);
+    draft.fundedTrade(new LedgerAccount(others.getLast(), "lender"), seller, all, timing);
   }
 
-  private static Account sellerShortUntil(long millis) {
-    return new Account(
+  private static LedgerAccount sellerShortUntil(long millis) {
+    return new LedgerAccount(
         Networks.small().names(LedgerKind.INSTITUTION).getFirst(), "short-until-" + millis);
   }
 
   private void stream(Load load) {
-    for (long at : Pace.STEADY.arrivals(load.trades(), load.seconds(), random)) {
-      Account seller = anyAccount(others);
-      Account buyer = anyAccount(others.stream().filter(o -> !o.equals(seller.ledger())).toList());
+    for (long at : Arrivals.STEADY.arrivals(load.trades(), load.seconds(), random)) {
+      LedgerAccount seller = anyAccount(others);
+      LedgerAccount buyer =
+          anyAccount(others.stream().filter(o -> !o.equals(seller.ledger())).toList());
       draft.fundedTrade(seller, buyer, LOT, new Timing(at, at, at + 25_000));
     }
   }
@@ -141,8 +142,8 @@ public final class StalledBranch {
     return random.nextLong(CALM_MILLIS - 1_000);
   }
 
-  private Account anyAccount(List<LedgerName> ledgers) {
+  private LedgerAccount anyAccount(List<LedgerName> ledgers) {
     LedgerName ledger = ledgers.get(random.nextInt(ledgers.size()));
-    return new Account(ledger, "desk-" + random.nextInt(ACCOUNTS_A_LEDGER));
+    return new LedgerAccount(ledger, "desk-" + random.nextInt(ACCOUNTS_A_LEDGER));
   }
 }

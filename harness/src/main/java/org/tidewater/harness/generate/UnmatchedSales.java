@@ -4,13 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import org.tidewater.harness.generate.Draft.Lot;
-import org.tidewater.harness.generate.Draft.Timing;
+import org.tidewater.harness.generate.WorkloadDraft.Lot;
+import org.tidewater.harness.generate.WorkloadDraft.Timing;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
-import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.AssetPosition;
 import org.tidewater.network.holding.Instruments;
-import org.tidewater.network.holding.Position;
+import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Member;
 import org.tidewater.network.topology.Topology;
@@ -37,20 +37,20 @@ public final class UnmatchedSales {
     List<Member> members = new ArrayList<>(tiny.members());
     LedgerName custodian = tiny.names(LedgerKind.CUSTODIAN).getFirst();
     LedgerName bank = tiny.names(LedgerKind.BANK).getFirst();
-    List<Account> desks =
-        NAMES.stream().map(name -> new Account(new LedgerName(name), "desk")).toList();
-    for (Account desk : desks.subList(2, desks.size())) {
+    List<LedgerAccount> desks =
+        NAMES.stream().map(name -> new LedgerAccount(new LedgerName(name), "desk")).toList();
+    for (LedgerAccount desk : desks.subList(2, desks.size())) {
       members.add(new Member(desk.ledger(), LedgerKind.INSTITUTION, custodian, bank));
     }
-    Draft draft = new Draft(new Topology(members));
-    for (Account seller : desks.subList(2, 2 + sellers)) {
-      draft.hold(new Position(seller, LOT.isin()), salesEach * LOT.quantity());
+    WorkloadDraft draft = new WorkloadDraft(new Topology(members));
+    for (LedgerAccount seller : desks.subList(2, 2 + sellers)) {
+      draft.hold(new AssetPosition(seller, LOT.isin()), salesEach * LOT.quantity());
       for (int sale = 0; sale < salesEach; sale++) {
         long at = random.nextInt(UPLOAD_MILLIS);
         draft.trade(seller, desks.getFirst(), LOT, new Timing(at, Trade.ABSENT, DEADLINE_MILLIS));
       }
     }
-    for (long at : Pace.STEADY.arrivals(rate * SECONDS, SECONDS, random)) {
+    for (long at : Arrivals.STEADY.arrivals(rate * SECONDS, SECONDS, random)) {
       int side = random.nextInt(2);
       draft.fundedTrade(desks.get(side), desks.get(1 - side), LOT, new Timing(at, at, at + 25_000));
     }

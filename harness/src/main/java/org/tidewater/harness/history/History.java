@@ -16,11 +16,11 @@ import java.util.zip.ZipException;
 import org.tidewater.api.client.BalanceRequest;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.LedgerStatus;
-import org.tidewater.harness.history.Entry.Start;
+import org.tidewater.harness.history.HistoryEntry.Start;
 import tools.jackson.core.JacksonException;
 
-/** A recorded run. Its file is gzipped JSON, one {@link Entry} a line. */
-public record History(Start start, List<Entry> entries) {
+/** A recorded run. Its file is gzipped JSON, one {@link HistoryEntry} a line. */
+public record History(Start start, List<HistoryEntry> entries) {
   public static final int VERSION = 1;
   public static final String FILE_NAME = "history.jsonl.gz";
 
@@ -34,12 +34,12 @@ public record History(Start start, List<Entry> entries) {
   }
 
   public static History read(Path file) throws IOException {
-    List<Entry> entries = new ArrayList<>();
+    List<HistoryEntry> entries = new ArrayList<>();
     try (InputStream bytes = Files.newInputStream(file);
         BufferedReader lines =
             new BufferedReader(new InputStreamReader(new GZIPInputStream(bytes), UTF_8))) {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-        entries.add(Json.MAPPER.readValue(line, Entry.class));
+        entries.add(Json.MAPPER.readValue(line, HistoryEntry.class));
         if (!(entries.getFirst() instanceof Start start) || start.version() != VERSION) {
           break;
         }
@@ -57,7 +57,7 @@ public record History(Start start, List<Entry> entries) {
   }
 
   /** The entries of one type, in the order recorded. */
-  public <T extends Entry> List<T> all(Class<T> type) {
+  public <T extends HistoryEntry> List<T> all(Class<T> type) {
     return entries.stream().filter(type::isInstance).map(type::cast).toList();
   }
 }

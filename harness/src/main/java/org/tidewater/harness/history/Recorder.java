@@ -19,8 +19,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.zip.GZIPOutputStream;
 import org.tidewater.api.json.Json;
-import org.tidewater.harness.history.Entry.Site;
-import org.tidewater.harness.history.Entry.Start;
+import org.tidewater.harness.history.HistoryEntry.Site;
+import org.tidewater.harness.history.HistoryEntry.Start;
 
 /** Writes a history. Any thread may call it, and none waits for the disk. */
 public final class Recorder implements Closeable {
@@ -28,7 +28,7 @@ public final class Recorder implements Closeable {
 
   private final long originMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   private final long originNanos = System.nanoTime();
-  private final BlockingQueue<Optional<Entry>> unwritten = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Optional<HistoryEntry>> unwritten = new LinkedBlockingQueue<>();
   private final CompletableFuture<Void> written;
   private volatile boolean overflowed;
 
@@ -47,7 +47,7 @@ public final class Recorder implements Closeable {
     return originMicros + (System.nanoTime() - originNanos) / 1_000;
   }
 
-  public void add(Entry entry) {
+  public void add(HistoryEntry entry) {
     if (unwritten.size() < MAX_UNWRITTEN) {
       unwritten.add(Optional.of(entry));
     } else {
@@ -67,7 +67,9 @@ public final class Recorder implements Closeable {
 
   private void writeAll(Writer file) {
     try (file) {
-      for (Optional<Entry> next = unwritten.take(); next.isPresent(); next = unwritten.take()) {
+      for (Optional<HistoryEntry> next = unwritten.take();
+          next.isPresent();
+          next = unwritten.take()) {
         file.append(Json.MAPPER.writeValueAsString(next.get())).append('\n');
       }
     } catch (IOException | InterruptedException e) {

@@ -39,7 +39,7 @@ import org.tidewater.protocol.value.Scope;
  * One open-loop replay: instructions fall due by the clock, whatever the network is doing. The
  * thread that calls {@link #run} owns all state, and the clients' threads post to its mailbox.
  */
-public final class Replay implements Playback {
+public final class Replay implements PreparedReplay {
   /** Why a buyer is refused, as of its own time, when its seller was. */
   public static final String NO_TICKET = "no_ticket";
 
@@ -64,14 +64,14 @@ public final class Replay implements Playback {
 
   private record Resend(int instruction, long atMillis) {}
 
-  private final Desks desks;
+  private final InstructionTargets targets;
   private final Trades trades;
   private final Clients clients;
   private final Schedule schedule;
-  private final Answers answers;
+  private final FinalAnswers answers;
   private final Clients.Job job;
 
-  private final Set<Tray> stirred = new LinkedHashSet<>();
+  private final Set<SendQueue> stirred = new LinkedHashSet<>();
   private final Queue<Resend> resends = new ArrayDeque<>();
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
   private final @Nullable String[] tickets;
@@ -102,9 +102,9 @@ public final class Replay implements Playback {
 
     this.trades = Trades.of(trades);
     this.clients = clients;
-    desks = new Desks(topology, this.trades, share);
-    schedule = new Schedule(this.trades, number -> desks.of(number).driven());
-    answers = new Answers(trades.size());
+    targets = new InstructionTargets(topology, this.trades, share);
+    schedule = new Schedule(this.trades, number -> targets.of(number).driven());
+    answers = new FinalAnswers(trades.size());
     report = new Report(this.trades, answers);
     tickets = new String[trades.size()];
     buyersWaiting = new boolean[trades.size()];
@@ -116,9 +116,9 @@ public final class Replay implements Playback {
             .orElse(0);
     spacingMillis =
         Math.min(
-            1_000L * share.drivers() * desks.driven().size() / REQUESTS_A_SECOND,
+            1_000L * share.drivers() * targets.driven().size() / REQUESTS_A_SECOND,
             share.drivers() * schedule.meanRate() / RATE_A_MILLISECOND);
-    clients.follow(desks.driven());
+    clients.follow(targets.driven());
     job = clients.startJob(this::onOutcome);
   }
 
@@ -151,12 +151,13 @@ public final class Replay implements Playback {
   }
 
   /** Time zero is now. Returns when every party has its answer, or is long overdue. Call once. */
-  public Answers run(Consumer<String> progress) throws InterruptedException {
+  public FinalAnswers run(Consumer<String> progress) throws InterruptedException {
     return run(progress, () -> {});
   }
 
   @Override
-  public Answers run(Consumer<String> progress, Runnable atTimeZero) throws InterruptedException {
+  public FinalAnswers run(Consumer<String> progress, Runnable atTimeZero)
+      throws InterruptedException {
     startNanos = System.nanoTime();
     startEpochMillis = share.startEpochMillis();
     atTimeZero.run();
@@ -205,32 +206,32 @@ public final class Replay implements Playback {
     }
     while (schedule.isDue(nowMillis) && schedule.released() - answers.count() < mostOpen) {
       int instruction = schedule.release();
-      if (Party.of(instruction) == Party.SELLER) {
+      if (TradeSide.of(instruction) == TradeSide.SELLER) {
         enqueue(instruction);
       } else {
-        buyersWaiting[Party.tradeOf(instruction)] = true;
-        releaseBuyer(Party.tradeOf(instruction));
+        buyersWaiting[TradeSide.tradeOf(instruction)] = true;
+        releaseBuyer(TradeSide.tradeOf(instruction));
       }
     }
-    for (Tray tray : stirred) {
-      tray.review(nowMillis, seller -> giveUp(Party.tradeOf(seller), nowMillis));
-      while (tray.canSend(nowMillis)) {
-        send(tray, tray.takeBatch());
-        tray.gatherUntil(nowMillis + spacingMillis);
+    for (SendQueue sendQueue : stirred) {
+      sendQueue.review(nowMillis, seller -> giveUp(TradeSide.tradeOf(seller), nowMillis));
+      while (sendQueue.canSend(nowMillis)) {
+        send(sendQueue, sendQueue.takeBatch());
+        sendQueue.gatherUntil(nowMillis + spacingMillis);
       }
     }
-    stirred.removeIf(Tray::isIdle);
+    stirred.removeIf(SendQueue::isIdle);
   }
 
   private void giveUp(int trade, long nowMillis) {
-    refuse(trade, Party.SELLER, "overloaded", nowMillis);
+    refuse(trade, TradeSide.SELLER, "overloaded", nowMillis);
     releaseBuyer(trade);
   }
 
-  private void refuse(int trade, Party party, String reason, long atMillis) {
+  private void refuse(int trade, TradeSide party, String reason, long atMillis) {
     answers.refuse(trade, party, reason, atMillis);
     share.refused(trade, party, reason);
-    if (party == Party.SELLER) {
+    if (party == TradeSide.SELLER) {
       sellersRefused.set(trade);
     }
   }
@@ -242,49 +243,49 @@ public final class Replay implements Playback {
     }
     if (tickets[trade] != null) {
       buyersWaiting[trade] = false;
-      enqueue(Party.BUYER.instruction(trade));
+      enqueue(TradeSide.BUYER.instruction(trade));
     } else if (sellersRefused.get(trade)) {
       buyersWaiting[trade] = false;
-      refuse(trade, Party.BUYER, NO_TICKET, trades.get(trade).buyerAtMillis());
+      refuse(trade, TradeSide.BUYER, NO_TICKET, trades.get(trade).buyerAtMillis());
     }
   }
 
   private void enqueue(int instruction) {
-    Tray tray = desks.of(instruction).tray();
-    tray.add(instruction);
-    stirred.add(tray);
+    SendQueue sendQueue = targets.of(instruction).sendQueue();
+    sendQueue.add(instruction);
+    stirred.add(sendQueue);
   }
 
   /** The requests are made on the client's thread, so that this one only keeps the time. */
-  private void send(Tray tray, int[] batch) {
+  private void send(SendQueue sendQueue, int[] batch) {
     @Nullable String[] held = new String[batch.length];
-    Arrays.setAll(held, index -> tickets[Party.tradeOf(batch[index])]);
-    LedgerClient client = clients.of(tray.ledger);
+    Arrays.setAll(held, index -> tickets[TradeSide.tradeOf(batch[index])]);
+    LedgerClient client = clients.of(sendQueue.ledger);
     var _ =
         CompletableFuture.supplyAsync(() -> requests(batch, held), client.executor())
             .thenCompose(client::offer)
             .whenComplete((results, failure) -> {
               long atMillis = now();
-              mailbox.add(() -> onReply(tray, batch, results, failure, atMillis));
+              mailbox.add(() -> onReply(sendQueue, batch, results, failure, atMillis));
             });
   }
 
   private List<InstructionRequest> requests(int[] batch, @Nullable String[] held) {
     // In a loop of their own, the cache misses of two million accounts overlap.
     String[] paths = new String[batch.length];
-    Arrays.setAll(paths, index -> desks.account(batch[index]).path());
+    Arrays.setAll(paths, index -> targets.account(batch[index]).path());
     return IntStream.range(0, batch.length)
         .mapToObj(index -> request(batch[index], paths[index], held[index]))
         .toList();
   }
 
   private InstructionRequest request(int instruction, String account, @Nullable String ticket) {
-    int trade = Party.tradeOf(instruction);
+    int trade = TradeSide.tradeOf(instruction);
     String reference = job.reference(instruction);
     Instant deadline = Instant.ofEpochMilli(startEpochMillis + trades.deadlineMillis(trade));
-    Scope scope = desks.scope(instruction);
+    Scope scope = targets.scope(instruction);
     InstructionRequest.Builder builder =
-        Party.of(instruction) == Party.SELLER
+        TradeSide.of(instruction) == TradeSide.SELLER
             ? InstructionRequest.deliver(reference, deadline)
             : InstructionRequest.receive(reference, deadline).ticket(ticket);
     if (trade < datedTrades) {
@@ -299,40 +300,43 @@ public final class Replay implements Playback {
   }
 
   private void onReply(
-      Tray tray,
+      SendQueue sendQueue,
       int[] batch,
       @Nullable List<ItemResult<Receipt>> results,
       @Nullable Throwable failure,
       long atMillis) {
-    tray.answered();
-    stirred.add(tray);
+    sendQueue.answered();
+    stirred.add(sendQueue);
     if (results != null) {
       for (int index = 0; index < batch.length; index++) {
-        onResult(tray, batch[index], results.get(index), atMillis);
+        onResult(sendQueue, batch[index], results.get(index), atMillis);
       }
       return;
     }
     ApiError error = ApiException.errorOf(requireNonNull(failure));
     if (error == null || !error.retry()) {
-      throw new IllegalStateException(tray.ledger + " refused a batch: " + failure.getMessage());
+      throw new IllegalStateException(
+          sendQueue.ledger + " refused a batch: " + failure.getMessage());
     }
     for (int instruction : batch) {
       resends.add(new Resend(instruction, atMillis + RESEND_MILLIS));
     }
   }
 
-  private void onResult(Tray tray, int instruction, ItemResult<Receipt> result, long atMillis) {
-    int trade = Party.tradeOf(instruction);
-    Party party = Party.of(instruction);
+  private void onResult(
+      SendQueue sendQueue, int instruction, ItemResult<Receipt> result, long atMillis) {
+    int trade = TradeSide.tradeOf(instruction);
+    TradeSide party = TradeSide.of(instruction);
     ApiError error = result.error();
-    if (error == null && !desks.of(Party.BUYER.instruction(trade)).driven()) {
+    if (error == null && !targets.of(TradeSide.BUYER.instruction(trade)).driven()) {
       share.passTicket(trade, requireNonNull(result.orThrow().ticket()));
     } else if (error == null) {
       // Once the buyer is accepted, the ticket need not be kept.
-      tickets[trade] = party == Party.SELLER ? result.orThrow().ticket() : null;
-    } else if (error.code() == ErrorCode.OVERLOADED && party == Party.SELLER) {
+      tickets[trade] = party == TradeSide.SELLER ? result.orThrow().ticket() : null;
+    } else if (error.code() == ErrorCode.OVERLOADED && party == TradeSide.SELLER) {
       answers.countPutOff();
-      tray.putOff(instruction, trades.get(trade).deadlineMillis() - LAST_CALL_MILLIS, atMillis);
+      sendQueue.putOff(
+          instruction, trades.get(trade).deadlineMillis() - LAST_CALL_MILLIS, atMillis);
     } else if (error.retry()) {
       resends.add(new Resend(instruction, atMillis + RESEND_MILLIS));
     } else {
@@ -344,21 +348,22 @@ public final class Replay implements Playback {
   private void onOutcome(Outcome outcome) {
     long atMillis = now();
     int instruction = job.number(outcome.reference());
-    Answer answer =
+    FinalAnswer answer =
         switch (outcome.status()) {
-          case SETTLED -> Answer.SETTLED;
-          case EXPIRED, CANCELLED -> Answer.REFUNDED;
+          case SETTLED -> FinalAnswer.SETTLED;
+          case EXPIRED, CANCELLED -> FinalAnswer.REFUNDED;
           default ->
               throw new IllegalStateException(
                   "trade "
-                      + trades.get(Party.tradeOf(instruction)).id()
+                      + trades.get(TradeSide.tradeOf(instruction)).id()
                       + " ended "
                       + outcome.status());
         };
-    mailbox.add(() -> tell(Party.tradeOf(instruction), Party.of(instruction), answer, atMillis));
+    mailbox.add(
+        () -> tell(TradeSide.tradeOf(instruction), TradeSide.of(instruction), answer, atMillis));
   }
 
-  private void tell(int trade, Party party, Answer answer, long atMillis) {
+  private void tell(int trade, TradeSide party, FinalAnswer answer, long atMillis) {
     report.tell(trade, party, answer, atMillis);
     share.told(trade, party, answer);
   }

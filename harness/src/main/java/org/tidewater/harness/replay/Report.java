@@ -10,12 +10,12 @@ import org.tidewater.harness.workload.Trades;
 /** Records a replay's outcomes, and describes its progress at fixed times. Not thread-safe. */
 public final class Report {
   private final Trades trades;
-  private final Answers answers;
+  private final FinalAnswers answers;
   private final Histogram recentWaits = new Histogram(3);
   private long periodMillis = 5_000;
   private long lastMillis;
 
-  public Report(List<Trade> trades, Answers answers) {
+  public Report(List<Trade> trades, FinalAnswers answers) {
     this.trades = Trades.of(trades);
     this.answers = answers;
   }
@@ -24,7 +24,7 @@ public final class Report {
     periodMillis = period.toMillis();
   }
 
-  public void tell(int trade, Party party, Answer answer, long atMillis) {
+  public void tell(int trade, TradeSide party, FinalAnswer answer, long atMillis) {
     int settledBefore = answers.settledTrades();
     answers.tell(trade, party, answer, atMillis);
     if (answers.settledTrades() > settledBefore) {

@@ -25,8 +25,8 @@ final class Schedule {
   }
 
   private long millis(int instruction) {
-    int trade = Party.tradeOf(instruction);
-    return Party.of(instruction) == Party.SELLER
+    int trade = TradeSide.tradeOf(instruction);
+    return TradeSide.of(instruction) == TradeSide.SELLER
         ? trades.sellerAtMillis(trade)
         : trades.buyerAtMillis(trade);
   }

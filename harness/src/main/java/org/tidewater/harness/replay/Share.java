@@ -21,10 +21,10 @@ public interface Share {
         }
 
         @Override
-        public void told(int trade, Party party, Answer answer) {}
+        public void told(int trade, TradeSide party, FinalAnswer answer) {}
 
         @Override
-        public void refused(int trade, Party party, String reason) {}
+        public void refused(int trade, TradeSide party, String reason) {}
       };
 
   boolean drives(LedgerName ledger);
@@ -43,7 +43,7 @@ public interface Share {
   void passTicket(int trade, String ticket);
 
   /** Every outcome that an event stream brings, repeats included. */
-  void told(int trade, Party party, Answer answer);
+  void told(int trade, TradeSide party, FinalAnswer answer);
 
-  void refused(int trade, Party party, String reason);
+  void refused(int trade, TradeSide party, String reason);
 }

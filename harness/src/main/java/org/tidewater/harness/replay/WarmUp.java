@@ -24,10 +24,10 @@ import org.tidewater.harness.workload.Trades;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.network.client.Clients;
 import org.tidewater.network.funding.Funding;
-import org.tidewater.network.holding.Account;
+import org.tidewater.network.holding.AssetPosition;
 import org.tidewater.network.holding.Holding;
 import org.tidewater.network.holding.Instruments;
-import org.tidewater.network.holding.Position;
+import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Asset;
@@ -60,15 +60,15 @@ public final class WarmUp {
 
   private final Workload workload;
   private final Clients clients;
-  private final Function<List<Trade>, Playback> prepare;
+  private final Function<List<Trade>, PreparedReplay> prepare;
   private final List<Trade> models;
   private final int target;
   private final Asset isin;
   private final Asset currency;
   private final RandomGenerator random = new SplittableRandom(0);
-  private final Map<Position, Long> balances = new LinkedHashMap<>();
+  private final Map<AssetPosition, Long> balances = new LinkedHashMap<>();
 
-  public WarmUp(Workload workload, Clients clients, Function<List<Trade>, Playback> prepare) {
+  public WarmUp(Workload workload, Clients clients, Function<List<Trade>, PreparedReplay> prepare) {
     this.prepare = prepare;
     this.workload = workload;
     this.clients = clients;
@@ -116,10 +116,10 @@ public final class WarmUp {
     models.stream()
         .flatMap(trade -> Stream.of(trade.seller().ledger(), trade.buyer().ledger()))
         .distinct()
-        .flatMap(ledger -> ACCOUNTS.stream().map(path -> new Account(ledger, path)))
+        .flatMap(ledger -> ACCOUNTS.stream().map(path -> new LedgerAccount(ledger, path)))
         .forEach(account -> {
-          balances.put(new Position(account, isin), FLOAT);
-          balances.put(new Position(account, currency), FLOAT);
+          balances.put(new AssetPosition(account, isin), FLOAT);
+          balances.put(new AssetPosition(account, currency), FLOAT);
         });
     funding.fund(holdings());
 
@@ -143,14 +143,14 @@ public final class WarmUp {
     for (int index = 0; index < count; index++) {
       trades.add(draw((long) index * ROUND_MILLIS / count));
     }
-    Answers answers = prepare.apply(trades).run(_ -> {}, () -> {});
+    FinalAnswers answers = prepare.apply(trades).run(_ -> {}, () -> {});
     long[] waits = new long[count];
     for (int index = 0; index < count; index++) {
       Trade trade = trades.get(index);
       if (answers.isSettled(index)) {
         trade.book(balances);
         waits[index] = answers.finalMillis(index) - trade.buyerAtMillis();
-      } else if (answers.answer(index, Party.SELLER) == Answer.NONE) {
+      } else if (answers.answer(index, TradeSide.SELLER) == FinalAnswer.NONE) {
         throw new IllegalStateException(trade.seller().ledger() + " gave no outcome in warm-up");
       }
     }
@@ -179,11 +179,11 @@ public final class WarmUp {
     return Holding.listOf(balances);
   }
 
-  private Account accountAt(LedgerName ledger) {
-    return new Account(ledger, ACCOUNTS.get(random.nextInt(ACCOUNTS.size())));
+  private LedgerAccount accountAt(LedgerName ledger) {
+    return new LedgerAccount(ledger, ACCOUNTS.get(random.nextInt(ACCOUNTS.size())));
   }
 
-  private boolean isInstitution(Account account) {
+  private boolean isInstitution(LedgerAccount account) {
     return workload.topology().member(account.ledger()).kind() == LedgerKind.INSTITUTION;
   }
 

@@ -2,8 +2,8 @@ package org.tidewater.harness.workload;
 
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
-import org.tidewater.network.holding.Account;
-import org.tidewater.network.holding.Position;
+import org.tidewater.network.holding.AssetPosition;
+import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.protocol.value.Asset;
 
 /**
@@ -15,8 +15,8 @@ public record Trade(
     String id,
     long sellerAtMillis,
     long buyerAtMillis,
-    Account seller,
-    Account buyer,
+    LedgerAccount seller,
+    LedgerAccount buyer,
     Asset isin,
     long quantity,
     Asset currency,
@@ -35,31 +35,31 @@ public record Trade(
   }
 
   /** Applies both legs to a table of balances. */
-  public void book(Map<Position, Long> balances) {
+  public void book(Map<AssetPosition, Long> balances) {
     book((position, change) -> balances.merge(position, change, Long::sum));
   }
 
   /** Gives each of the four changes that settling it makes. */
-  public void book(ObjLongConsumer<Position> change) {
+  public void book(ObjLongConsumer<AssetPosition> change) {
     change.accept(sellerShares(), -quantity);
     change.accept(buyerShares(), quantity);
     change.accept(buyerCash(), -amount);
     change.accept(sellerCash(), amount);
   }
 
-  public Position sellerShares() {
-    return new Position(seller, isin);
+  public AssetPosition sellerShares() {
+    return new AssetPosition(seller, isin);
   }
 
-  public Position sellerCash() {
-    return new Position(seller, currency);
+  public AssetPosition sellerCash() {
+    return new AssetPosition(seller, currency);
   }
 
-  public Position buyerShares() {
-    return new Position(buyer, isin);
+  public AssetPosition buyerShares() {
+    return new AssetPosition(buyer, isin);
   }
 
-  public Position buyerCash() {
-    return new Position(buyer, currency);
+  public AssetPosition buyerCash() {
+    return new AssetPosition(buyer, currency);
   }
 }

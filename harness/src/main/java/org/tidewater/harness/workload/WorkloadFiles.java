@@ -9,8 +9,8 @@ import org.tidewater.files.FileException;
 import org.tidewater.files.csv.CsvOutput;
 import org.tidewater.files.csv.CsvTable;
 import org.tidewater.network.client.Parallel;
-import org.tidewater.network.holding.Account;
 import org.tidewater.network.holding.Holding;
+import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.network.topology.TopologyFile;
 import org.tidewater.network.topology.TrafficSample;
@@ -57,7 +57,7 @@ public final class WorkloadFiles {
   }
 
   private static List<Object> fields(Holding holding) {
-    Account account = holding.account();
+    LedgerAccount account = holding.account();
     return List.of(account.ledger(), account.path(), holding.asset(), holding.amount());
   }
 

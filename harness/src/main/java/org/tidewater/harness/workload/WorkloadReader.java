@@ -13,10 +13,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.files.csv.CsvRow;
-import org.tidewater.network.holding.Account;
 import org.tidewater.network.holding.Catalogue;
 import org.tidewater.network.holding.Holding;
 import org.tidewater.network.holding.Holdings;
+import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Names;
@@ -35,8 +35,8 @@ final class WorkloadReader {
   private final Catalogue catalogue = new Catalogue();
   private final Map<String, Asset> assets = new ConcurrentHashMap<>();
   private final BitSet leaves = new BitSet();
-  private final Set<Account> groups = new HashSet<>();
-  private final Tally issued = new Tally();
+  private final Set<LedgerAccount> groups = new HashSet<>();
+  private final LongSums issued = new LongSums();
 
   WorkloadReader(Topology topology) {
     this.topology = topology;
@@ -61,7 +61,7 @@ final class WorkloadReader {
   Trades trades(Path file) throws IOException {
     Trades trades = new Trades(catalogue);
     // From an id's hash, or the next free key after it, to one more than its trade's index.
-    Tally ids = new Tally();
+    LongSums ids = new LongSums();
     WorkloadFiles.TRADES_TABLE.read(
         file,
         this::traded,
@@ -80,7 +80,7 @@ final class WorkloadReader {
   }
 
   private Held held(CsvRow row) {
-    Account account = account(row, "ledger", "account");
+    LedgerAccount account = account(row, "ledger", "account");
     Asset asset = asset(row, "asset");
     long amount = row.wholeNumber("amount");
     if (amount > 0 && !topology.member(account.ledger()).kind().isIn(asset.tree())) {
@@ -103,13 +103,13 @@ final class WorkloadReader {
     issued.add(asset.packed(), amount);
   }
 
-  private void checkLeaf(CsvRow row, Account account) {
+  private void checkLeaf(CsvRow row, LedgerAccount account) {
     if (groups.contains(account)) {
       throw row.problem("account", account.path() + " has sub-accounts, and only leaves hold");
     }
     String path = account.path();
     for (int slash = path.lastIndexOf('/'); slash > 0; slash = path.lastIndexOf('/', slash - 1)) {
-      Account group = new Account(account.ledger(), path.substring(0, slash));
+      LedgerAccount group = new LedgerAccount(account.ledger(), path.substring(0, slash));
       int number = catalogue.find(group);
       if (number >= 0 && leaves.get(number)) {
         throw row.problem("account", group.path() + " holds, so it cannot have sub-accounts");
@@ -147,8 +147,8 @@ final class WorkloadReader {
         time(row, "deadline_ms"));
   }
 
-  private Account account(CsvRow row, String ledgerField, String pathField) {
-    return new Account(
+  private LedgerAccount account(CsvRow row, String ledgerField, String pathField) {
+    return new LedgerAccount(
         ledger(row, ledgerField, topology), row.parse(pathField, WorkloadReader::checkPath));
   }
 

@@ -20,16 +20,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.harness.audit.Books.Line;
-import org.tidewater.harness.ideal.IdealSettler;
-import org.tidewater.harness.reads.Reading;
-import org.tidewater.harness.replay.Answer;
-import org.tidewater.harness.replay.Answers;
-import org.tidewater.harness.replay.Party;
+import org.tidewater.harness.replay.FinalAnswer;
+import org.tidewater.harness.replay.FinalAnswers;
+import org.tidewater.harness.replay.TradeSide;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.harness.workload.Workloads;
-import org.tidewater.network.holding.Account;
-import org.tidewater.network.holding.Position;
+import org.tidewater.network.holding.AssetPosition;
+import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 
@@ -40,8 +38,8 @@ class AuditTest {
           List.of(shares("a", 10), cash("b", 10)),
           sale("a", "b", 4, 100),
           sale("a", "b", 1, Trade.ABSENT));
-  private final Map<Position, Line> lines = new LinkedHashMap<>();
-  private final Answers answers = new Answers(2);
+  private final Map<AssetPosition, Line> lines = new LinkedHashMap<>();
+  private final FinalAnswers answers = new FinalAnswers(2);
 
   @BeforeEach
   void bookTheFirstTrade() {
@@ -55,12 +53,12 @@ class AuditTest {
     post("granite-bank", "@birch", USD, 6, 0);
     post("meridian-csd", "@harbor-custody", ISIN, 10, 0);
     post("caldera-reserve", "@granite-bank", USD, 10, 0);
-    answers.tell(1, Party.SELLER, Answer.REFUNDED, 13_000);
+    answers.tell(1, TradeSide.SELLER, FinalAnswer.REFUNDED, 13_000);
   }
 
   @Test
   void aTrueRunPassesAndIsWrittenAsSpecified(@TempDir Path folder) throws IOException {
-    tell(Answer.SETTLED, Answer.SETTLED, 150);
+    tell(FinalAnswer.SETTLED, FinalAnswer.SETTLED, 150);
     assertThat(failures()).isEmpty();
 
     ResultFiles files = new ResultFiles(folder);
@@ -85,46 +83,46 @@ class AuditTest {
 
   @Test
   void catchesAHalfDoneTrade() {
-    tell(Answer.SETTLED, Answer.REFUNDED, 150);
+    tell(FinalAnswer.SETTLED, FinalAnswer.REFUNDED, 150);
     assertThat(failures()).contains("no trade is half done");
   }
 
   @Test
   void catchesAChangedAnswer() {
-    tell(Answer.SETTLED, Answer.SETTLED, 150);
-    answers.tell(0, Party.BUYER, Answer.REFUNDED, 160);
+    tell(FinalAnswer.SETTLED, FinalAnswer.SETTLED, 150);
+    answers.tell(0, TradeSide.BUYER, FinalAnswer.REFUNDED, 160);
     assertThat(failures()).containsExactly("no trade is half done");
   }
 
   @Test
   void catchesALateAnswer() {
-    tell(Answer.SETTLED, Answer.SETTLED, 20_001);
+    tell(FinalAnswer.SETTLED, FinalAnswer.SETTLED, 20_001);
     assertThat(failures()).containsExactly("every party was told by the deadline");
   }
 
   @Test
   void catchesAMissingAnswer() {
-    answers.tell(0, Party.SELLER, Answer.REFUNDED, 120);
+    answers.tell(0, TradeSide.SELLER, FinalAnswer.REFUNDED, 120);
     assertThat(failures()).contains("every party was told by the deadline");
   }
 
   @Test
   void catchesARefundThatMovedValue() {
-    tell(Answer.REFUNDED, Answer.REFUNDED, 150);
+    tell(FinalAnswer.REFUNDED, FinalAnswer.REFUNDED, 150);
     assertThat(failures())
         .containsExactly("every balance is its opening balance plus its settled trades");
   }
 
   @Test
   void catchesValueMadeFromNothing() {
-    tell(Answer.SETTLED, Answer.SETTLED, 150);
+    tell(FinalAnswer.SETTLED, FinalAnswer.SETTLED, 150);
     post("caldera-reserve", "stray", USD, 1, 0);
     assertThat(failures()).contains("every asset is conserved");
   }
 
   @Test
   void catchesAParentThatBookedToTheWrongChild() {
-    tell(Answer.SETTLED, Answer.SETTLED, 150);
+    tell(FinalAnswer.SETTLED, FinalAnswer.SETTLED, 150);
     post("granite-bank", "@alder", USD, 0, 0);
     post("granite-bank", "@birch", USD, 10, 0);
     assertThat(failures()).containsExactly("every omnibus equals the sum of its child's accounts");
@@ -132,21 +130,21 @@ class AuditTest {
 
   @Test
   void catchesALockLeftAtAMiddleLedger() {
-    tell(Answer.SETTLED, Answer.SETTLED, 150);
+    tell(FinalAnswer.SETTLED, FinalAnswer.SETTLED, 150);
     post("harbor-custody", "@alder", ISIN, 6, 1);
     assertThat(failures()).containsExactly("nothing is left locked");
   }
 
   @Test
   void aWaitRunsFromTheBuyersTimeToTheLaterAnswer() {
-    tell(Answer.SETTLED, Answer.SETTLED, 150);
+    tell(FinalAnswer.SETTLED, FinalAnswer.SETTLED, 150);
     assertThat(figures().waits()).hasToString("p50 50 ms, p99 50 ms, worst 50 ms");
     assertThat(figures().percentOfIdeal()).isEqualTo(100);
   }
 
   @Test
   void aTradeThatCouldHaveSettledAndDidNotWaitsForEver() {
-    tell(Answer.REFUNDED, Answer.REFUNDED, 150);
+    tell(FinalAnswer.REFUNDED, FinalAnswer.REFUNDED, 150);
     assertThat(figures().waits().percentileMillis(99)).isEqualTo(Waits.FOR_EVER);
     assertThat(figures().percentOfIdeal()).isZero();
   }
@@ -166,24 +164,25 @@ class AuditTest {
   })
   void aReadMustShowWhatItsAccountWasToldAndNothingFromTheFuture(
       long sentMillis, long answeredMillis, long balance, boolean holds) {
-    tell(Answer.SETTLED, Answer.SETTLED, 150);
-    Position cash = workload.trades().getFirst().buyerCash();
-    Reading reading = new Reading(cash, sentMillis, sentMillis, answeredMillis, balance);
+    tell(FinalAnswer.SETTLED, FinalAnswer.SETTLED, 150);
+    AssetPosition cash = workload.trades().getFirst().buyerCash();
+    TimedRead reading = new TimedRead(cash, sentMillis, sentMillis, answeredMillis, balance);
 
     assertThat(ReadAudit.of(workload, answers, List.of(reading)).holds()).isEqualTo(holds);
   }
 
-  private Figures figures() {
-    return Figures.of(workload.trades(), IdealSettler.settle(workload), answers);
+  private ReplayFigures figures() {
+    return ReplayFigures.of(workload.trades(), IdealSettler.settle(workload), answers);
   }
 
-  private void tell(Answer seller, Answer buyer, long buyerMillis) {
-    answers.tell(0, Party.SELLER, seller, 120);
-    answers.tell(0, Party.BUYER, buyer, buyerMillis);
+  private void tell(FinalAnswer seller, FinalAnswer buyer, long buyerMillis) {
+    answers.tell(0, TradeSide.SELLER, seller, 120);
+    answers.tell(0, TradeSide.BUYER, buyer, buyerMillis);
   }
 
   private void post(String ledger, String path, Asset asset, long balance, long locked) {
-    Position position = new Position(new Account(new LedgerName(ledger), path), asset);
+    AssetPosition position =
+        new AssetPosition(new LedgerAccount(new LedgerName(ledger), path), asset);
     lines.put(position, new Line(position, balance, locked));
   }
 

@@ -44,27 +44,27 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Outcome;
-import org.tidewater.harness.history.Entry;
-import org.tidewater.harness.history.Entry.Call;
-import org.tidewater.harness.history.Entry.Change;
-import org.tidewater.harness.history.Entry.Clue;
-import org.tidewater.harness.history.Entry.Controlled;
-import org.tidewater.harness.history.Entry.Crashed;
-import org.tidewater.harness.history.Entry.Door;
-import org.tidewater.harness.history.Entry.Drained;
-import org.tidewater.harness.history.Entry.Fault;
-import org.tidewater.harness.history.Entry.Knocked;
-import org.tidewater.harness.history.Entry.Presented;
-import org.tidewater.harness.history.Entry.Queried;
-import org.tidewater.harness.history.Entry.Read;
-import org.tidewater.harness.history.Entry.Response;
-import org.tidewater.harness.history.Entry.Searched;
-import org.tidewater.harness.history.Entry.Source;
-import org.tidewater.harness.history.Entry.Start;
-import org.tidewater.harness.history.Entry.Streamed;
 import org.tidewater.harness.history.History;
-import org.tidewater.harness.history.Order;
+import org.tidewater.harness.history.HistoryEntry;
+import org.tidewater.harness.history.HistoryEntry.Call;
+import org.tidewater.harness.history.HistoryEntry.Change;
+import org.tidewater.harness.history.HistoryEntry.Clue;
+import org.tidewater.harness.history.HistoryEntry.Controlled;
+import org.tidewater.harness.history.HistoryEntry.Crashed;
+import org.tidewater.harness.history.HistoryEntry.Door;
+import org.tidewater.harness.history.HistoryEntry.Drained;
+import org.tidewater.harness.history.HistoryEntry.Fault;
+import org.tidewater.harness.history.HistoryEntry.Knocked;
+import org.tidewater.harness.history.HistoryEntry.Presented;
+import org.tidewater.harness.history.HistoryEntry.Queried;
+import org.tidewater.harness.history.HistoryEntry.Read;
+import org.tidewater.harness.history.HistoryEntry.Response;
+import org.tidewater.harness.history.HistoryEntry.Searched;
+import org.tidewater.harness.history.HistoryEntry.Source;
+import org.tidewater.harness.history.HistoryEntry.Start;
+import org.tidewater.harness.history.HistoryEntry.Streamed;
 import org.tidewater.harness.history.Recorder;
+import org.tidewater.harness.history.SentOrder;
 
 class CheckerTest {
   private static final BalanceRequest STALE = History.WHOLE_LEDGER.withAsset(ISIN).asItStands();
@@ -204,7 +204,7 @@ class CheckerTest {
 
   @Test
   void anAcknowledgedOrderThatNeverEndsIsLost() {
-    Order order = trade(InstructionRequest.deliver("lost", instant(DEADLINE)), null);
+    SentOrder order = trade(InstructionRequest.deliver("lost", instant(DEADLINE)), null);
     story.submit("alder", 25, order, PENDING, true, "t5");
     assertThat(judge().broken()).contains(Rule.ACKNOWLEDGED_SURVIVES);
   }
@@ -256,7 +256,7 @@ class CheckerTest {
     assertThatThrownBy(() -> History.read(file)).hasMessageContaining("of version 1");
   }
 
-  private Runnable adding(Entry entry) {
+  private Runnable adding(HistoryEntry entry) {
     return () -> story.add(entry);
   }
 

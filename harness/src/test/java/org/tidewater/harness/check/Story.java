@@ -19,30 +19,30 @@ import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.SupplyRequest;
-import org.tidewater.harness.history.Entry;
-import org.tidewater.harness.history.Entry.Call;
-import org.tidewater.harness.history.Entry.Change;
-import org.tidewater.harness.history.Entry.Clue;
-import org.tidewater.harness.history.Entry.Controlled;
-import org.tidewater.harness.history.Entry.Credentialed;
-import org.tidewater.harness.history.Entry.Door;
-import org.tidewater.harness.history.Entry.Drained;
-import org.tidewater.harness.history.Entry.Fault;
-import org.tidewater.harness.history.Entry.Knocked;
-import org.tidewater.harness.history.Entry.Listed;
-import org.tidewater.harness.history.Entry.Presented;
-import org.tidewater.harness.history.Entry.Queried;
-import org.tidewater.harness.history.Entry.Read;
-import org.tidewater.harness.history.Entry.Response;
-import org.tidewater.harness.history.Entry.Searched;
-import org.tidewater.harness.history.Entry.Site;
-import org.tidewater.harness.history.Entry.Source;
-import org.tidewater.harness.history.Entry.Start;
-import org.tidewater.harness.history.Entry.Streamed;
-import org.tidewater.harness.history.Entry.Submitted;
-import org.tidewater.harness.history.Entry.Surveyed;
 import org.tidewater.harness.history.History;
-import org.tidewater.harness.history.Order;
+import org.tidewater.harness.history.HistoryEntry;
+import org.tidewater.harness.history.HistoryEntry.Call;
+import org.tidewater.harness.history.HistoryEntry.Change;
+import org.tidewater.harness.history.HistoryEntry.Clue;
+import org.tidewater.harness.history.HistoryEntry.Controlled;
+import org.tidewater.harness.history.HistoryEntry.Credentialed;
+import org.tidewater.harness.history.HistoryEntry.Door;
+import org.tidewater.harness.history.HistoryEntry.Drained;
+import org.tidewater.harness.history.HistoryEntry.Fault;
+import org.tidewater.harness.history.HistoryEntry.Knocked;
+import org.tidewater.harness.history.HistoryEntry.Listed;
+import org.tidewater.harness.history.HistoryEntry.Presented;
+import org.tidewater.harness.history.HistoryEntry.Queried;
+import org.tidewater.harness.history.HistoryEntry.Read;
+import org.tidewater.harness.history.HistoryEntry.Response;
+import org.tidewater.harness.history.HistoryEntry.Searched;
+import org.tidewater.harness.history.HistoryEntry.Site;
+import org.tidewater.harness.history.HistoryEntry.Source;
+import org.tidewater.harness.history.HistoryEntry.Start;
+import org.tidewater.harness.history.HistoryEntry.Streamed;
+import org.tidewater.harness.history.HistoryEntry.Submitted;
+import org.tidewater.harness.history.HistoryEntry.Surveyed;
+import org.tidewater.harness.history.SentOrder;
 import org.tidewater.protocol.value.Asset;
 
 /**
@@ -55,14 +55,15 @@ final class Story {
   static final int DEADLINE = 40;
   static final int DRAINED = 60;
 
-  static final Order SALE = trade(InstructionRequest.deliver("sale", instant(DEADLINE)), null);
-  static final Order PURCHASE =
+  static final SentOrder SALE = trade(InstructionRequest.deliver("sale", instant(DEADLINE)), null);
+  static final SentOrder PURCHASE =
       trade(
           InstructionRequest.receive("buy", instant(DEADLINE))
               .hold(true)
               .settlementDate(instant(18).toString()),
           "t3");
-  static final Order OVERDRAFT = new Order.Move(new MoveRequest("big", "f/a", "f/b", YEN, "999"));
+  static final SentOrder OVERDRAFT =
+      new SentOrder.Move(new MoveRequest("big", "f/a", "f/b", YEN, "999"));
 
   private static final List<Site> SITES =
       List.of(
@@ -71,7 +72,7 @@ final class Story {
           new Site("alder", "csd", "reserve"),
           new Site("birch", "csd", "reserve"));
 
-  final List<Entry> entries = new ArrayList<>();
+  final List<HistoryEntry> entries = new ArrayList<>();
   private final Map<String, List<Outcome>> events = new HashMap<>();
 
   Story() {
@@ -99,7 +100,7 @@ final class Story {
     tell("birch", 21, "buy", InstructionStatus.SETTLED);
     add(books("birch", 0, 25, 10, 93));
     add(lookUp(26, InstructionStatus.SETTLED));
-    Order lonely = trade(InstructionRequest.deliver("lonely", instant(DEADLINE)), null);
+    SentOrder lonely = trade(InstructionRequest.deliver("lonely", instant(DEADLINE)), null);
     submit("alder", 22, lonely, InstructionStatus.PENDING, true, "t4");
     tell("alder", 34, "lonely", InstructionStatus.EXPIRED);
     close();
@@ -115,7 +116,7 @@ final class Story {
     return new History((Start) entries.getFirst(), entries);
   }
 
-  void add(Entry entry) {
+  void add(HistoryEntry entry) {
     entries.add(entry);
   }
 
@@ -135,15 +136,15 @@ final class Story {
     return new Call(ledger, 0, at(seconds), at(seconds) + 1_000, ApiError.of(code, null, "no"));
   }
 
-  static Order trade(InstructionRequest.Builder party, String ticket) {
+  static SentOrder trade(InstructionRequest.Builder party, String ticket) {
     party.leg(Asset.of(ISIN), 10, "f/a").leg(Asset.of(YEN), 7, "f/a");
-    return new Order.Instruct(party.ticket(ticket).build());
+    return new SentOrder.Instruct(party.ticket(ticket).build());
   }
 
   void submit(
       String ledger,
       double seconds,
-      Order order,
+      SentOrder order,
       InstructionStatus status,
       boolean created,
       String ticket) {
@@ -151,7 +152,7 @@ final class Story {
     add(new Submitted(call(ledger, 0, seconds), order, receipt));
   }
 
-  void refuse(String ledger, double seconds, Order order, ErrorCode code) {
+  void refuse(String ledger, double seconds, SentOrder order, ErrorCode code) {
     add(new Submitted(failed(ledger, seconds, code), order, null));
   }
 
@@ -184,7 +185,7 @@ final class Story {
   }
 
   static Queried lookUp(double seconds, InstructionStatus status) {
-    InstructionRequest request = ((Order.Instruct) SALE).request();
+    InstructionRequest request = ((SentOrder.Instruct) SALE).request();
     Long event = status.isFinal() ? Long.valueOf(2) : null;
     return new Queried(
         call("alder", 1, seconds),
@@ -278,7 +279,7 @@ final class Story {
     submit(
         root,
         1,
-        new Order.Issue(new SupplyRequest("issue", "own", asset, "100")),
+        new SentOrder.Issue(new SupplyRequest("issue", "own", asset, "100")),
         InstructionStatus.PENDING,
         true,
         null);
@@ -287,8 +288,9 @@ final class Story {
     InstructionRequest.Builder payment = InstructionRequest.deliver("out", instant(DEADLINE));
     receipt.leg(Asset.of(asset), 100, "f/a");
     payment.leg(Asset.of(asset), 100, "own").ticket(ticket);
-    submit(party, 3, new Order.Instruct(receipt.build()), InstructionStatus.PENDING, true, ticket);
-    submit(root, 4, new Order.Instruct(payment.build()), InstructionStatus.PENDING, true, null);
+    submit(
+        party, 3, new SentOrder.Instruct(receipt.build()), InstructionStatus.PENDING, true, ticket);
+    submit(root, 4, new SentOrder.Instruct(payment.build()), InstructionStatus.PENDING, true, null);
     tell(root, 5, "out", InstructionStatus.SETTLED);
     tell(party, 5, "in", InstructionStatus.SETTLED);
   }

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.tidewater.harness.ideal.IdealSettler;
+import org.tidewater.harness.audit.IdealSettler;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.harness.workload.WorkloadFiles;
 import org.tidewater.network.topology.LedgerKind;

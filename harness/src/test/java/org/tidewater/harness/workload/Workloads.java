@@ -2,9 +2,9 @@ package org.tidewater.harness.workload;
 
 import java.util.List;
 import org.tidewater.harness.generate.Networks;
-import org.tidewater.network.holding.Account;
 import org.tidewater.network.holding.Holding;
 import org.tidewater.network.holding.Instruments;
+import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 
@@ -21,8 +21,8 @@ public final class Workloads {
     return new Workload(Networks.tiny(), holdings, List.of(trades));
   }
 
-  public static Account account(String path) {
-    return new Account(new LedgerName(path.startsWith("a") ? "alder" : "birch"), path);
+  public static LedgerAccount account(String path) {
+    return new LedgerAccount(new LedgerName(path.startsWith("a") ? "alder" : "birch"), path);
   }
 
   public static Holding shares(String path, long quantity) {

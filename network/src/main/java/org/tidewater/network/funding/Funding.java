@@ -23,11 +23,11 @@ import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.network.client.Clients;
 import org.tidewater.network.client.Parallel;
-import org.tidewater.network.client.Progress;
-import org.tidewater.network.holding.Account;
+import org.tidewater.network.client.ProgressReport;
+import org.tidewater.network.holding.AssetPosition;
 import org.tidewater.network.holding.Holding;
 import org.tidewater.network.holding.Holdings;
-import org.tidewater.network.holding.Position;
+import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
@@ -69,20 +69,21 @@ public final class Funding {
     plan.supply(LedgerClient::redeem);
   }
 
-  private void open(List<Account> accounts) {
+  private void open(List<LedgerAccount> accounts) {
     Map<LedgerName, Set<String>> paths =
         accounts.stream()
             .collect(
                 groupingBy(
-                    Account::ledger,
+                    LedgerAccount::ledger,
                     LinkedHashMap::new,
-                    mapping(Account::path, toCollection(LinkedHashSet::new))));
+                    mapping(LedgerAccount::path, toCollection(LinkedHashSet::new))));
     for (Tree tree : Tree.values()) {
       paths.computeIfAbsent(topology.root(tree), _ -> new LinkedHashSet<>()).add(ISSUANCE);
     }
     clients.follow(paths.keySet());
-    Progress progress =
-        new Progress(out, "accounts opened", paths.values().stream().mapToLong(Set::size).sum());
+    ProgressReport progress =
+        new ProgressReport(
+            out, "accounts opened", paths.values().stream().mapToLong(Set::size).sum());
     Parallel.forEach(
         paths.entrySet(),
         BATCHES_IN_FLIGHT,
@@ -105,7 +106,7 @@ public final class Funding {
 
   /** What the roots supply to their own accounts, and what travels. */
   private final class Plan {
-    private final Map<Position, Long> supplies = new LinkedHashMap<>();
+    private final Map<AssetPosition, Long> supplies = new LinkedHashMap<>();
     private final List<Parcel> parcels;
 
     Plan(Holdings holdings) {
@@ -115,12 +116,13 @@ public final class Funding {
         if (holding.amount() == 0) {
           continue;
         }
-        Account source = holding.account();
+        LedgerAccount source = holding.account();
         if (!isAtRoot(holding)) {
-          source = new Account(topology.root(holding.asset().tree()), ISSUANCE);
+          source = new LedgerAccount(topology.root(holding.asset().tree()), ISSUANCE);
           travelling.add(row);
         }
-        supplies.merge(new Position(source, holding.asset()), holding.amount(), Math::addExact);
+        supplies.merge(
+            new AssetPosition(source, holding.asset()), holding.amount(), Math::addExact);
       }
       parcels = Parcel.pack(holdings, travelling.build());
     }
@@ -147,7 +149,7 @@ public final class Funding {
       clients.follow(Arrays.stream(Tree.values()).map(topology::root).toList());
       clients.follow(parcels.stream().map(Parcel::ledger).toList());
       long count = parcels.stream().mapToLong(parcel -> parcel.blocks().size()).sum();
-      Progress progress = new Progress(out, "transfers settled", count);
+      ProgressReport progress = new ProgressReport(out, "transfers settled", count);
       Parallel.forEach(
           parcels,
           BATCHES_IN_FLIGHT,

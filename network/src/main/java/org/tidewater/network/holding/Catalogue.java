@@ -10,15 +10,15 @@ import org.tidewater.protocol.value.Asset;
  * call it, so the numbers have no order that could be relied on.
  */
 public final class Catalogue {
-  private final Numbers<Account> accounts = new Numbers<>(new Account[16]);
+  private final Numbers<LedgerAccount> accounts = new Numbers<>(new LedgerAccount[16]);
   private final Numbers<Asset> assets = new Numbers<>(new Asset[16]);
 
-  public long key(Account account, Asset asset) {
+  public long key(LedgerAccount account, Asset asset) {
     return (long) accounts.of(account) << Integer.SIZE | assets.of(asset);
   }
 
   /** The account's number, or -1 if it has none. */
-  public int find(Account account) {
+  public int find(LedgerAccount account) {
     return accounts.numbers.getOrDefault(account, -1);
   }
 
@@ -26,7 +26,7 @@ public final class Catalogue {
     return accounts.numbers.size();
   }
 
-  public Account account(long key) {
+  public LedgerAccount account(long key) {
     return accounts.values[accountNumber(key)];
   }
 

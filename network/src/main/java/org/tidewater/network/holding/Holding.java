@@ -6,8 +6,8 @@ import java.util.Map;
 import org.tidewater.protocol.value.Asset;
 
 /** An opening balance in whole shares or cents. An amount of 0 just opens the account. */
-public record Holding(Account account, Asset asset, long amount) {
-  public static List<Holding> listOf(Map<Position, Long> balances) {
+public record Holding(LedgerAccount account, Asset asset, long amount) {
+  public static List<Holding> listOf(Map<AssetPosition, Long> balances) {
     return balances.entrySet().stream()
         .map(entry ->
             new Holding(entry.getKey().account(), entry.getKey().asset(), entry.getValue()))
@@ -15,13 +15,13 @@ public record Holding(Account account, Asset asset, long amount) {
   }
 
   /** A new table of balances. Rows for one position add up. */
-  public static Map<Position, Long> tableOf(List<Holding> holdings) {
-    Map<Position, Long> balances = HashMap.newHashMap(holdings.size());
+  public static Map<AssetPosition, Long> tableOf(List<Holding> holdings) {
+    Map<AssetPosition, Long> balances = HashMap.newHashMap(holdings.size());
     holdings.forEach(holding -> balances.merge(holding.position(), holding.amount(), Long::sum));
     return balances;
   }
 
-  public Position position() {
-    return new Position(account, asset);
+  public AssetPosition position() {
+    return new AssetPosition(account, asset);
   }
 }

@@ -56,8 +56,8 @@ public final class Holdings extends AbstractList<Holding> implements RandomAcces
   }
 
   /** Each account that is named, once, in the order of its first row. */
-  public List<Account> accounts() {
-    List<Account> accounts = new ArrayList<>();
+  public List<LedgerAccount> accounts() {
+    List<LedgerAccount> accounts = new ArrayList<>();
     BitSet seen = new BitSet();
     for (int index = 0; index < size(); index++) {
       int number = Catalogue.accountNumber(key(index));

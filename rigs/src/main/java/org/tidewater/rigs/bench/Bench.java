@@ -27,18 +27,18 @@ import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.harness.audit.Audit;
+import org.tidewater.harness.audit.BalanceReads;
 import org.tidewater.harness.audit.Books;
 import org.tidewater.harness.audit.Check;
-import org.tidewater.harness.audit.Figures;
+import org.tidewater.harness.audit.Ideal;
+import org.tidewater.harness.audit.IdealSettler;
 import org.tidewater.harness.audit.ReadAudit;
+import org.tidewater.harness.audit.ReplayFigures;
 import org.tidewater.harness.audit.ResultFiles;
+import org.tidewater.harness.audit.TimedRead;
 import org.tidewater.harness.audit.Waits;
-import org.tidewater.harness.ideal.Ideal;
-import org.tidewater.harness.ideal.IdealSettler;
-import org.tidewater.harness.reads.BalanceReads;
-import org.tidewater.harness.reads.Reading;
-import org.tidewater.harness.replay.Answers;
-import org.tidewater.harness.replay.Playback;
+import org.tidewater.harness.replay.FinalAnswers;
+import org.tidewater.harness.replay.PreparedReplay;
 import org.tidewater.harness.replay.Replay;
 import org.tidewater.harness.replay.WarmUp;
 import org.tidewater.harness.workload.Trade;
@@ -65,13 +65,14 @@ public final class Bench {
 
   /** Whoever sends the instructions, which is this process unless it is told of others. */
   interface Sender {
-    Playback prepare(List<Trade> trades, Clients clients);
+    PreparedReplay prepare(List<Trade> trades, Clients clients);
 
     /** Called when funding is over, before each replay. */
     default void takeOver(Clients clients) {}
   }
 
-  private record Replayed(Answers answers, CpuMeter cpu, String faults, List<Reading> readings) {}
+  private record Replayed(
+      FinalAnswers answers, CpuMeter cpu, String faults, List<TimedRead> readings) {}
 
   private final Workload workload;
   private final ResultFiles results;
@@ -153,14 +154,14 @@ public final class Bench {
         Clients clients = newClients(connector, folder.readProfiles(workload.topology().names()))) {
       Workload opening = local == null ? withPresentHoldings(clients) : workload;
       // Beside the funding, so that the network does not cool between warm-up and time zero.
-      Future<Playback> prepared =
+      Future<PreparedReplay> prepared =
           beside("prepare", () -> sender.prepare(workload.trades(), clients));
       new Funding(workload.topology(), clients, out).fund(workload.holdings());
       setUp.add(done("Funded"));
-      Playback replay = result(prepared);
+      PreparedReplay replay = result(prepared);
       Replayed replayed;
-      try (Vitals vitals =
-          probes.every() == null ? null : new Vitals(folder, probes.every(), out)) {
+      try (NodeFigures nodeFigures =
+          probes.every() == null ? null : new NodeFigures(folder, probes.every(), out)) {
         new WarmUp(
                 opening,
                 clients,
@@ -171,7 +172,7 @@ public final class Bench {
             .run(warmUp, out);
         done("Warmed up");
         sender.takeOver(clients);
-        replayed = replay(replay, clients, local, scenario, vitals);
+        replayed = replay(replay, clients, local, scenario, nodeFigures);
       }
       done("Replayed");
       String packing =
@@ -183,7 +184,7 @@ public final class Bench {
   private Summary judge(
       Workload opening, Clients clients, Replayed replayed, Scenario scenario, String packing)
       throws IOException, InterruptedException {
-    Answers answers = replayed.answers();
+    FinalAnswers answers = replayed.answers();
     List<Trade> trades = workload.trades();
     Future<Ideal> settling = beside("ideal", () -> IdealSettler.settle(opening));
     Future<?> writing =
@@ -216,7 +217,7 @@ public final class Bench {
       Waits waits = new Waits(replayed.readings());
       otherWaits.add("Reads:    %s, over %d fresh balance reads".formatted(waits, waits.count()));
     }
-    Figures figures = Figures.of(trades, ideal, answers);
+    ReplayFigures figures = ReplayFigures.of(trades, ideal, answers);
     done("Checked");
     List<String> setting =
         List.of(
@@ -249,30 +250,30 @@ public final class Bench {
   }
 
   private Replayed replay(
-      Playback replay,
+      PreparedReplay replay,
       Clients clients,
       @Nullable LocalNetwork local,
       Scenario scenario,
-      @Nullable Vitals vitals)
+      @Nullable NodeFigures nodeFigures)
       throws IOException, InterruptedException {
     BalanceReads reads = new BalanceReads(workload.trades(), probes.readsPerSecond(), clients);
-    if (vitals != null) {
+    if (nodeFigures != null) {
       replay.reportingEvery(requireNonNull(probes.every()));
-      vitals.accept("  Before time zero");
-      vitals.awaitReported();
+      nodeFigures.accept("  Before time zero");
+      nodeFigures.awaitReported();
     }
     // What reading and funding left behind would otherwise be collected during the replay.
     System.gc();
     CountDownLatch ended = new CountDownLatch(1);
     FutureTask<String> faults =
         new FutureTask<>(() -> local == null ? "none injected" : scenario.run(local, ended, out));
-    FutureTask<List<Reading>> readings = new FutureTask<>(() -> reads.run(replay::now));
+    FutureTask<List<TimedRead>> readings = new FutureTask<>(() -> reads.run(replay::now));
     CpuMeter cpu = new CpuMeter(() -> local == null ? Duration.ZERO : local.cpuTime());
-    Answers answers;
+    FinalAnswers answers;
     try (cpu) {
       answers =
           replay.run(
-              vitals == null ? out : vitals,
+              nodeFigures == null ? out : nodeFigures,
               () -> {
                 start("scenario", faults);
                 start("reads", readings);

@@ -15,7 +15,7 @@ import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.layout.Traffic;
 import org.tidewater.harness.audit.ResultFiles;
 import org.tidewater.harness.drivers.Drivers;
-import org.tidewater.harness.replay.Playback;
+import org.tidewater.harness.replay.PreparedReplay;
 import org.tidewater.harness.replay.WarmUp;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
@@ -143,7 +143,7 @@ public final class BenchCommand extends Subcommand {
       bench.sendThrough(
           new Bench.Sender() {
             @Override
-            public Playback prepare(List<Trade> trades, Clients clients) {
+            public PreparedReplay prepare(List<Trade> trades, Clients clients) {
               return others.prepare(trades);
             }
 

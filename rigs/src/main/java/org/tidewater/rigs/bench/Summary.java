@@ -5,14 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.tidewater.harness.audit.Check;
-import org.tidewater.harness.audit.Figures;
-import org.tidewater.harness.replay.Answers;
+import org.tidewater.harness.audit.ReplayFigures;
+import org.tidewater.harness.replay.FinalAnswers;
 
 /** The result of one run, as {@code bench} prints it. */
 public final class Summary {
   private final List<Check> checks;
-  private final Figures figures;
-  private final Answers answers;
+  private final ReplayFigures figures;
+  private final FinalAnswers answers;
   private final CpuMeter.Use cpu;
   private final List<String> setting;
   private final List<String> otherWaits;
@@ -20,8 +20,8 @@ public final class Summary {
   /** {@code setting} comes before the figures, and {@code otherWaits} after the trades' wait. */
   Summary(
       List<Check> checks,
-      Figures figures,
-      Answers answers,
+      ReplayFigures figures,
+      FinalAnswers answers,
       CpuMeter.Use cpu,
       List<String> setting,
       List<String> otherWaits) {
@@ -37,7 +37,7 @@ public final class Summary {
     return checks.stream().allMatch(Check::holds);
   }
 
-  public Answers answers() {
+  public FinalAnswers answers() {
     return answers;
   }
 

@@ -56,7 +56,7 @@ public final class ChaosCommand extends Subcommand {
       names = "--size",
       paramLabel = "SIZE",
       description = "tiny (6 ledgers) or small (15). Default: small, given 6 cores and 12 GB.")
-  Size size = Size.toFitThisMachine();
+  NetworkSize size = NetworkSize.toFitThisMachine();
 
   @Option(
       names = "--rate",

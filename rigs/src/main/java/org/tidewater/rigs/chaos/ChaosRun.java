@@ -11,15 +11,15 @@ import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.NodeProcess;
-import org.tidewater.harness.exercise.Crew;
 import org.tidewater.harness.exercise.Exercise;
-import org.tidewater.harness.history.Entry.Site;
+import org.tidewater.harness.exercise.JobGroup;
+import org.tidewater.harness.history.HistoryEntry.Site;
 import org.tidewater.harness.history.Recorder;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.config.Tuning;
-import org.tidewater.rigs.proxy.Switchboard;
+import org.tidewater.rigs.proxy.Proxies;
 
 /** One run from start to stop. It judges nothing: all that it learns goes into the history. */
 record ChaosRun(
@@ -32,11 +32,11 @@ record ChaosRun(
   void record(Duration length, int dealsPerSecond) throws IOException, InterruptedException {
     boolean cramped = seed % 4 != 0;
     Settings settings = Settings.DEFAULT.withTuning(cramped ? CRAMPED : Tuning.DEFAULT);
-    try (Switchboard switchboard = new Switchboard();
+    try (Proxies proxies = new Proxies();
         Recorder recorder = new Recorder(folder.history(), seed, packing.replicas(), sites());
         LocalNetwork network =
             LocalNetwork.create(
-                folder.network(), topology, packing, settings.withRouting(switchboard))) {
+                folder.network(), topology, packing, settings.withRouting(proxies))) {
       progress.accept(
           "Seed %d, %s logs: %s"
               .formatted(seed, cramped ? "short" : "default", network.plan().describe()));
@@ -45,28 +45,30 @@ record ChaosRun(
           new Exercise(topology, network::profile, recorder, seed, dealsPerSecond)) {
         progress.accept("Funding");
         exercise.open();
-        Attic attic = new Attic(folder.attic());
-        Saboteur saboteur = new Saboteur(topology, network, switchboard, attic, recorder);
+        DiskCopies diskCopies = new DiskCopies(folder.diskCopies());
+        FaultInjector injector =
+            new FaultInjector(topology, network, proxies, diskCopies, recorder);
         for (LedgerName ledger : distantLedgers()) {
           progress.accept(ledger + " is far from its parents");
-          saboteur.moveFarAway(ledger);
+          injector.moveFarAway(ledger);
         }
         progress.accept(
             "Trading at " + dealsPerSecond + " deals a second for " + length.toSeconds() + " s");
-        try (Crew faults = new Crew()) {
-          Nemesis nemesis = new Nemesis(topology, saboteur, exercise, recorder, progress);
-          faults.start(() -> nemesis.follow(FaultPlan.draw(seed, length)));
+        try (JobGroup faults = new JobGroup()) {
+          FaultRunner faultRunner =
+              new FaultRunner(topology, injector, exercise, recorder, progress);
+          faults.start(() -> faultRunner.follow(FaultPlan.draw(seed, length)));
           exercise.trade(length);
           faults.finish();
         }
         progress.accept("Healed; draining");
         exercise.drain();
         progress.accept("Trying other ledgers' credentials, and searching files, logs and metrics");
-        new Doors(topology, network, recorder).knock();
+        new AccessProbes(topology, network, recorder).knock();
         for (NodeProcess process : network.processes()) {
-          saboteur.noteIfCrashed(process);
+          injector.noteIfCrashed(process);
         }
-        new Search(topology, network, exercise, attic, recorder).run();
+        new LeakSearch(topology, network, exercise, diskCopies, recorder).run();
       }
     }
   }

@@ -25,11 +25,11 @@ final class FaultPlan {
   private static final long LONG_OUTAGE_MILLIS = 21_000;
 
   /** The seed picks the victim and the details once the fault is due. */
-  record Step(Duration due, FaultKind kind, Duration length, long seed) {}
+  record Step(Duration due, ProcessFault kind, Duration length, long seed) {}
 
   private final SplittableRandom random;
   private final List<Step> steps = new ArrayList<>();
-  private final Map<Boolean, List<FaultKind>> decks = new HashMap<>();
+  private final Map<Boolean, List<ProcessFault>> decks = new HashMap<>();
 
   private FaultPlan(long seed) {
     random = new SplittableRandom(~seed);
@@ -56,7 +56,7 @@ final class FaultPlan {
   private void outages(long start, long cycle) {
     long from = start + (long) (SHORT_OUTAGES_FROM * cycle);
     long until = start + (long) (LONG_OUTAGES_FROM * cycle);
-    long kinds = Stream.of(FaultKind.values()).filter(FaultKind::isOutage).count();
+    long kinds = Stream.of(ProcessFault.values()).filter(ProcessFault::isOutage).count();
     long gap = Math.max(SHORTEST_GAP_MILLIS, Math.ceilDiv(until - from, kinds));
     for (long at = from; at < until; at += gap) {
       add(at, true, random.nextLong(1_000, 4_000));
@@ -69,17 +69,17 @@ final class FaultPlan {
 
   /** Kinds are dealt from a shuffled deck, so none comes twice before all have come once. */
   private void add(long atMillis, boolean outage, long lengthMillis) {
-    List<FaultKind> deck = decks.computeIfAbsent(outage, _ -> new ArrayList<>());
+    List<ProcessFault> deck = decks.computeIfAbsent(outage, _ -> new ArrayList<>());
     if (deck.isEmpty()) {
-      Stream.of(FaultKind.values()).filter(kind -> kind.isOutage() == outage).forEach(deck::add);
+      Stream.of(ProcessFault.values()).filter(kind -> kind.isOutage() == outage).forEach(deck::add);
       Collections.shuffle(deck, random);
       // A short run deals only part of a deck, and must not miss the hardest test of rejoining.
       if (outage && steps.stream().noneMatch(step -> step.kind().isOutage())) {
-        Collections.swap(deck, deck.indexOf(FaultKind.POWER_CUT_OLD_DISK), deck.size() - 1);
+        Collections.swap(deck, deck.indexOf(ProcessFault.POWER_CUT_OLD_DISK), deck.size() - 1);
       }
     }
-    FaultKind kind = deck.removeLast();
-    Duration length = Duration.ofMillis(kind == FaultKind.RESTART ? 0 : lengthMillis);
+    ProcessFault kind = deck.removeLast();
+    Duration length = Duration.ofMillis(kind == ProcessFault.RESTART ? 0 : lengthMillis);
     steps.add(new Step(Duration.ofMillis(atMillis), kind, length, random.nextLong()));
   }
 }

@@ -25,8 +25,8 @@ record RunFolder(Path path) {
   }
 
   /** Copies of disks, and the disks that were taken away. */
-  Path attic() {
-    return machines().resolve("attic");
+  Path diskCopies() {
+    return machines().resolve("disk-copies");
   }
 
   /** The evidence of a failed run cannot be made again, so it is never overwritten. */

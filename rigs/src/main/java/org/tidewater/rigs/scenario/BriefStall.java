@@ -13,7 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.tidewater.harness.audit.Waits;
 import org.tidewater.harness.generate.Flood;
-import org.tidewater.harness.replay.Answers;
+import org.tidewater.harness.replay.FinalAnswers;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.protocol.value.LedgerName;
@@ -36,14 +36,14 @@ final class BriefStall implements Callable<Integer> {
   private static final long TERM_MILLIS = 20_000;
   private static final long WAIT_MILLIS = 1_000;
 
-  @Mixin Stage stage;
+  @Mixin ScenarioRun scenario;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Flood flood = new Flood(stage.seed);
+    Flood flood = new Flood(scenario.seed);
     LedgerName custodian = busiestCustodian(flood.opening());
-    stage.trade(flood, List.of(custodian), day -> play(day, custodian));
-    return stage.verdict();
+    scenario.trade(flood, List.of(custodian), day -> play(day, custodian));
+    return scenario.verdict();
   }
 
   private static LedgerName busiestCustodian(Workload sample) {
@@ -60,8 +60,8 @@ final class BriefStall implements Callable<Integer> {
 
   private void play(TradingDay day, LedgerName custodian) throws IOException, InterruptedException {
     TradingDay.Capacity capacity = day.capacity();
-    stage.say(capacity.toString());
-    stage.say("Offering half of that, and stalling " + custodian + " after 5 s");
+    scenario.say(capacity.toString());
+    scenario.say("Offering half of that, and stalling " + custodian + " after 5 s");
     TradingDay.Round round =
         day.offer(
             capacity.rate() / 2,
@@ -69,8 +69,8 @@ final class BriefStall implements Callable<Integer> {
             TERM_MILLIS,
             () -> day.stall(custodian, STALL_AT_MILLIS, STALL_MILLIS));
     List<Trade> trades = round.trades();
-    Answers answers = round.answers();
-    stage.say(round.profile(0, LOAD_MILLIS, capacity.rate()));
+    FinalAnswers answers = round.answers();
+    scenario.say(round.profile(0, LOAD_MILLIS, capacity.rate()));
     long lastSlowMillis =
         IntStream.range(0, trades.size())
             .filter(n ->
@@ -78,7 +78,7 @@ final class BriefStall implements Callable<Integer> {
                     || answers.finalMillis(n) - trades.get(n).buyerAtMillis() > WAIT_MILLIS)
             .mapToLong(n -> trades.get(n).buyerAtMillis())
             .reduce(RESUME_MILLIS, Math::max);
-    stage.say(
+    scenario.say(
         String.format(
             Locale.ROOT,
             "  the last trade to wait over 1 s was due %.1f s after the stall; sales were put off %,d times",
@@ -87,10 +87,10 @@ final class BriefStall implements Callable<Integer> {
     Waits later =
         new Waits(
             trades, answers, n -> trades.get(n).buyerAtMillis() >= RESUME_MILLIS + RECOVERY_MILLIS);
-    stage.check(
+    scenario.check(
         later.percentileMillis(99) <= WAIT_MILLIS,
         "from ten seconds after the stall, p99 is within 1 s: " + later);
-    stage.check(
+    scenario.check(
         answers.settledTrades() == trades.size(),
         String.format(
             Locale.ROOT,

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tidewater.harness.audit.Waits;
 import org.tidewater.harness.generate.Flood;
-import org.tidewater.harness.replay.Answers;
+import org.tidewater.harness.replay.FinalAnswers;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.protocol.value.LedgerName;
 import picocli.CommandLine.Command;
@@ -35,33 +35,33 @@ final class DueAtOnce implements Callable<Integer> {
   private static final double LEAST_SHARE_OF_CAPACITY = 0.8;
   private static final long WAIT_MILLIS = 1_000;
 
-  @Mixin Stage stage;
+  @Mixin ScenarioRun scenario;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Flood flood = new Flood(stage.seed);
+    Flood flood = new Flood(scenario.seed);
     Trade sample = flood.opening().trades().getFirst();
     LedgerName seller = sample.seller().ledger();
     LedgerName buyer = sample.buyer().ledger();
-    stage.trade(
+    scenario.trade(
         flood,
         List.of(),
         day -> {
-          stage.say("A crowd among all the institutions");
+          scenario.say("A crowd among all the institutions");
           open(day, flood, _ -> true);
-          stage.say("A crowd that " + seller + " sells to " + buyer);
+          scenario.say("A crowd that " + seller + " sells to " + buyer);
           open(
               day,
               flood,
               one -> one.seller().ledger().equals(seller) && one.buyer().ledger().equals(buyer));
         });
-    return stage.verdict();
+    return scenario.verdict();
   }
 
   private void open(TradingDay day, Flood flood, Predicate<Trade> route)
       throws IOException, InterruptedException {
     TradingDay.Capacity capacity = day.capacity(route);
-    stage.say("  " + capacity);
+    scenario.say("  " + capacity);
     int crowd = (int) Math.min(MOST_TRADES, MOST_SECONDS_OF_WORK * capacity.rate());
     List<Trade> trades =
         Stream.concat(
@@ -73,13 +73,13 @@ final class DueAtOnce implements Callable<Integer> {
             .toList();
     TradingDay.Round round =
         day.play(trades, replay -> replay.datingFirst(crowd, DATE_MILLIS), () -> {});
-    Answers answers = round.answers();
-    stage.say(round.profile(DATE_MILLIS, END_MILLIS, capacity.rate()));
+    FinalAnswers answers = round.answers();
+    scenario.say(round.profile(DATE_MILLIS, END_MILLIS, capacity.rate()));
 
     long settled = IntStream.range(0, crowd).filter(answers::isSettled).count();
     long lastMillis = IntStream.range(0, crowd).mapToLong(answers::finalMillis).max().orElseThrow();
     double share = 1_000.0 * settled / (lastMillis - DATE_MILLIS) / capacity.rate();
-    stage.check(
+    scenario.check(
         settled == crowd && share >= LEAST_SHARE_OF_CAPACITY,
         String.format(
             Locale.ROOT,
@@ -96,10 +96,10 @@ final class DueAtOnce implements Callable<Integer> {
                 n >= crowd
                     && trades.get(n).buyerAtMillis() >= DATE_MILLIS
                     && trades.get(n).buyerAtMillis() < lastMillis);
-    stage.check(
+    scenario.check(
         IntStream.range(crowd, trades.size()).allMatch(answers::isSettled),
         "every other trade settled");
-    stage.check(
+    scenario.check(
         others.percentileMillis(99) <= WAIT_MILLIS,
         "while the crowd settled, their p99 was within 1 s: " + others);
   }

@@ -1,7 +1,7 @@
 package org.tidewater.rigs.scenario;
 
-import static org.tidewater.rigs.scenario.route.Route.DEEP;
-import static org.tidewater.rigs.scenario.route.Route.NEAR;
+import static org.tidewater.rigs.scenario.route.DeepRoute.DEEP;
+import static org.tidewater.rigs.scenario.route.DeepRoute.NEAR;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,9 +29,9 @@ import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.rigs.proxy.Switchboard;
-import org.tidewater.rigs.scenario.route.Parties;
-import org.tidewater.rigs.scenario.route.Route;
+import org.tidewater.rigs.proxy.Proxies;
+import org.tidewater.rigs.scenario.route.DeepRoute;
+import org.tidewater.rigs.scenario.route.PartyClients;
 import picocli.CommandLine.Command;
 
 /**
@@ -44,26 +44,26 @@ import picocli.CommandLine.Command;
 final class FailoversInTurn implements Callable<Integer> {
   private static final Duration TERM = Duration.ofSeconds(10);
   private static final Duration LEAD = Duration.ofMillis(30);
-  private static final LedgerName CASH_ROOT = Route.CASH.getFirst();
+  private static final LedgerName CASH_ROOT = DeepRoute.CASH.getFirst();
   private static final List<LedgerName> DESCENT =
-      Stream.concat(Stream.of(CASH_ROOT), Route.SECURITIES.stream()).toList();
+      Stream.concat(Stream.of(CASH_ROOT), DeepRoute.SECURITIES.stream()).toList();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory("tidewater-failovers-");
     long spareMillis;
-    try (Switchboard links = new Switchboard();
+    try (Proxies links = new Proxies();
         LocalNetwork network =
             LocalNetwork.create(
                 directory,
-                Route.topology(),
-                Packing.unpacked(Route.topology(), 3),
+                DeepRoute.topology(),
+                Packing.unpacked(DeepRoute.topology(), 3),
                 Settings.DEFAULT.withRouting(links));
         Connector connector = new Connector(1)) {
       System.err.println("Starting " + network.plan().describe());
       network.startAndAwait(System.err::println);
-      network.fund(Parties.HOLDINGS, System.err::println);
-      spareMillis = new Run(network, links, connector, new Parties(network, connector)).play();
+      network.fund(PartyClients.HOLDINGS, System.err::println);
+      spareMillis = new Run(network, links, connector, new PartyClients(network, connector)).play();
     } catch (IOException | RuntimeException e) {
       System.err.println("The nodes' logs and data are kept in " + directory);
       throw e;
@@ -81,14 +81,14 @@ final class FailoversInTurn implements Callable<Integer> {
   /** A ledger's leader, and clients of the replicas that will outlast it. */
   private record Victim(LedgerName ledger, NodeProcess leader, List<LedgerClient> survivors) {
     void await(String what, Predicate<LedgerStatus> test) {
-      Parties.await(
+      PartyClients.await(
           ledger + " " + what,
           () -> survivors.stream().map(client -> client.status(false).join()).anyMatch(test));
     }
   }
 
   private record Run(
-      LocalNetwork network, Switchboard links, Connector connector, Parties parties) {
+      LocalNetwork network, Proxies links, Connector connector, PartyClients parties) {
     /** Returns how long before its deadline the seller was told. */
     long play() throws IOException, InterruptedException {
       Instant soon = Instant.now().plus(TERM);

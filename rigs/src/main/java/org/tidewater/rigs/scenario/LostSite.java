@@ -10,7 +10,7 @@ import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.NodeProcess;
-import org.tidewater.rigs.proxy.Switchboard;
+import org.tidewater.rigs.proxy.Proxies;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,7 +25,7 @@ final class LostSite extends Subcommand {
   private static final long OUTAGE_P99_MILLIS = 3_000;
   private static final int LONGEST_ROUND_TRIP_MILLIS = 1_000;
 
-  @Mixin Stage stage;
+  @Mixin ScenarioRun scenario;
   @Mixin Outage outage;
 
   @Option(names = "--round-trip", paramLabel = "MS", description = "Between sites. Default: 20.")
@@ -34,24 +34,24 @@ final class LostSite extends Subcommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     requireWithin("--round-trip", roundTripMillis, 0, LONGEST_ROUND_TRIP_MILLIS);
-    try (Switchboard wires = new Switchboard()) {
+    try (Proxies wires = new Proxies()) {
       Outage.Result result =
           outage.play(
-              stage,
+              scenario,
               Settings.DEFAULT.withRouting(wires),
               (network, leader) -> part(network, wires, site(leader)));
-      stage.check(
+      scenario.check(
           result.before().percentileMillis(99) <= CALM_P99_MILLIS,
           "p99 was within 1 s with three sites");
-      stage.check(
+      scenario.check(
           result.during().percentileMillis(99) <= OUTAGE_P99_MILLIS,
           "p99 was within 3 s while one was lost");
     }
-    return stage.verdict();
+    return scenario.verdict();
   }
 
   /** Moves the sites apart, and returns the processes of the one that is to be lost. */
-  private List<NodeProcess> part(LocalNetwork network, Switchboard wires, int lost) {
+  private List<NodeProcess> part(LocalNetwork network, Proxies wires, int lost) {
     Map<String, Integer> sites =
         network.processes().stream().collect(Collectors.toMap(NodeProcess::name, LostSite::site));
     wires.slow(

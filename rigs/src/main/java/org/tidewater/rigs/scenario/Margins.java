@@ -33,19 +33,19 @@ final class Margins implements Callable<Integer> {
   private static final long TERM_MILLIS = 20_000;
   private static final Duration REJOIN_TIMEOUT = Duration.ofMinutes(1);
 
-  @Mixin Stage stage;
+  @Mixin ScenarioRun scenario;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Flood flood = new Flood(stage.seed);
+    Flood flood = new Flood(scenario.seed);
     LedgerName root = flood.opening().topology().root(Tree.CASH);
-    stage.trade(flood, List.of(root), day -> play(day, root));
-    return stage.verdict();
+    scenario.trade(flood, List.of(root), day -> play(day, root));
+    return scenario.verdict();
   }
 
   private void play(TradingDay day, LedgerName root) throws IOException, InterruptedException {
     double capacity = day.capacity().rate();
-    stage.say(String.format(Locale.ROOT, "Capacity: %,.0f trades a second", capacity));
+    scenario.say(String.format(Locale.ROOT, "Capacity: %,.0f trades a second", capacity));
     try (Connector connector = new Connector(1)) {
       List<Long> failovers = new ArrayList<>();
       for (int round = 0; round < FAILOVERS; round++) {
@@ -59,9 +59,9 @@ final class Margins implements Callable<Integer> {
       queueing(day, connector, "half of capacity", capacity / 2);
       long hopMillis = queueing(day, connector, "capacity", capacity);
       queueing(day, connector, "three times capacity", 3 * capacity);
-      stage.check(
+      scenario.check(
           hopMillis <= Ladder.DEFAULT.hopMillis(), "a hop at capacity fits its margin at p99");
-      stage.check(
+      scenario.check(
           Collections.max(failovers) <= Ladder.DEFAULT.failoverMillis(),
           "every failover fits its margin");
     }
@@ -119,7 +119,7 @@ final class Margins implements Callable<Integer> {
   private long report(String what, List<Long> millis) {
     List<Long> sorted = millis.stream().sorted().toList();
     long p99 = sorted.get(sorted.size() * 99 / 100);
-    stage.say(
+    scenario.say(
         String.format(
             Locale.ROOT,
             "%s: p50 %d ms, p99 %d ms, worst %d ms, of %d",

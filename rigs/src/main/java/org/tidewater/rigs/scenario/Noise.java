@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * One way to read too much. Each connection asks again as soon as it has an answer, or a refusal.
  *
- * @param paths taken in turn, with the blanks that {@link Readers} fills in
+ * @param paths taken in turn, with the blanks that {@link NoisyClients} fills in
  */
 record Noise(String name, int connections, List<String> paths) {
   static final String STREAM = "events/stream?after=0&client={client}";

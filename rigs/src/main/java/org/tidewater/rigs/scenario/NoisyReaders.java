@@ -15,11 +15,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.harness.audit.Ideal;
+import org.tidewater.harness.audit.IdealSettler;
 import org.tidewater.harness.audit.Waits;
 import org.tidewater.harness.generate.Load;
 import org.tidewater.harness.generate.Recipe;
-import org.tidewater.harness.ideal.Ideal;
-import org.tidewater.harness.ideal.IdealSettler;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.protocol.value.LedgerName;
@@ -47,12 +47,12 @@ final class NoisyReaders extends Subcommand {
 
   private record Round(String name, List<Noise> noises) {}
 
-  @Mixin Stage stage;
+  @Mixin ScenarioRun scenario;
 
   @Option(names = "--rate", paramLabel = "N", description = "Trades a second. Default: 300.")
   int rate = 300;
 
-  private final List<Readers.Heard> heard = new ArrayList<>();
+  private final List<NoisyClients.Heard> heard = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -63,10 +63,10 @@ final class NoisyReaders extends Subcommand {
     Workload workload = draw(startOf(rounds.size()));
     LedgerName target = busiest(workload);
     Summary summary =
-        stage.run(workload, List.of(target), (network, _, _) -> play(network, target, rounds));
+        scenario.run(workload, List.of(target), (network, _, _) -> play(network, target, rounds));
     Ideal ideal = IdealSettler.settle(workload);
     List<Trade> trades = workload.trades();
-    stage.say("The waits of " + target + "'s own trades:");
+    scenario.say("The waits of " + target + "'s own trades:");
     for (int n = 0; n < rounds.size(); n++) {
       var window = new Scenario.Window(rounds.get(n).name(), startOf(n), startOf(n + 1));
       Waits waits =
@@ -77,17 +77,17 @@ final class NoisyReaders extends Subcommand {
                   ideal.settlesAtOnce(index)
                       && window.has(trades.get(index))
                       && parties(trades.get(index)).anyMatch(target::equals));
-      stage.check(
+      scenario.check(
           waits.percentileMillis(99) < P99_MILLIS,
           "%-15s %s; %s".formatted(window.name(), waits, heard.get(n)));
     }
-    stage.check(
+    scenario.check(
         heard.stream().skip(1).allMatch(one -> one.served().getCount() > 0 && one.others() == 0),
         "in every round some reads were served, and the rest got 429");
-    stage.check(
+    scenario.check(
         heard.stream().allMatch(one -> one.putOff().getAverage() < REFUSAL_MILLIS),
         "in every round a 429 took under 1 s on average");
-    return stage.verdict();
+    return scenario.verdict();
   }
 
   private static long startOf(int round) {
@@ -96,7 +96,7 @@ final class NoisyReaders extends Subcommand {
 
   private Workload draw(long millis) {
     Workload dense =
-        Recipe.MEDIUM.generate(stage.seed, new Load(BURST_RATE, (int) (millis / 1_000)));
+        Recipe.MEDIUM.generate(scenario.seed, new Load(BURST_RATE, (int) (millis / 1_000)));
     List<Trade> trades = dense.trades();
     return new Workload(
         dense.topology(),
@@ -124,8 +124,8 @@ final class NoisyReaders extends Subcommand {
       throws IOException, InterruptedException {
     Instant zero = Instant.now();
     Thread.sleep(BURST_MILLIS);
-    Readers readers = new Readers(network.profile(target));
-    stage.say("  %s has %,d events to replay".formatted(target, readers.events()));
+    NoisyClients readers = new NoisyClients(network.profile(target));
+    scenario.say("  %s has %,d events to replay".formatted(target, readers.events()));
     Thread.sleep(Duration.between(Instant.now(), zero.plusMillis(FIRST_MILLIS)));
     for (int n = 0; n < rounds.size(); n++) {
       int leader = network.leader(target).orElseThrow().plan().replica();

@@ -7,11 +7,11 @@ import java.util.List;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.NodeProcess;
+import org.tidewater.harness.audit.Ideal;
+import org.tidewater.harness.audit.IdealSettler;
 import org.tidewater.harness.audit.Waits;
 import org.tidewater.harness.generate.Load;
 import org.tidewater.harness.generate.Recipe;
-import org.tidewater.harness.ideal.Ideal;
-import org.tidewater.harness.ideal.IdealSettler;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.protocol.value.LedgerName;
@@ -44,42 +44,44 @@ final class Outage {
 
   private long caughtUpMillis;
 
-  Result play(Stage stage, Settings settings, Choice choose)
+  Result play(ScenarioRun scenario, Settings settings, Choice choose)
       throws IOException, InterruptedException {
-    Workload workload = Recipe.named(recipe).generate(stage.seed, new Load(rate, SECONDS));
+    Workload workload = Recipe.named(recipe).generate(scenario.seed, new Load(rate, SECONDS));
     LedgerName cashRoot = workload.topology().root(Tree.CASH);
     Summary summary =
-        stage.run(
+        scenario.run(
             workload,
             List.of(),
             settings,
-            (network, _, _) -> strike(stage, network, cashRoot, choose));
+            (network, _, _) -> strike(scenario, network, cashRoot, choose));
     Ideal ideal = IdealSettler.settle(workload);
     Result result =
         new Result(
             waits(workload, summary, ideal, 0, SILENT_MILLIS - 2_000),
             waits(workload, summary, ideal, SILENT_MILLIS, BACK_MILLIS));
-    stage.say("Before the outage: " + result.before());
-    stage.say("Its ten seconds:   " + result.during());
-    stage.say("After it:          " + waits(workload, summary, ideal, BACK_MILLIS, Long.MAX_VALUE));
-    stage.check(
+    scenario.say("Before the outage: " + result.before());
+    scenario.say("Its ten seconds:   " + result.during());
+    scenario.say(
+        "After it:          " + waits(workload, summary, ideal, BACK_MILLIS, Long.MAX_VALUE));
+    scenario.check(
         caughtUpMillis < SECONDS * 1_000L,
         "they caught up under load, %,d ms after their restart"
             .formatted(caughtUpMillis - BACK_MILLIS));
     return result;
   }
 
-  private String strike(Stage stage, LocalNetwork network, LedgerName cashRoot, Choice choose)
+  private String strike(
+      ScenarioRun scenario, LocalNetwork network, LedgerName cashRoot, Choice choose)
       throws IOException, InterruptedException {
     Instant zero = Instant.now();
     List<NodeProcess> victims = choose.among(network, network.leader(cashRoot).orElseThrow());
     Thread.sleep(Duration.between(Instant.now(), zero.plusMillis(SILENT_MILLIS)));
-    stage.say("  pausing " + victims);
+    scenario.say("  pausing " + victims);
     for (NodeProcess victim : victims) {
       victim.pause();
     }
     Thread.sleep(Duration.between(Instant.now(), zero.plusMillis(BACK_MILLIS)));
-    stage.say("  restarting them");
+    scenario.say("  restarting them");
     victims.forEach(NodeProcess::kill);
     network.start();
     network.awaitReady(LocalNetwork.START_TIMEOUT, _ -> {});

@@ -15,14 +15,14 @@ import picocli.CommandLine.Mixin;
 final class SilentMachine extends Subcommand {
   private static final long P99_MILLIS = 1_000;
 
-  @Mixin Stage stage;
+  @Mixin ScenarioRun scenario;
   @Mixin Outage outage;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Outage.Result result = outage.play(stage, Settings.DEFAULT, (_, leader) -> List.of(leader));
-    stage.check(
+    Outage.Result result = outage.play(scenario, Settings.DEFAULT, (_, leader) -> List.of(leader));
+    scenario.check(
         result.during().percentileMillis(99) <= P99_MILLIS, "p99 was within 1 s during the outage");
-    return stage.verdict();
+    return scenario.verdict();
   }
 }

@@ -56,7 +56,7 @@ final class Squeeze extends Subcommand {
     }
   }
 
-  @Mixin Stage stage;
+  @Mixin ScenarioRun scenario;
 
   @Option(names = "--rounds", paramLabel = "N", description = "Of overload. Default: 2.")
   int rounds = 2;
@@ -77,10 +77,10 @@ final class Squeeze extends Subcommand {
   public Integer call() throws IOException, InterruptedException {
     requireWithin("--rounds", rounds, 1, MAX_ROUNDS);
     requireWithin("--seconds", seconds, 5, MAX_SECONDS);
-    Flood flood = new Flood(stage.seed);
+    Flood flood = new Flood(scenario.seed);
     LedgerName root = flood.opening().topology().root(stalledTree);
-    stage.trade(flood, List.of(root), day -> play(day, root));
-    return stage.verdict();
+    scenario.trade(flood, List.of(root), day -> play(day, root));
+    return scenario.verdict();
   }
 
   /** Capacity is measured on both sides of each overload, because a machine's speed drifts. */
@@ -119,7 +119,7 @@ final class Squeeze extends Subcommand {
 
   private double capacity(TradingDay day) throws IOException, InterruptedException {
     TradingDay.Capacity capacity = day.capacity();
-    stage.say(capacity.toString());
+    scenario.say(capacity.toString());
     return capacity.rate();
   }
 
@@ -167,11 +167,11 @@ final class Squeeze extends Subcommand {
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a new dependency.
   private void say(String format, Object... figures) {
-    stage.say(String.format(Locale.ROOT, format, figures));
+    scenario.say(String.format(Locale.ROOT, format, figures));
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a new dependency.
   private void check(boolean holds, String format, Object... figures) {
-    stage.check(holds, String.format(Locale.ROOT, format, figures));
+    scenario.check(holds, String.format(Locale.ROOT, format, figures));
   }
 }

@@ -33,7 +33,7 @@ import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.harness.audit.Waits;
 import org.tidewater.harness.generate.StalledBranch;
-import org.tidewater.harness.replay.Answers;
+import org.tidewater.harness.replay.FinalAnswers;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.protocol.value.LedgerName;
@@ -77,7 +77,7 @@ final class StalledCustodian extends Subcommand {
     }
   }
 
-  @Mixin Stage stage;
+  @Mixin ScenarioRun scenario;
 
   @Option(names = "--locks", paramLabel = "N", description = "To hold open. Default: 20000.")
   int locks = 20_000;
@@ -91,19 +91,19 @@ final class StalledCustodian extends Subcommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     requireWithin("--locks", locks, MIN_LOCKS, MAX_LOCKS);
-    Workload workload = StalledBranch.generate(stage.seed, locks, rate);
+    Workload workload = StalledBranch.generate(scenario.seed, locks, rate);
     LedgerName cashRoot = workload.topology().root(Tree.CASH);
     Summary summary =
-        stage.run(workload, List.of(CUSTODIAN), (network, _, _) -> stall(network, cashRoot));
+        scenario.run(workload, List.of(CUSTODIAN), (network, _, _) -> stall(network, cashRoot));
     judge(workload.trades(), summary.answers());
-    return stage.verdict();
+    return scenario.verdict();
   }
 
   private String stall(LocalNetwork network, LedgerName cashRoot)
       throws IOException, InterruptedException {
     Instant zero = Instant.now();
     sleepUntil(zero.plusMillis(STALL_MILLIS));
-    stage.say("  pausing every replica of " + CUSTODIAN);
+    scenario.say("  pausing every replica of " + CUSTODIAN);
     try {
       network.pause(CUSTODIAN);
       for (long millis = QUIET_MILLIS; millis < RESUME_MILLIS; millis += 1_000) {
@@ -113,7 +113,7 @@ final class StalledCustodian extends Subcommand {
       readLateSales(network);
       sleepUntil(zero.plusMillis(RESUME_MILLIS));
     } finally {
-      stage.say("  resuming " + CUSTODIAN);
+      scenario.say("  resuming " + CUSTODIAN);
       network.resume(CUSTODIAN);
     }
     return CUSTODIAN + " paused for " + (RESUME_MILLIS - STALL_MILLIS) / 1_000 + " s";
@@ -160,32 +160,32 @@ final class StalledCustodian extends Subcommand {
         .toList();
   }
 
-  private void judge(List<Trade> trades, Answers answers) {
+  private void judge(List<Trade> trades, FinalAnswers answers) {
     Phase held = phase("while they were held", HELD_MILLIS, RESUME_MILLIS, trades, answers);
-    stage.say("Trades that do not touch " + CUSTODIAN + ":");
+    scenario.say("Trades that do not touch " + CUSTODIAN + ":");
     List.of(
             phase("before the stall", CALM_MILLIS, STALL_MILLIS, trades, answers),
             phase("while the locks piled up", STALL_MILLIS, HELD_MILLIS, trades, answers),
             held,
             phase("as the backlog cleared", RESUME_MILLIS, END_MILLIS, trades, answers))
-        .forEach(phase -> stage.say(phase.toString()));
+        .forEach(phase -> scenario.say(phase.toString()));
 
     long open = samples.stream().mapToLong(Sample::locks).min().orElse(0);
-    stage.check(open >= locks, open + " locks stayed open behind the custodian, of " + locks);
-    stage.check(held.isUnharmed(), "other trades kept their rate, with a p99 wait within 1 s");
+    scenario.check(open >= locks, open + " locks stayed open behind the custodian, of " + locks);
+    scenario.check(held.isUnharmed(), "other trades kept their rate, with a p99 wait within 1 s");
     List<Sample> distinct = samples.stream().distinct().toList();
-    stage.check(distinct.size() == 1, "attempts into the branch stopped: " + distinct);
-    stage.check(
+    scenario.check(distinct.size() == 1, "attempts into the branch stopped: " + distinct);
+    scenario.check(
         !lateSales.isEmpty() && lateSales.stream().allMatch(sale -> sale.attempts() == 0),
         "none of %d sales to the branch locked, though %d became ready during the stall"
             .formatted(
                 lateSales.size(),
                 lateSales.stream().filter(sale -> sale.fundedAt() != null).count()));
-    stage.check(answers.settledTrades() == trades.size(), "every trade settled in the end");
+    scenario.check(answers.settledTrades() == trades.size(), "every trade settled in the end");
   }
 
   private static Phase phase(
-      String name, long fromMillis, long toMillis, List<Trade> trades, Answers answers) {
+      String name, long fromMillis, long toMillis, List<Trade> trades, FinalAnswers answers) {
     IntPredicate other = index -> !StalledBranch.touches(trades.get(index));
     IntPredicate offered =
         index -> isWithin(trades.get(index).buyerAtMillis(), fromMillis, toMillis);

@@ -17,7 +17,7 @@ import org.tidewater.harness.audit.Audit;
 import org.tidewater.harness.audit.Books;
 import org.tidewater.harness.audit.Check;
 import org.tidewater.harness.generate.Flood;
-import org.tidewater.harness.replay.Answers;
+import org.tidewater.harness.replay.FinalAnswers;
 import org.tidewater.harness.replay.Replay;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
@@ -45,7 +45,7 @@ final class TradingDay {
   }
 
   /** One round's trades, and what their parties were told. */
-  record Round(List<Trade> trades, Answers answers, Duration serverCpu) {
+  record Round(List<Trade> trades, FinalAnswers answers, Duration serverCpu) {
     double cpuMillisATrade() {
       return (double) serverCpu.toMillis() / answers.settledTrades();
     }
@@ -167,7 +167,7 @@ final class TradingDay {
         });
     Thread.ofPlatform().daemon().name("scenario").start(side);
     Duration cpuBefore = network.cpuTime();
-    Answers answers = replay.run(_ -> {});
+    FinalAnswers answers = replay.run(_ -> {});
     Duration serverCpu = network.cpuTime().minus(cpuBefore);
     try {
       side.get();
@@ -182,10 +182,13 @@ final class TradingDay {
   }
 
   /** Reports each of the audit's checks once, over all rounds. */
-  void report(Stage stage) {
-    checks.stream().filter(check -> !check.holds()).forEach(check -> stage.say(check.toString()));
+  void report(ScenarioRun scenario) {
+    checks.stream()
+        .filter(check -> !check.holds())
+        .forEach(check -> scenario.say(check.toString()));
     for (String name : checks.stream().map(Check::name).distinct().toList()) {
-      stage.check(checks.stream().allMatch(one -> one.holds() || !one.name().equals(name)), name);
+      scenario.check(
+          checks.stream().allMatch(one -> one.holds() || !one.name().equals(name)), name);
     }
   }
 }

@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 final class Unmatched extends Subcommand {
   private static final long P99_MILLIS = 1_000;
 
-  @Mixin Stage stage;
+  @Mixin ScenarioRun scenario;
 
   @Option(names = "--sellers", paramLabel = "N", description = "Of one bank. Default: 3.")
   int sellers = UnmatchedSales.MOST_SELLERS;
@@ -37,12 +37,12 @@ final class Unmatched extends Subcommand {
     requireWithin("--sellers", sellers, 1, UnmatchedSales.MOST_SELLERS);
     requireWithin("--sales", sales, 1, 1_000_000);
     requireWithin("--rate", rate, 1, 10_000);
-    Workload workload = UnmatchedSales.generate(stage.seed, sellers, sales, rate);
+    Workload workload = UnmatchedSales.generate(scenario.seed, sellers, sales, rate);
     List<Trade> trades = workload.trades();
-    Summary summary = stage.run(workload, workload.topology().names(), Scenario.CALM);
+    Summary summary = scenario.run(workload, workload.topology().names(), Scenario.CALM);
     Waits waits = new Waits(trades, summary.answers(), index -> trades.get(index).hasBuyer());
-    stage.check(summary.answers().settledTrades() == waits.count(), "every other trade settled");
-    stage.check(waits.percentileMillis(99) <= P99_MILLIS, "their p99 is within 1 s: " + waits);
-    return stage.verdict();
+    scenario.check(summary.answers().settledTrades() == waits.count(), "every other trade settled");
+    scenario.check(waits.percentileMillis(99) <= P99_MILLIS, "their p99 is within 1 s: " + waits);
+    return scenario.verdict();
   }
 }

@@ -15,9 +15,9 @@ import org.tidewater.harness.generate.Networks;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.harness.workload.WorkloadFiles;
-import org.tidewater.network.holding.Account;
 import org.tidewater.network.holding.Holding;
 import org.tidewater.network.holding.Instruments;
+import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 
@@ -87,8 +87,8 @@ class BenchCommandTest {
 
   @Test
   void settlesAfterARootsLeaderIsKilled() throws IOException {
-    Account seller = new Account(new LedgerName("alder"), "desk");
-    Account buyer = new Account(new LedgerName("birch"), "desk");
+    LedgerAccount seller = new LedgerAccount(new LedgerName("alder"), "desk");
+    LedgerAccount buyer = new LedgerAccount(new LedgerName("birch"), "desk");
     Asset isin = Instruments.isin(1);
     Asset cash = Instruments.CURRENCY;
     WorkloadFiles.write(

@@ -52,7 +52,7 @@ class ChaosCommandTest {
     for (long seed = 0; seed < 100; seed++) {
       assertThat(FaultPlan.draw(seed, Duration.ofMinutes(2)))
           .extracting(FaultPlan.Step::kind)
-          .contains(FaultKind.values());
+          .contains(ProcessFault.values());
     }
   }
 

@@ -27,15 +27,15 @@ import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.connection.ShortBody;
 import org.tidewater.server.http.control.CredentialEndpoints;
 import org.tidewater.server.http.control.DeskEndpoints;
+import org.tidewater.server.http.control.KnownOperators;
 import org.tidewater.server.http.control.MembershipEndpoints;
-import org.tidewater.server.http.control.Neighbourhood;
 import org.tidewater.server.http.control.ProcedureEndpoints;
 import org.tidewater.server.http.read.HistoryEndpoints;
 import org.tidewater.server.http.read.IsoReads;
 import org.tidewater.server.http.read.LookUps;
 import org.tidewater.server.http.read.Overviews;
-import org.tidewater.server.http.read.Reads;
-import org.tidewater.server.http.read.Turn;
+import org.tidewater.server.http.read.ReadEndpoints;
+import org.tidewater.server.http.read.ReadSteps;
 import org.tidewater.server.http.route.Endpoint;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.http.route.Router;
@@ -68,10 +68,10 @@ public final class HttpApi {
       List<Replica> replicas,
       List<Credential> credentials,
       Function<LedgerName, String> metrics,
-      Neighbourhood neighbourhood,
+      KnownOperators knownOperators,
       long descriptors) {
     this.room = new ConnectionRoom(Math.clamp(descriptors, 1, MAX_CONNECTIONS));
-    this.membership = new MembershipEndpoints(neighbourhood);
+    this.membership = new MembershipEndpoints(knownOperators);
     this.router = new Router(replicas, credentials);
     this.metrics = metrics;
   }
@@ -160,18 +160,18 @@ public final class HttpApi {
       case PUBLISH_CARD -> membership.publish(body, reply);
       case PEERS -> membership.peers(caller, reply);
       case LOOK_UP -> new LookUps(request, reply).run(reply::ok);
-      case EVENTS -> Reads.events(request, reply);
-      case EVENT_STREAM -> Reads.eventStream(request, reply);
-      case BALANCES -> Reads.balances(request, reply);
+      case EVENTS -> ReadEndpoints.events(request, reply);
+      case EVENT_STREAM -> ReadEndpoints.eventStream(request, reply);
+      case BALANCES -> ReadEndpoints.balances(request, reply);
       case BALANCE_TREE -> Overviews.balanceTree(request, reply);
       case SENDERS -> Overviews.senders(request, reply);
-      case NEIGHBOURS -> Turn.take(caller, reply, () -> membership.neighbours(caller, reply));
+      case NEIGHBOURS -> ReadSteps.take(caller, reply, () -> membership.neighbours(caller, reply));
       case STATEMENT -> HistoryEndpoints.statement(request, reply);
       case AUDIT -> HistoryEndpoints.auditExport(request, reply);
-      case STATUS -> Turn.take(caller, reply, () -> Reads.status(request, reply));
-      case HEALTH -> Reads.health(request, reply);
+      case STATUS -> ReadSteps.take(caller, reply, () -> ReadEndpoints.status(request, reply));
+      case HEALTH -> ReadEndpoints.health(request, reply);
       case PROCESS -> reply.ok(ProcessUse.figures(caller.replica().status().term()));
-      case METRICS -> Turn.take(caller, reply, () -> sendMetrics(caller, reply));
+      case METRICS -> ReadSteps.take(caller, reply, () -> sendMetrics(caller, reply));
       case RAISE_LIMIT -> ProcedureEndpoints.raiseLimit(caller, body, reply);
       case EXCUSE -> ProcedureEndpoints.excuse(caller, body, reply);
       case VOUCH -> ProcedureEndpoints.vouch(caller, reply);

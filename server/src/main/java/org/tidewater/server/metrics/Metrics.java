@@ -41,7 +41,7 @@ public record Metrics(
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     try {
       registry.config().commonTags("ledger", ledger.value());
-      Page page = new Page(registry);
+      Scrape page = new Scrape(registry);
       addReplica(page, replica.status());
       addLedger(page, health);
       addLinks(page, ledger, health);
@@ -57,7 +57,7 @@ public record Metrics(
     }
   }
 
-  private static void addReplica(Page page, ReplicaStatus status) {
+  private static void addReplica(Scrape page, ReplicaStatus status) {
     page.flag("replica.leader", status.isLeader());
     page.flag("replica.caught.up", status.isCaughtUp());
     page.flag("replica.diverged", status.phase() == ReplicaStatus.Phase.DIVERGED);
@@ -68,7 +68,7 @@ public record Metrics(
     page.gauge("replica.backlog", status.backlog());
   }
 
-  private static void addLedger(Page page, Health health) {
+  private static void addLedger(Scrape page, Health health) {
     page.gauge("open.instructions", health.openInstructions());
     page.gauge("open.expects", health.expects());
     page.gauge("open.locks", health.locks());
@@ -88,7 +88,7 @@ public record Metrics(
     }
   }
 
-  private void addLinks(Page page, LedgerName ledger, Health health) {
+  private void addLinks(Scrape page, LedgerName ledger, Health health) {
     Map<LedgerName, List<HostId>> neighbours = new LinkedHashMap<>(directory.circle(ledger));
     boolean leads = Objects.requireNonNull(host.replica(ledger)).status().isLeader();
     List<HostId> group = Objects.requireNonNull(neighbours.remove(ledger));
@@ -104,7 +104,7 @@ public record Metrics(
     });
   }
 
-  private void addHost(Page page, HostStats stats) {
+  private void addHost(Scrape page, HostStats stats) {
     page.counter("host.turns", stats.turns());
     page.counter("host.syncs", stats.syncs());
     page.counter("host.logged.bytes", stats.loggedBytes());

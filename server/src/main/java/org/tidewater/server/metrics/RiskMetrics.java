@@ -14,7 +14,7 @@ final class RiskMetrics {
   private RiskMetrics() {}
 
   /** Securities share one series, since a ledger may hold thousands. */
-  static void addExposure(Page page, Exposure exposure) {
+  static void addExposure(Scrape page, Exposure exposure) {
     page.seconds("claim.least.time.left", exposure.claimTimeLeftMillis());
     page.seconds("claim.least.recent.margin", exposure.claimMarginMillis());
     exposure
@@ -29,7 +29,7 @@ final class RiskMetrics {
     page.gauge("locked.securities.units", exposure.lockedUnits());
   }
 
-  static void addClosures(Page page, Ledger ledger) {
+  static void addClosures(Scrape page, Ledger ledger) {
     Closures closures = ledger.closures();
     page.flag("draining", closures.isDraining());
     page.gauge(
@@ -37,12 +37,12 @@ final class RiskMetrics {
         ledger.links().all().stream().map(Link::neighbour).filter(closures::isSuspended).count());
   }
 
-  static void addMemory(Page page, Ledger ledger) {
+  static void addMemory(Scrape page, Ledger ledger) {
     page.gauge("memory.used.bytes", ledger.usedBytes());
     page.gauge("memory.limit.bytes", (long) ledger.limits().memoryMib() << 20);
   }
 
-  static void addGroup(Page page, Vitals vitals) {
+  static void addGroup(Scrape page, Vitals vitals) {
     page.gauge("replicas", vitals.replicas());
     page.seconds("queue.delay", vitals.queueDelayMillis());
     for (Vitals.Follower follower : vitals.followers()) {
@@ -55,7 +55,7 @@ final class RiskMetrics {
     }
   }
 
-  static void addTimes(Page page, HostStats stats, long wallMillis) {
+  static void addTimes(Scrape page, HostStats stats, long wallMillis) {
     page.counter("host.sync.seconds", stats.syncMillis() / 1e3);
     page.seconds("host.longest.sync", stats.longestSyncMillis());
     page.seconds("host.longest.turn", stats.longestTurnMillis());

@@ -25,19 +25,19 @@ import org.tidewater.server.config.ConfigException;
 import org.tidewater.server.config.FixedSettings;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.disk.DataDirectory;
-import org.tidewater.server.http.control.Neighbourhood;
+import org.tidewater.server.http.control.KnownOperators;
 import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.peer.PeerNetwork;
-import org.tidewater.server.tls.NodeTls;
 import org.tidewater.server.trust.Cards;
 import org.tidewater.server.trust.Certificates;
 import org.tidewater.server.trust.Directory;
+import org.tidewater.server.trust.NodeTls;
 import org.tidewater.server.trust.Operator;
 
 /**
  * One host's directory, certificate and peer network, kept in step with each other and the disk.
  */
-final class Connections implements Neighbourhood {
+final class Connections implements KnownOperators {
   private static final Logger LOG = LoggerFactory.getLogger(Connections.class);
 
   private final HostId self;

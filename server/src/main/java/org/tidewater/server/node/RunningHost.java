@@ -25,7 +25,7 @@ import org.tidewater.server.loop.SystemClock;
 import org.tidewater.server.loop.SystemRandomness;
 import org.tidewater.server.metrics.AlarmLog;
 import org.tidewater.server.metrics.Metrics;
-import org.tidewater.server.tls.NodeTls;
+import org.tidewater.server.trust.NodeTls;
 
 /** One host on its own loop, joined to the real ports and the API. */
 final class RunningHost implements AutoCloseable {

@@ -23,7 +23,7 @@ import org.tidewater.api.json.Json;
 import org.tidewater.api.operator.Card;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.loop.EventLoop;
-import org.tidewater.server.tls.NodeTls;
+import org.tidewater.server.trust.NodeTls;
 
 /**
  * The connection to one peer. It dials at once when there is something to send, and otherwise at

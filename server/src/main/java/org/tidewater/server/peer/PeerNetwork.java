@@ -27,8 +27,8 @@ import org.tidewater.replica.port.Network;
 import org.tidewater.replica.wire.PacketCodec;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.loop.EventLoop;
-import org.tidewater.server.tls.NodeTls;
 import org.tidewater.server.trust.Directory;
+import org.tidewater.server.trust.NodeTls;
 import org.tidewater.server.trust.Operator;
 import tools.jackson.core.JacksonException;
 

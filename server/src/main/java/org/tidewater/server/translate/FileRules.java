@@ -1,12 +1,12 @@
 package org.tidewater.server.translate;
 
 import org.tidewater.api.json.InstructionRequest;
-import org.tidewater.files.instruct.Rules;
+import org.tidewater.files.instruct.ApiRules;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Reference;
 
 /** Holds a file's rows to the same rules as the API's JSON. */
-public final class FileRules implements Rules {
+public final class FileRules implements ApiRules {
   @Override
   public void checkReference(String text) {
     var _ = new Reference(text);

@@ -72,7 +72,7 @@ public final class InstructionViews {
         standing == null ? null : standing.holdRevision().number(),
         standing == null ? null : standing.priority(),
         standing == null ? null : standing.priorityRevision().number(),
-        Waits.of(instruction, nowMillis),
+        WaitingViews.of(instruction, nowMillis),
         timeline(instruction),
         issuedTicket(instruction),
         moment(instruction.dueMillis()),

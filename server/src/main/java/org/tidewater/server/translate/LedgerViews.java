@@ -27,7 +27,7 @@ public final class LedgerViews {
     return new BalancePage(
         consistency,
         holdings(page.totals()),
-        new Converted<>(page.accounts(), LedgerViews::account),
+        new ConvertedList<>(page.accounts(), LedgerViews::account),
         new BalancePage.Positions(positions.get(Tree.SECURITIES), positions.get(Tree.CASH)),
         page.next() == null ? null : page.next().value());
   }

@@ -39,7 +39,7 @@ public final class Listings {
       counts.put(Json.name(stage), page.counts().getOrDefault(stage, 0));
     }
     return new InstructionPage(
-        new Converted<>(
+        new ConvertedList<>(
             page.rows(), row -> InstructionViews.state(row.client(), row.instruction(), nowMillis)),
         counts,
         cursor(INSTRUCTION_CURSOR_VERSION, page.next(), Listings::write),
@@ -71,7 +71,7 @@ public final class Listings {
   public static LockPage locks(Locks page, Consistency consistency) {
     return new LockPage(
         consistency,
-        new Converted<>(page.rows(), Listings::lock),
+        new ConvertedList<>(page.rows(), Listings::lock),
         cursor(
             LOCK_CURSOR_VERSION,
             page.next(),

@@ -1,5 +1,6 @@
 /**
- * Owns which operator speaks for which host, where each host is, and the cards that change both.
+ * Owns which operator speaks for which host, where each host is, the cards that change both, and
+ * the TLS contexts that hold a peer to them.
  */
 @NullMarked
 package org.tidewater.server.trust;

@@ -47,7 +47,7 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.http.caller.Credential;
-import org.tidewater.server.http.control.Neighbourhood;
+import org.tidewater.server.http.control.KnownOperators;
 import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.loop.SystemClock;
 import org.tidewater.server.pki.Authority;
@@ -84,13 +84,13 @@ final class ApiRig implements AutoCloseable {
   private final List<Throwable> escaped = new CopyOnWriteArrayList<>();
   private final List<EmbeddedChannel> bare = new ArrayList<>();
   private final Path caFile;
-  private final Neighbourhood neighbourhood;
+  private final KnownOperators knownOperators;
   private final SSLContext trust;
   private final HttpClient http;
 
   ApiRig(Path folder, Limits limits) throws IOException, GeneralSecurityException {
     Authority authority = new Authority("test");
-    neighbourhood = new LoneOperator(authority);
+    knownOperators = new LoneOperator(authority);
     caFile = Files.writeString(folder.resolve("ca.pem"), authority.identity().certificatePem());
     trust = trusting(authority);
     http = HttpClient.newBuilder().sslContext(trust).version(HttpClient.Version.HTTP_1_1).build();
@@ -178,7 +178,7 @@ final class ApiRig implements AutoCloseable {
         List.copyOf(hosted),
         CREDENTIALS,
         ledger -> "up{ledger=\"" + ledger + "\"} 1\n",
-        neighbourhood,
+        knownOperators,
         descriptors);
   }
 

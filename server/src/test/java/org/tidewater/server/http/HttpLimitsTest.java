@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.config.Limits;
-import org.tidewater.server.http.errand.Pieces;
+import org.tidewater.server.http.side.ByteChunks;
 
 /** What Netty's decoder leaves to its user. */
 class HttpLimitsTest {
@@ -112,7 +112,7 @@ class HttpLimitsTest {
   void aFileInOneByteChunksTakesNoMoreRoomThanItsSize() {
     ThreadMXBean thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     byte[] file = "0123456".repeat(100_000).getBytes(UTF_8);
-    Pieces gathered = new Pieces();
+    ByteChunks gathered = new ByteChunks();
     long before = thread.getCurrentThreadAllocatedBytes();
     for (int at = 0; at < 600_000; at++) {
       gathered.write(file, at, 1);

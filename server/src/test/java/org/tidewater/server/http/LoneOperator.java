@@ -13,13 +13,13 @@ import org.tidewater.api.operator.Peers;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
-import org.tidewater.server.http.control.Neighbourhood;
+import org.tidewater.server.http.control.KnownOperators;
 import org.tidewater.server.pki.Authority;
 import org.tidewater.server.trust.Certificates;
 import org.tidewater.server.trust.Operator;
 
 /** The operator "test", with no connections. */
-final class LoneOperator implements Neighbourhood {
+final class LoneOperator implements KnownOperators {
   private Operator operator;
 
   LoneOperator(Authority authority) {

@@ -50,9 +50,9 @@ import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.loop.SystemClock;
 import org.tidewater.server.pki.Authority;
 import org.tidewater.server.pki.Identity;
-import org.tidewater.server.tls.NodeTls;
 import org.tidewater.server.trust.Certificates;
 import org.tidewater.server.trust.Directory;
+import org.tidewater.server.trust.NodeTls;
 import org.tidewater.server.trust.Operator;
 
 /** The peer port of harbor-0, whose neighbours are meridian and alder. */

@@ -20,7 +20,7 @@ import org.tidewater.files.instruct.Conventions;
 import org.tidewater.files.instruct.DateOrder;
 import org.tidewater.files.instruct.DecimalMark;
 import org.tidewater.files.instruct.InstructionFile;
-import org.tidewater.files.instruct.Row;
+import org.tidewater.files.instruct.InstructionRow;
 
 class CsvInstructionsTest {
   private static final Conventions DEFAULTS = Conventions.DEFAULT;
@@ -234,7 +234,7 @@ class CsvInstructionsTest {
   private static List<Map<String, String>> read(byte[] bytes, Conventions conventions) {
     return InstructionFile.read("trades.csv", bytes, conventions, new FileRules(), MAX_ROWS)
         .stream()
-        .map(Row::columns)
+        .map(InstructionRow::columns)
         .toList();
   }
 }

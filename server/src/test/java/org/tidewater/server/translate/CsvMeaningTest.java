@@ -16,7 +16,7 @@ import org.tidewater.files.FileException;
 import org.tidewater.files.instruct.Conventions;
 import org.tidewater.files.instruct.DateOrder;
 import org.tidewater.files.instruct.InstructionFile;
-import org.tidewater.files.instruct.Row;
+import org.tidewater.files.instruct.InstructionRow;
 
 /** No row, column or value of a CSV file is lost or changed without a word. */
 class CsvMeaningTest {
@@ -241,7 +241,7 @@ class CsvMeaningTest {
   private static List<Map<String, String>> parse(String text, Conventions conventions) {
     return InstructionFile.read("f.csv", text.getBytes(UTF_8), conventions, new FileRules(), 10)
         .stream()
-        .map(Row::columns)
+        .map(InstructionRow::columns)
         .toList();
   }
 }

@@ -23,7 +23,7 @@ import org.tidewater.files.FileException;
 import org.tidewater.files.Problem;
 import org.tidewater.files.instruct.Conventions;
 import org.tidewater.files.instruct.InstructionFile;
-import org.tidewater.files.instruct.Row;
+import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.wire.ByteReader;
 
@@ -368,7 +368,7 @@ class Sese023Test {
             assertThat(e.problems()).map(Problem::row).containsExactly(7L, 1_500L, 3_000L, 0L));
   }
 
-  private static List<Row> longFile(String text) {
+  private static List<InstructionRow> longFile(String text) {
     return InstructionFile.read(
         "trades.xml",
         text.getBytes(UTF_8),
@@ -378,10 +378,10 @@ class Sese023Test {
   }
 
   private static List<Map<String, String>> read(String text) {
-    return rows(text.getBytes(UTF_8)).stream().map(Row::columns).toList();
+    return rows(text.getBytes(UTF_8)).stream().map(InstructionRow::columns).toList();
   }
 
-  private static List<Row> rows(byte[] bytes) {
+  private static List<InstructionRow> rows(byte[] bytes) {
     return InstructionFile.read("trades.xml", bytes, Conventions.DEFAULT, new FileRules(), 10);
   }
 }

@@ -36,19 +36,21 @@ final class Forger {
   }
 
   /** Usually a message that could go that way on a link in that tree. */
-  Message forge(Lead lead, boolean upward, Tree usualTree) {
+  Message forge(KnownHash knownHash, boolean upward, Tree usualTree) {
     Tree tree = dice.percent(5) ? usualTree.other() : usualTree;
-    Attempt attempt = new Attempt(lead.hash(), cutoff(lead));
+    Attempt attempt = new Attempt(knownHash.hash(), cutoff(knownHash));
     if (dice.percent(5)) {
       return dice.pick(
           List.of(
-              new Message.Wanted(lead.hash()),
-              new Message.Unwanted(lead.hash()),
-              new Message.Matched(attempt, tag(lead)),
-              new Message.Decided(attempt, secret(lead)),
+              new Message.Wanted(knownHash.hash()),
+              new Message.Unwanted(knownHash.hash()),
+              new Message.Matched(attempt, tag(knownHash)),
+              new Message.Decided(attempt, secret(knownHash)),
               new Message.Watermark(attempt.cutoff())));
     }
-    return upward != dice.percent(5) ? up(lead, tree, attempt) : down(lead, tree, attempt);
+    return upward != dice.percent(5)
+        ? up(knownHash, tree, attempt)
+        : down(knownHash, tree, attempt);
   }
 
   /** The same lock under the next cut-off down, which tests all that must compare them. */
@@ -61,33 +63,34 @@ final class Forger {
     return new Secret(dice.nextLong(), dice.nextLong(), dice.nextLong(), dice.nextLong());
   }
 
-  private Message up(Lead lead, Tree tree, Attempt attempt) {
-    Terms terms = terms(lead, tree);
+  private Message up(KnownHash knownHash, Tree tree, Attempt attempt) {
+    Terms terms = terms(knownHash, tree);
     boolean tagged =
         terms.kind() == Kind.TRADE && !terms.scope().isInternal() && dice.nextBoolean();
-    Tag tag = tagged ? tag(lead) : Tag.NONE;
+    Tag tag = tagged ? tag(knownHash) : Tag.NONE;
     return switch (dice.nextInt(8)) {
-      case 0, 1 -> new Message.Expect(lead.hash(), terms, tree == Tree.SECURITIES ? tag : Tag.NONE);
+      case 0, 1 ->
+          new Message.Expect(knownHash.hash(), terms, tree == Tree.SECURITIES ? tag : Tag.NONE);
       case 2, 3 -> new Message.Lock(attempt, terms, tree == Tree.CASH ? tag : Tag.NONE);
-      case 4, 5 -> new Message.Claim(tree, attempt, secret(lead));
-      case 6 -> new Message.Withdraw(tree, lead.hash());
+      case 4, 5 -> new Message.Claim(tree, attempt, secret(knownHash));
+      case 6 -> new Message.Withdraw(tree, knownHash.hash());
       default -> new Message.Decline(tree, attempt);
     };
   }
 
-  private Message down(Lead lead, Tree tree, Attempt attempt) {
+  private Message down(KnownHash knownHash, Tree tree, Attempt attempt) {
     Direction direction = dice.pick(List.of(Direction.values()));
     return switch (dice.nextInt(5)) {
       case 0 -> new Message.Ready(attempt);
       case 1 -> new Message.Locked(tree, attempt);
-      case 2 -> new Message.Settled(tree, attempt, direction, secret(lead), amount());
+      case 2 -> new Message.Settled(tree, attempt, direction, secret(knownHash), amount());
       case 3 -> new Message.Refunded(tree, attempt, direction);
-      default -> new Message.Gone(tree, lead.hash());
+      default -> new Message.Gone(tree, knownHash.hash());
     };
   }
 
-  private Terms terms(Lead lead, Tree tree) {
-    List<Terms> known = lead.terms(tree);
+  private Terms terms(KnownHash knownHash, Tree tree) {
+    List<Terms> known = knownHash.terms(tree);
     Terms made =
         new Terms(
             dice.pick(List.of(Kind.values())),
@@ -95,7 +98,7 @@ final class Forger {
             new Leg(tree == Tree.SECURITIES ? SHARES : CASH, amount()),
             new Deadline(time()));
     if (known.isEmpty()) {
-      lead.learn(made);
+      knownHash.learn(made);
       return made;
     }
     Terms real = dice.pick(known);
@@ -108,20 +111,20 @@ final class Forger {
     };
   }
 
-  private Cutoff cutoff(Lead lead) {
-    return lead.cutoff().filter(_ -> dice.percent(85)).orElseGet(() -> new Cutoff(time()));
+  private Cutoff cutoff(KnownHash knownHash) {
+    return knownHash.cutoff().filter(_ -> dice.percent(85)).orElseGet(() -> new Cutoff(time()));
   }
 
-  private Secret secret(Lead lead) {
-    return lead.secret().filter(_ -> dice.percent(85)).orElseGet(this::anySecret);
+  private Secret secret(KnownHash knownHash) {
+    return knownHash.secret().filter(_ -> dice.percent(85)).orElseGet(this::anySecret);
   }
 
   /** Mostly one that it has seen or used, so that its own bids and EXPECTs agree. */
-  private Tag tag(Lead lead) {
-    if (!lead.tag().isPresent() || dice.percent(15)) {
-      lead.learn(new Tag(dice.nextLong() | 1));
+  private Tag tag(KnownHash knownHash) {
+    if (!knownHash.tag().isPresent() || dice.percent(15)) {
+      knownHash.learn(new Tag(dice.nextLong() | 1));
     }
-    return lead.tag();
+    return knownHash.tag();
   }
 
   private Amount amount() {

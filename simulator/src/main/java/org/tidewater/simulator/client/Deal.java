@@ -1,14 +1,14 @@
 package org.tidewater.simulator.client;
 
 /** A trade or a transfer. In a trade, the seller delivers and the buyer receives. */
-public record Deal(Party deliverer, Party receiver) {
+public record Deal(SimulatedParty deliverer, SimulatedParty receiver) {
   /** The party that draws the secret, and so instructs first. */
-  public Party maker() {
+  public SimulatedParty maker() {
     return deliverer.needsTicket() ? receiver : deliverer;
   }
 
   /** The party that instructs with the maker's ticket. */
-  public Party taker() {
+  public SimulatedParty taker() {
     return deliverer.needsTicket() ? deliverer : receiver;
   }
 

@@ -19,10 +19,10 @@ import org.tidewater.simulator.world.Violation.Promise;
  * any could. After a restart it starts again from the first event.
  */
 final class EventFollower implements Machine.Watcher {
-  private final History history;
+  private final ClientHistory history;
   private final IdentityHashMap<Replica, Long> cursors = new IdentityHashMap<>();
 
-  EventFollower(History history) {
+  EventFollower(ClientHistory history) {
     this.history = history;
   }
 
@@ -43,7 +43,7 @@ final class EventFollower implements Machine.Watcher {
       long cursor = cursors.getOrDefault(replica, 0L);
       // Each ledger has one client, so its count of outcomes is that client's last event.
       if (machine.isUp() && replica.inspect().outcomeCount() != cursor) {
-        ClientId client = History.client(replica.name());
+        ClientId client = ClientHistory.client(replica.name());
         if (replica.readAsItStands(books -> allAfter(books, client, cursor))
             instanceof Answer.Ok<Events>(Events events)) {
           follow(replica, cursor, events);

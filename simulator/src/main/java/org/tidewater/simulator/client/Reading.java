@@ -19,7 +19,7 @@ public final class Reading {
   private final BalanceQuery query;
   private final boolean fresh;
   private final long beganMicros;
-  private long endedMicros = Party.NEVER;
+  private long endedMicros = SimulatedParty.NEVER;
   private @Nullable Answer<Balances> answer;
 
   Reading(LedgerName ledger, @Nullable Tree tree, boolean fresh, long beganMicros) {

@@ -11,9 +11,9 @@ import org.tidewater.replica.Replica;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Drive;
 import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.OneWayWire;
 import org.tidewater.simulator.world.Operation;
-import org.tidewater.simulator.world.Weather;
-import org.tidewater.simulator.world.Wire;
+import org.tidewater.simulator.world.WireConditions;
 import org.tidewater.simulator.world.World;
 
 /** Every fault, as a verb. Each takes effect at once, and may overlap any other. */
@@ -120,7 +120,7 @@ public final class Faults {
 
   /** From every other machine, in both directions. Its clients still reach it. */
   public Fault isolate(Machine machine) {
-    List<Wire> wires = bothWays(List.of(machine), cluster.machines());
+    List<OneWayWire> wires = bothWays(List.of(machine), cluster.machines());
     return cut(FaultKind.REPLICA_PARTITION, machine, List.of(machine), wires);
   }
 
@@ -129,7 +129,7 @@ public final class Faults {
     List<Machine> others = new ArrayList<>(outsiders);
     machine.config().replicas().forEach(replica -> others.removeAll(cluster.group(replica.name())));
     List<Machine> victim = List.of(machine);
-    List<Wire> wires = new ArrayList<>(out ? wires(victim, others) : List.of());
+    List<OneWayWire> wires = new ArrayList<>(out ? wires(victim, others) : List.of());
     wires.addAll(in ? wires(others, victim) : List.of());
     String arrow = (in ? " <" : " ") + "-" + (out ? "> " : " ");
     return cut(FaultKind.UPLINK_PARTITION, machine + arrow + others, victim, wires);
@@ -139,7 +139,7 @@ public final class Faults {
   public Fault isolate(LedgerName ledger) {
     List<Machine> others = new ArrayList<>(cluster.machines());
     others.removeAll(cluster.group(ledger));
-    List<Wire> wires = bothWays(cluster.group(ledger), others);
+    List<OneWayWire> wires = bothWays(cluster.group(ledger), others);
     return cut(FaultKind.LEDGER_PARTITION, ledger, cluster.group(ledger), wires);
   }
 
@@ -163,21 +163,22 @@ public final class Faults {
 
   /** Holds what one set of machines sends to another, and delivers it all on healing. */
   public Fault clog(List<Machine> from, List<Machine> to) {
-    List<Wire> wires = wires(from, to);
-    wires.forEach(Wire::clog);
+    List<OneWayWire> wires = wires(from, to);
+    wires.forEach(OneWayWire::clog);
     count(FaultKind.CLOGGED_LINK);
-    return track("a clog from " + from + " to " + to, List.of(), () -> wires.forEach(Wire::free));
+    return track(
+        "a clog from " + from + " to " + to, List.of(), () -> wires.forEach(OneWayWire::free));
   }
 
   /** On the wires to and from these machines, until this or other weather there is healed. */
-  public Fault spoil(List<Machine> machines, Weather weather) {
-    List<Wire> wires = bothWays(machines, cluster.machines());
+  public Fault spoil(List<Machine> machines, WireConditions weather) {
+    List<OneWayWire> wires = bothWays(machines, cluster.machines());
     wires.forEach(wire -> wire.setWeather(weather));
     count(FaultKind.LOSS_DELAY_AND_DUPLICATES);
     return track(
         weather + " at " + machines,
         List.of(),
-        () -> wires.forEach(w -> w.setWeather(Weather.CLEAR)));
+        () -> wires.forEach(w -> w.setWeather(WireConditions.CLEAR)));
   }
 
   /** Moves a wall clock, and moves it back on healing. Past the ladder's skew, it has failed. */
@@ -232,10 +233,10 @@ public final class Faults {
     return track(kind.label() + ": " + machine, List.of(machine), cure);
   }
 
-  private Fault cut(FaultKind kind, Object what, List<Machine> victims, List<Wire> wires) {
-    wires.forEach(Wire::cut);
+  private Fault cut(FaultKind kind, Object what, List<Machine> victims, List<OneWayWire> wires) {
+    wires.forEach(OneWayWire::cut);
     count(kind);
-    return track(kind.label() + ": " + what, victims, () -> wires.forEach(Wire::mend));
+    return track(kind.label() + ": " + what, victims, () -> wires.forEach(OneWayWire::mend));
   }
 
   private Fault track(String what, List<Machine> victims, Runnable cure) {
@@ -250,12 +251,12 @@ public final class Faults {
     return faults.getLast();
   }
 
-  private List<Wire> bothWays(List<Machine> side, List<Machine> other) {
+  private List<OneWayWire> bothWays(List<Machine> side, List<Machine> other) {
     return Stream.concat(wires(side, other).stream(), wires(other, side).stream()).toList();
   }
 
-  private List<Wire> wires(List<Machine> senders, List<Machine> receivers) {
-    List<Wire> wires = new ArrayList<>();
+  private List<OneWayWire> wires(List<Machine> senders, List<Machine> receivers) {
+    List<OneWayWire> wires = new ArrayList<>();
     for (Machine from : senders) {
       for (Machine to : receivers) {
         if (!from.equals(to)) {

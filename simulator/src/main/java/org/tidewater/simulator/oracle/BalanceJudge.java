@@ -15,8 +15,8 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
-import org.tidewater.simulator.client.Party;
 import org.tidewater.simulator.client.Reading;
+import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /**
@@ -28,15 +28,16 @@ final class BalanceJudge {
   private static final int MOST_FOR_EXACT_SUMS = 14;
 
   private final Trust trust;
-  private final Postings postings;
+  private final ExpectedPostings postings;
   private final Map<HashLock, Long> decidedMicros = new HashMap<>();
 
   /** Omnibus accounts above a cheater, which can move them without any client's word. */
   private final Set<AccountPath> aboveCheaters = new HashSet<>();
 
-  BalanceJudge(Topology topology, Trust trust, Collection<Party> parties, List<Sent> transcript) {
+  BalanceJudge(
+      Topology topology, Trust trust, Collection<SimulatedParty> parties, List<Sent> transcript) {
     this.trust = trust;
-    this.postings = new Postings(topology, parties);
+    this.postings = new ExpectedPostings(topology, parties);
     for (Sent sent : transcript) {
       if (sent.message() instanceof Message.Settled settled) {
         decidedMicros.putIfAbsent(settled.attempt().hash(), sent.micros());
@@ -51,13 +52,17 @@ final class BalanceJudge {
 
   /** The last read of a run must show exactly what its clients were told. */
   void judgeClosing(Reading reading) {
-    for (Postings.Pocket pocket : pockets(reading)) {
-      List<Postings.Posting> all = postings.at(reading.ledger()).getOrDefault(pocket, List.of());
+    for (ExpectedPostings.Pocket pocket : pockets(reading)) {
+      List<ExpectedPostings.Posting> all =
+          postings.at(reading.ledger()).getOrDefault(pocket, List.of());
       long expected =
-          all.stream().filter(Postings.Posting::isBooked).mapToLong(Postings.Posting::change).sum();
+          all.stream()
+              .filter(ExpectedPostings.Posting::isBooked)
+              .mapToLong(ExpectedPostings.Posting::change)
+              .sum();
       Balances.Holding found = shown(reading, pocket);
       List<Long> gifts =
-          all.stream().filter(this::mayBeGift).map(Postings.Posting::change).toList();
+          all.stream().filter(this::mayBeGift).map(ExpectedPostings.Posting::change).toList();
       boolean wrong =
           isKnowable(pocket, all) && !isSumOfSome(found.balance().units() - expected, gifts);
       if (wrong || found.locked().units() != 0) {
@@ -69,19 +74,21 @@ final class BalanceJudge {
   }
 
   void judge(Reading reading) {
-    for (Postings.Pocket pocket : pockets(reading)) {
-      List<Postings.Posting> all = postings.at(reading.ledger()).getOrDefault(pocket, List.of());
+    for (ExpectedPostings.Pocket pocket : pockets(reading)) {
+      List<ExpectedPostings.Posting> all =
+          postings.at(reading.ledger()).getOrDefault(pocket, List.of());
       if (isKnowable(pocket, all)) {
         explain(reading, pocket, all);
       }
     }
   }
 
-  private void explain(Reading reading, Postings.Pocket pocket, List<Postings.Posting> all) {
+  private void explain(
+      Reading reading, ExpectedPostings.Pocket pocket, List<ExpectedPostings.Posting> all) {
     long certain = 0;
     List<Long> possible = new ArrayList<>();
-    for (Postings.Posting posting : all) {
-      Party party = posting.party();
+    for (ExpectedPostings.Posting posting : all) {
+      SimulatedParty party = posting.party();
       boolean booked = posting.isBooked();
       if (booked && reading.isFresh() && acknowledgedMicros(party) < reading.beganMicros()) {
         certain += posting.change();
@@ -99,46 +106,47 @@ final class BalanceJudge {
   }
 
   /** A cheater's free leg may also arrive after its receiver was told that the deal expired. */
-  private boolean mayBeGift(Postings.Posting posting) {
-    Party party = posting.party();
+  private boolean mayBeGift(ExpectedPostings.Posting posting) {
+    SimulatedParty party = posting.party();
     return posting.change() > 0
         && !posting.isBooked()
         && trust.mayGetGift(party)
         && party.hash().filter(decidedMicros::containsKey).isPresent();
   }
 
-  private static Balances.Holding shown(Reading reading, Postings.Pocket pocket) {
-    return pocket.account().equals(Postings.IN_ISSUE)
+  private static Balances.Holding shown(Reading reading, ExpectedPostings.Pocket pocket) {
+    return pocket.account().equals(ExpectedPostings.IN_ISSUE)
         ? reading.total(pocket.asset())
         : reading.holding(pocket.account(), pocket.asset());
   }
 
   /** Every pocket that the read shows or should show. */
-  private Set<Postings.Pocket> pockets(Reading reading) {
-    Set<Postings.Pocket> pockets = new LinkedHashSet<>(postings.at(reading.ledger()).keySet());
+  private Set<ExpectedPostings.Pocket> pockets(Reading reading) {
+    Set<ExpectedPostings.Pocket> pockets =
+        new LinkedHashSet<>(postings.at(reading.ledger()).keySet());
     for (Balances.Row row : reading.page().orElseThrow().accounts()) {
       if (row.leaf()) {
         row.holdings()
-            .forEach(held -> pockets.add(new Postings.Pocket(row.account(), held.asset())));
+            .forEach(held -> pockets.add(new ExpectedPostings.Pocket(row.account(), held.asset())));
       }
     }
     pockets.removeIf(pocket -> !reading.query().covers(pocket.asset()));
     return pockets;
   }
 
-  private boolean isKnowable(Postings.Pocket pocket, List<Postings.Posting> all) {
+  private boolean isKnowable(ExpectedPostings.Pocket pocket, List<ExpectedPostings.Posting> all) {
     return !aboveCheaters.contains(pocket.account())
         && all.stream().allMatch(posting -> trust.protects(posting.party().ledger()));
   }
 
   /** A counterparty's word counts only if no cheater can have taken its place. */
-  private long acknowledgedMicros(Party party) {
-    Party other = party.counterparty().filter(trust::isBeyondCheaters).orElse(party);
+  private long acknowledgedMicros(SimulatedParty party) {
+    SimulatedParty other = party.counterparty().filter(trust::isBeyondCheaters).orElse(party);
     return Math.min(party.toldMicros(), other.toldMicros());
   }
 
   /** No ledger books a deal before one has sent SETTLED, unless it is decided where it was sent. */
-  private long earliestMicros(Party party) {
+  private long earliestMicros(SimulatedParty party) {
     return party.hash().map(decidedMicros::get).orElse(party.sentMicros());
   }
 

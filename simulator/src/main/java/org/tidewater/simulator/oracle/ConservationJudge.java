@@ -14,12 +14,12 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
-import org.tidewater.simulator.client.History;
+import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Reading;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /** Promise 4: every read adds up, inside itself and against the parent's figure. */
-final class ConservationJudge implements History.Listener {
+final class ConservationJudge implements ClientHistory.Listener {
   private final Topology topology;
   private final Trust trust;
   private final Omnibuses omnibuses;

@@ -5,21 +5,21 @@ import java.util.Set;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Status;
-import org.tidewater.simulator.client.History;
-import org.tidewater.simulator.client.Party;
+import org.tidewater.simulator.client.ClientHistory;
+import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /** Nothing that was held with no lock settles before its release, and nothing before its date. */
-final class ControlJudge implements History.Listener {
+final class ControlJudge implements ClientHistory.Listener {
   private final Trust trust;
-  private final Set<Party> held = new HashSet<>();
+  private final Set<SimulatedParty> held = new HashSet<>();
 
   ControlJudge(Trust trust) {
     this.trust = trust;
   }
 
   @Override
-  public void telling(Party party, Instruction told) {
+  public void telling(SimulatedParty party, Instruction told) {
     // A receiver that pays nothing cannot stop a cheat's gift from settling its transfer.
     if (!(party.order() instanceof Order.Settle order)
         || !trust.protects(party.ledger())

@@ -5,14 +5,14 @@ import java.util.Objects;
 import java.util.Optional;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Instruction;
-import org.tidewater.simulator.client.History;
-import org.tidewater.simulator.client.Party;
+import org.tidewater.simulator.client.ClientHistory;
+import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Machine;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /** Promise 3: what a client was told is on a majority's disks, and is never taken back. */
-final class DurabilityJudge implements History.Listener {
+final class DurabilityJudge implements ClientHistory.Listener {
   private final Cluster cluster;
 
   DurabilityJudge(Cluster cluster) {
@@ -20,7 +20,7 @@ final class DurabilityJudge implements History.Listener {
   }
 
   @Override
-  public void telling(Party party, Instruction now) {
+  public void telling(SimulatedParty party, Instruction now) {
     if (!party.mayExist() || !now.order().equals(party.order())) {
       throw Promise.SAVED_ON_A_MAJORITY.broken("no request that is still open asked for " + now);
     }
@@ -37,7 +37,7 @@ final class DurabilityJudge implements History.Listener {
   }
 
   @Override
-  public void lookedUp(Party party, Instruction before, Optional<Instruction> found) {
+  public void lookedUp(SimulatedParty party, Instruction before, Optional<Instruction> found) {
     if (found.isEmpty() || (before.status().isFinal() && !found.get().status().isFinal())) {
       throw Promise.SAVED_ON_A_MAJORITY.broken(
           party + " was " + before.status() + ", and a later look-up found " + found);
@@ -45,9 +45,9 @@ final class DurabilityJudge implements History.Listener {
   }
 
   /** For the end of a run, when the books must hold exactly what the client knows. */
-  void judge(Party party) {
+  void judge(SimulatedParty party) {
     Ledger books = cluster.books(party.ledger());
-    Instruction found = books.lookUp(History.client(party.ledger()), party.reference());
+    Instruction found = books.lookUp(ClientHistory.client(party.ledger()), party.reference());
     if (!party.known().equals(Optional.ofNullable(found))) {
       throw Promise.SAVED_ON_A_MAJORITY.broken(
           party + " was told " + party.known() + ", and its ledger ends with " + found);
@@ -55,7 +55,7 @@ final class DurabilityJudge implements History.Listener {
   }
 
   /** A reference is stored as plain text, so it can be found without the log's own reader. */
-  private void checkDisks(Party party) {
+  private void checkDisks(SimulatedParty party) {
     List<Machine> group = cluster.group(party.ledger());
     List<Machine> holders =
         group.stream()

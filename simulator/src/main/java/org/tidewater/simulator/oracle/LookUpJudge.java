@@ -1,14 +1,14 @@
 package org.tidewater.simulator.oracle;
 
 import org.tidewater.ledger.command.Instruction;
-import org.tidewater.simulator.client.History;
-import org.tidewater.simulator.client.Party;
+import org.tidewater.simulator.client.ClientHistory;
+import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /**
  * Promise 5, on look-ups and listings: none shows a trade as undecided once a party knows better.
  */
-final class LookUpJudge implements History.Listener {
+final class LookUpJudge implements ClientHistory.Listener {
   private final Trust trust;
 
   LookUpJudge(Trust trust) {
@@ -16,11 +16,11 @@ final class LookUpJudge implements History.Listener {
   }
 
   @Override
-  public void shown(Party party, Instruction instruction, long beganMicros) {
+  public void shown(SimulatedParty party, Instruction instruction, long beganMicros) {
     if (instruction.status().isFinal() || !trust.isBeyondCheaters(party)) {
       return;
     }
-    Party other = party.counterparty().orElse(party);
+    SimulatedParty other = party.counterparty().orElse(party);
     if (knewSettled(party, beganMicros)
         || (knewSettled(other, beganMicros) && !instruction.isDecided())) {
       throw Promise.FRESH_READS.broken(
@@ -28,7 +28,7 @@ final class LookUpJudge implements History.Listener {
     }
   }
 
-  private static boolean knewSettled(Party party, long micros) {
+  private static boolean knewSettled(SimulatedParty party, long micros) {
     return party.isSettled() && party.toldMicros() < micros;
   }
 }

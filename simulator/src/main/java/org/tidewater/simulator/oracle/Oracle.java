@@ -2,14 +2,14 @@ package org.tidewater.simulator.oracle;
 
 import java.util.List;
 import org.tidewater.network.topology.Topology;
-import org.tidewater.simulator.client.History;
-import org.tidewater.simulator.client.Party;
+import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Reading;
+import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.layout.Cluster;
 
 /** Watches a run from its start, and throws a {@link Violation} when a promise is broken. */
 public final class Oracle {
-  private final History history;
+  private final ClientHistory history;
   private final Topology topology;
   private final Trust trust;
   private final Transcript transcript;
@@ -17,10 +17,10 @@ public final class Oracle {
   private final DurabilityJudge durability;
   private final PrivacyJudge privacy;
   private final JournalJudge journals;
-  private final Ending ending;
+  private final LeftoverJudge ending;
   private final DigestJudge digests = new DigestJudge();
 
-  public Oracle(Cluster cluster, History history) {
+  public Oracle(Cluster cluster, ClientHistory history) {
     this.history = history;
     topology = cluster.topology();
     trust = new Trust(topology);
@@ -29,7 +29,7 @@ public final class Oracle {
     durability = new DurabilityJudge(cluster);
     privacy = new PrivacyJudge(cluster);
     journals = new JournalJudge(cluster, trust);
-    ending = new Ending(cluster, history, trust);
+    ending = new LeftoverJudge(cluster, history, trust);
     Omnibuses omnibuses = new Omnibuses(trust);
     transcript.listen(omnibuses::hear);
     cluster.watch(transcript);
@@ -72,7 +72,7 @@ public final class Oracle {
   /** The checks that need every outcome, given a last read of each protected ledger. */
   public void judge(List<Reading> closing) {
     ending.compareReplicas();
-    for (Party party : history.parties()) {
+    for (SimulatedParty party : history.parties()) {
       if (trust.protects(party.ledger())) {
         durability.judge(party);
         outcomes.judge(party);

@@ -3,13 +3,13 @@ package org.tidewater.simulator.oracle;
 import java.util.Optional;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Status;
-import org.tidewater.simulator.client.History;
-import org.tidewater.simulator.client.Party;
+import org.tidewater.simulator.client.ClientHistory;
+import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.world.Timeline;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /** Promises 1 and 2, on what the two parties of each deal were told. */
-final class OutcomeJudge implements History.Listener {
+final class OutcomeJudge implements ClientHistory.Listener {
   private final Trust trust;
   private boolean deadlinesHold;
 
@@ -22,7 +22,7 @@ final class OutcomeJudge implements History.Listener {
   }
 
   @Override
-  public void finished(Party party) {
+  public void finished(SimulatedParty party) {
     if (!(party.order() instanceof Order.Settle settle) || !trust.protects(party.ledger())) {
       return;
     }
@@ -30,14 +30,14 @@ final class OutcomeJudge implements History.Listener {
     if (deadlinesHold && lateMillis > 0) {
       throw Promise.BY_THE_DEADLINE.broken(party + " ended " + lateMillis + " ms late");
     }
-    if (party.counterparty().flatMap(Party::outcome).isPresent()) {
+    if (party.counterparty().flatMap(SimulatedParty::outcome).isPresent()) {
       judge(party);
     }
   }
 
   /** For when neither party is waiting for anything. */
-  void judge(Party party) {
-    Party other = party.counterparty().orElse(party);
+  void judge(SimulatedParty party) {
+    SimulatedParty other = party.counterparty().orElse(party);
     boolean irregular = party.outcome().equals(Optional.of(Status.IRREGULAR));
     boolean differ = party.isSettled() != other.isSettled();
     if ((irregular && !trust.mayGetGift(party)) || (differ && trust.isBeyondCheaters(party))) {
@@ -45,7 +45,7 @@ final class OutcomeJudge implements History.Listener {
     }
   }
 
-  private static String describe(Party party) {
+  private static String describe(SimulatedParty party) {
     return party + " is " + party.outcome().map(Status::name).orElse("not instructed");
   }
 }

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.port.HostId;
-import org.tidewater.simulator.client.History;
+import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.world.Machine;
@@ -33,7 +33,7 @@ final class PrivacyJudge implements Machine.Watcher {
   private static List<String> forbiddenAt(Machine machine, Layout layout) {
     List<String> allowed = new ArrayList<>();
     for (ReplicaConfig replica : machine.config().replicas()) {
-      allowed.add(History.marker(replica.name()));
+      allowed.add(ClientHistory.marker(replica.name()));
       layout
           .config(replica.name())
           .neighbours()
@@ -45,7 +45,7 @@ final class PrivacyJudge implements Machine.Watcher {
         .map(ledger ->
             ledger.value().length() >= SHORTEST_NAME && isSecret.test(ledger.value())
                 ? ledger.value()
-                : History.marker(ledger))
+                : ClientHistory.marker(ledger))
         .filter(isSecret)
         .toList();
   }
@@ -58,7 +58,7 @@ final class PrivacyJudge implements Machine.Watcher {
   @Override
   public void logged(Machine machine, String line) {
     check(machine, "a log line", line);
-    if (line.contains(History.MARKER_PREFIX)) {
+    if (line.contains(ClientHistory.MARKER_PREFIX)) {
       throw Promise.PRIVACY.broken(machine + " logged an account or a reference: " + line);
     }
   }

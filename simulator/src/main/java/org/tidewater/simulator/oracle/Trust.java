@@ -9,7 +9,7 @@ import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
-import org.tidewater.simulator.client.Party;
+import org.tidewater.simulator.client.SimulatedParty;
 
 /** Who cheats, and so to whom each promise is still owed. */
 public final class Trust {
@@ -42,12 +42,12 @@ public final class Trust {
   }
 
   /** Only a cheater gives a leg for nothing. An honest rival with the same ticket never does. */
-  boolean mayGetGift(Party party) {
+  boolean mayGetGift(SimulatedParty party) {
     return !cheaters.isEmpty() && !isBeyondCheaters(party);
   }
 
   /** Whether no cheater can take part in this party's deal. */
-  public boolean isBeyondCheaters(Party party) {
+  public boolean isBeyondCheaters(SimulatedParty party) {
     return Stream.concat(Stream.of(party), party.counterparty().stream())
         .allMatch(
             side -> protects(side.ledger()) && side.hash().filter(leaked::contains).isEmpty());

@@ -18,7 +18,7 @@ public final class Campaign {
 
   /** Called on the seeds' threads, one call at a time. */
   public interface Progress {
-    default void passed(Tally soFar) {}
+    default void passed(RunCounts soFar) {}
 
     default void failed(Failure failure) {}
   }
@@ -32,7 +32,7 @@ public final class Campaign {
   private final Progress progress;
   private final AtomicLong nextSeed;
   private final List<Failure> failures = new ArrayList<>();
-  private Tally tally = Tally.NONE;
+  private RunCounts tally = RunCounts.NONE;
 
   /**
    * Sets up the seeds from the first to the last, both included.
@@ -63,7 +63,7 @@ public final class Campaign {
   }
 
   /** Of the seeds that passed. */
-  public synchronized Tally tally() {
+  public synchronized RunCounts tally() {
     return tally;
   }
 
@@ -71,7 +71,7 @@ public final class Campaign {
     return failures.stream().sorted(Comparator.comparingLong(Failure::seed)).toList();
   }
 
-  private synchronized void passed(Tally one) {
+  private synchronized void passed(RunCounts one) {
     tally = tally.plus(one);
     progress.passed(tally);
   }

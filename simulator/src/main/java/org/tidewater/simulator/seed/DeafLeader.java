@@ -20,7 +20,7 @@ final class DeafLeader {
 
   private DeafLeader() {}
 
-  static void stage(Simulation simulation, Traffic traffic, Dice dice) {
+  static void stage(Simulation simulation, ClientTraffic traffic, Dice dice) {
     Cluster cluster = simulation.cluster();
     LedgerName root = cluster.topology().root(Tree.CASH);
     Machine leader = cluster.leader(root).orElse(cluster.group(root).getFirst());

@@ -37,10 +37,10 @@ final class Operators {
   /** A closure may cost a funded trade its settlement, so only some runs can have one. */
   void schedule(boolean mayClose) {
     for (int left = dice.percent(50) ? dice.between(1, 12) : 0; left > 0; left--) {
-      simulation.after(dice.nextInt(2 * Traffic.BUSY_MILLIS), this::handOver);
+      simulation.after(dice.nextInt(2 * ClientTraffic.BUSY_MILLIS), this::handOver);
     }
     for (int left = mayClose && dice.percent(40) ? dice.between(1, 6) : 0; left > 0; left--) {
-      simulation.after(dice.nextInt(Traffic.BUSY_MILLIS), this::close);
+      simulation.after(dice.nextInt(ClientTraffic.BUSY_MILLIS), this::close);
     }
   }
 

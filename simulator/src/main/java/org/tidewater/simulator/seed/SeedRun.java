@@ -10,7 +10,7 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.simulator.Simulation;
-import org.tidewater.simulator.cheat.Swindle;
+import org.tidewater.simulator.cheat.RandomCheating;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.world.Dice;
@@ -26,27 +26,28 @@ public final class SeedRun {
   private final Dice dice;
   private final boolean minorityOnly;
   private final Simulation simulation;
-  private final List<Swindle> swindles;
+  private final List<RandomCheating> cheatings;
   private int relapsePercent = 4;
 
   public SeedRun(long seed) {
     dice = new Dice(seed).fork("plan");
     minorityOnly = dice.percent(30);
-    Layout layout = Shapes.draw(dice.fork("shape"));
+    Layout layout = RandomNetworks.draw(dice.fork("shape"));
     if (!minorityOnly && dice.percent(15)) {
-      layout = layout.with(Shapes.tightLimits(dice));
+      layout = layout.with(RandomNetworks.tightLimits(dice));
     }
-    layout = layout.with(Shapes.withSmallHistory(layout.limits(), dice.fork("history")));
-    layout = Shapes.withLatecomers(layout, dice.fork("latecomers"));
+    layout = layout.with(RandomNetworks.withSmallHistory(layout.limits(), dice.fork("history")));
+    layout = RandomNetworks.withLatecomers(layout, dice.fork("latecomers"));
     List<LedgerName> cheaters = drawCheaters(layout);
     for (LedgerName cheater : cheaters) {
       int size = layout.members(cheater).size();
       layout = layout.placing(cheater.value(), Layout.hostsCalled(cheater.value(), size));
     }
     simulation = new Simulation(layout, seed);
-    swindles =
+    cheatings =
         cheaters.stream()
-            .map(cheater -> new Swindle(simulation, cheater, dice.fork("swindle " + cheater)))
+            .map(
+                cheater -> new RandomCheating(simulation, cheater, dice.fork("swindle " + cheater)))
             .toList();
   }
 
@@ -66,18 +67,19 @@ public final class SeedRun {
   }
 
   /** Throws a {@link Violation} if a promise is broken. */
-  public Tally run() {
+  public RunCounts run() {
     describe();
     simulation.boot();
     admitLatecomers();
-    Holders holders = new Holders(simulation.cluster().topology(), dice.fork("holders"));
+    FundedAccounts holders =
+        new FundedAccounts(simulation.cluster().topology(), dice.fork("holders"));
     holders.fund(simulation);
     int fundingDeals = simulation.history().deals().size();
 
-    Traffic traffic = new Traffic(simulation, holders, dice.fork("traffic"));
+    ClientTraffic traffic = new ClientTraffic(simulation, holders, dice.fork("traffic"));
     traffic.schedule();
-    new Readers(simulation, dice.fork("readers")).schedule();
-    swindles.forEach(swindle -> swindle.cheatFor(Traffic.BUSY_MILLIS + 5_000));
+    new RandomReads(simulation, dice.fork("readers")).schedule();
+    cheatings.forEach(cheating -> cheating.cheatFor(ClientTraffic.BUSY_MILLIS + 5_000));
     Operators operators = new Operators(simulation, dice.fork("operators"));
     operators.schedule(!minorityOnly);
     simulation.runFor(unleashFaults(traffic));
@@ -123,11 +125,11 @@ public final class SeedRun {
   }
 
   /** Returns how long they last. */
-  private int unleashFaults(Traffic traffic) {
-    Nemesis nemesis = new Nemesis(simulation, dice.fork("nemesis"));
+  private int unleashFaults(ClientTraffic traffic) {
+    FaultSchedule faultSchedule = new FaultSchedule(simulation, dice.fork("nemesis"));
     if (minorityOnly) {
       simulation.oracle().demandDeadlines();
-      return nemesis.strikeMinorities(Traffic.LAST_DEADLINE_MILLIS);
+      return faultSchedule.strikeMinorities(ClientTraffic.LAST_DEADLINE_MILLIS);
     }
     Optional<LedgerName> besieged =
         Optional.of(dice.pick(simulation.cluster().topology().names()))
@@ -137,13 +139,14 @@ public final class SeedRun {
     for (LedgerName ledger : simulation.cluster().topology().names()) {
       if (lots.percent(relapsePercent)) {
         traffic.keepBusy(ledger);
-        nemesis.causeRelapses(ledger, Traffic.BUSY_MILLIS);
+        faultSchedule.causeRelapses(ledger, ClientTraffic.BUSY_MILLIS);
       }
     }
-    return nemesis.strikeAnything(Traffic.BUSY_MILLIS, Traffic.LAST_DEADLINE_MILLIS, besieged);
+    return faultSchedule.strikeAnything(
+        ClientTraffic.BUSY_MILLIS, ClientTraffic.LAST_DEADLINE_MILLIS, besieged);
   }
 
-  private void tradeAgain(Traffic traffic) {
+  private void tradeAgain(ClientTraffic traffic) {
     List<LedgerName> parties =
         dice.shuffled(simulation.cluster().topology().names(LedgerKind.INSTITUTION));
     Deal deal = traffic.tradeNow(parties.getFirst(), parties.getLast());
@@ -158,7 +161,7 @@ public final class SeedRun {
     }
   }
 
-  private Tally tally(List<Deal> deals) {
+  private RunCounts tally(List<Deal> deals) {
     long settlements = deals.stream().filter(Deal::isSettled).count();
     long refunds =
         deals.stream()
@@ -171,7 +174,7 @@ public final class SeedRun {
             .distinct()
             .count();
     long reads = simulation.history().readings().stream().filter(r -> r.page().isPresent()).count();
-    return new Tally(
+    return new RunCounts(
         1,
         minorityOnly ? 1 : 0,
         settlements,

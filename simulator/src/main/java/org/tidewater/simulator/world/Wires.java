@@ -10,7 +10,7 @@ public final class Wires {
 
   private final Timeline timeline;
   private final Dice dice;
-  private final Map<Ends, Wire> wires = new LinkedHashMap<>();
+  private final Map<Ends, OneWayWire> wires = new LinkedHashMap<>();
   private final Map<HostId, Machine> machines = new LinkedHashMap<>();
 
   Wires(Timeline timeline, Dice dice) {
@@ -18,7 +18,7 @@ public final class Wires {
     this.dice = dice;
   }
 
-  public Wire between(HostId from, HostId to) {
+  public OneWayWire between(HostId from, HostId to) {
     Machine receiver = machines.get(to);
     if (receiver == null) {
       throw new IllegalArgumentException("no machine is called " + to);
@@ -26,7 +26,7 @@ public final class Wires {
     return wires.computeIfAbsent(
         new Ends(from, to),
         _ ->
-            new Wire(
+            new OneWayWire(
                 timeline,
                 dice.fork(from + ">" + to),
                 p -> receiver.receive(from, p),

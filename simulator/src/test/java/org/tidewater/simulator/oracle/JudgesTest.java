@@ -27,8 +27,8 @@ import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.cheat.Interception;
 import org.tidewater.simulator.client.Deal;
-import org.tidewater.simulator.client.Party;
 import org.tidewater.simulator.client.Reading;
+import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.layout.Sketch;
 import org.tidewater.simulator.world.Machine;
@@ -82,7 +82,7 @@ class JudgesTest {
 
   @Test
   void anOutcomeIsNeverReplacedOrLost() {
-    Party seller = trade().deliverer();
+    SimulatedParty seller = trade().deliverer();
     DurabilityJudge judge = new DurabilityJudge(sim.cluster());
     judge.judge(seller);
     Instruction told = seller.known().orElseThrow();
@@ -106,7 +106,7 @@ class JudgesTest {
 
   @Test
   void nothingSettlesBeforeItsDate() {
-    Party seller = trade().deliverer();
+    SimulatedParty seller = trade().deliverer();
     Instruction told = seller.known().orElseThrow();
     seller.defer(told.finishedMillis() + 1, false);
     assertObjects("before its date", () -> new ControlJudge(trust).telling(seller, told));
@@ -224,8 +224,8 @@ class JudgesTest {
     return sim.read(ledger, sim.leader(ledger));
   }
 
-  private Ending ending() {
-    return new Ending(sim.cluster(), sim.history(), trust);
+  private LeftoverJudge ending() {
+    return new LeftoverJudge(sim.cluster(), sim.history(), trust);
   }
 
   private void applyBehindTheLog(Machine machine, long aheadMillis, Command command) {

@@ -20,7 +20,7 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.local.NodeProcess;
-import org.tidewater.cli.local.Patience;
+import org.tidewater.cli.local.Polling;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.network.holding.Instruments;
@@ -35,7 +35,7 @@ public final class LargeLedger extends Subcommand {
   private static final int HOLD_MILLIS = 50;
   private static final int SMALL_HEAP_MIB = 396;
   private static final int BLOCKS = 1_000;
-  private static final Patience PATIENCE = new Patience(Duration.ofMinutes(3));
+  private static final Polling PATIENCE = new Polling(Duration.ofMinutes(3));
 
   private interface Work {
     void run() throws IOException, InterruptedException;
@@ -57,80 +57,80 @@ public final class LargeLedger extends Subcommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    requireWithin("--accounts", accounts, Giant.BATCH, 20_000_000);
+    requireWithin("--accounts", accounts, LargeInstitution.BATCH, 20_000_000);
     requireWithin(
         "--instructions", instructions, 0, Math.min(accounts, Limits.DEFAULT.openInstructions()));
     require(
-        accounts % Giant.BATCH == 0 && instructions % Giant.BATCH == 0,
+        accounts % LargeInstitution.BATCH == 0 && instructions % LargeInstitution.BATCH == 0,
         "--accounts and --instructions must be whole thousands");
     requireWithin("--heap", heapMib, 128, 1 << 20);
     requireWithin("--rate", rate, 1, 20_000);
-    try (Giant giant = new Giant(heapMib)) {
-      start(giant);
-      fill(giant);
-      work(giant);
-      finish(giant);
+    try (LargeInstitution large = new LargeInstitution(heapMib)) {
+      start(large);
+      fill(large);
+      work(large);
+      finish(large);
     }
-    try (Giant giant = new Giant(SMALL_HEAP_MIB)) {
-      start(giant);
-      floodWithBlocks(giant);
-      finish(giant);
+    try (LargeInstitution large = new LargeInstitution(SMALL_HEAP_MIB)) {
+      start(large);
+      floodWithBlocks(large);
+      finish(large);
     }
     say(failed ? "FAILED: see the checks above" : "PASSED: every check holds");
     return failed ? 1 : 0;
   }
 
-  private void start(Giant giant) throws IOException, InterruptedException {
-    say("Starting nine replicas in " + giant.network.folder().path());
-    giant.network.startAndAwait(this::say);
+  private void start(LargeInstitution large) throws IOException, InterruptedException {
+    say("Starting nine replicas in " + large.network.folder().path());
+    large.network.startAndAwait(this::say);
   }
 
-  private void finish(Giant giant) throws IOException {
-    giant.network.checkNoneCrashed();
-    giant.network.stop();
-    giant.network.folder().delete();
+  private void finish(LargeInstitution large) throws IOException {
+    large.network.checkNoneCrashed();
+    large.network.stop();
+    large.network.folder().delete();
   }
 
-  private void fill(Giant giant) throws IOException {
+  private void fill(LargeInstitution large) throws IOException {
     Instant start = Instant.now();
     // One more, from which the others are funded.
-    giant
+    large
         .client
         .operator()
         .raiseLimit("accounts", Math.max(accounts, Limits.DEFAULT.accounts()) + 1)
         .join();
-    giant.open(accounts, Giant::account);
-    giant.fund(accounts);
-    giant.offerSales(instructions);
-    NodeProcess leader = giant.leader();
+    large.open(accounts, LargeInstitution::account);
+    large.fund(accounts);
+    large.offerSales(instructions);
+    NodeProcess leader = large.leader();
     check(
-        openInstructions(giant) == instructions,
+        openInstructions(large) == instructions,
         "took %,d accounts of four holdings and %,d open instructions in %d s: %,.0f MiB of a limit of %,.0f, in a heap of %,d",
         accounts,
         instructions,
         secondsSince(start),
-        giant.metric(leader, "memory_used_bytes") / (1 << 20),
-        giant.metric(leader, "memory_limit_bytes") / (1 << 20),
+        large.metric(leader, "memory_used_bytes") / (1 << 20),
+        large.metric(leader, "memory_limit_bytes") / (1 << 20),
         heapMib);
   }
 
-  private void work(Giant giant) throws IOException, InterruptedException {
-    NodeProcess leader = giant.leader();
-    LedgerClient client = giant.clientOf(leader);
+  private void work(LargeInstitution large) throws IOException, InterruptedException {
+    NodeProcess leader = large.leader();
+    LedgerClient client = large.clientOf(leader);
     int term = client.status(false).join().term();
-    try (Writers writers = new Writers(giant.client, accounts, rate)) {
+    try (Writers writers = new Writers(large.client, accounts, rate)) {
       Thread.sleep(Duration.ofSeconds(10)); // Compiles the writes' path.
-      time(giant, "the writes alone", () -> Thread.sleep(Duration.ofSeconds(5)));
-      time(giant, "a state hash", () -> client.status(true).join());
-      time(giant, "a backup", () -> drain(client.operator().backUp()));
-      time(giant, "an audit export", () -> drain(client.history().auditExport(Consistency.FRESH)));
+      time(large, "the writes alone", () -> Thread.sleep(Duration.ofSeconds(5)));
+      time(large, "a state hash", () -> client.status(true).join());
+      time(large, "a backup", () -> drain(client.operator().backUp()));
+      time(large, "an audit export", () -> drain(client.history().auditExport(Consistency.FRESH)));
       BalanceRequest leaves = BalanceRequest.TOTALS.withLevels(AccountPath.MAX_SEGMENTS);
-      time(giant, "a page of balances", () -> client.balances(leaves).join());
-      time(giant, "all balances", () -> drain(client.snapshots().balancesDocument(leaves)));
-      time(giant, "all instructions", () -> client.snapshots().instructions(InstructionFilter.ALL));
-      time(giant, "all locks", () -> client.snapshots().locks(BalanceRequest.TOTALS));
-      time(giant, "a snapshot", () -> causeSnapshot(giant, leader));
-      catchUp(giant, writers);
+      time(large, "a page of balances", () -> client.balances(leaves).join());
+      time(large, "all balances", () -> drain(client.snapshots().balancesDocument(leaves)));
+      time(large, "all instructions", () -> client.snapshots().instructions(InstructionFilter.ALL));
+      time(large, "all locks", () -> client.snapshots().locks(BalanceRequest.TOTALS));
+      time(large, "a snapshot", () -> causeSnapshot(large, leader));
+      catchUp(large, writers);
       check(
           writers.failed() == 0,
           "%,d writes were answered and %,d failed",
@@ -141,38 +141,39 @@ public final class LargeLedger extends Subcommand {
   }
 
   /** Two, since the first may have been frozen before this began. */
-  private void causeSnapshot(Giant giant, NodeProcess leader) {
-    double before = giant.metric(leader, "host_snapshots");
-    while (giant.metric(leader, "host_snapshots") < before + 2) {
-      giant.open(Math.min(accounts, 100 * Giant.BATCH), Giant::account);
+  private void causeSnapshot(LargeInstitution large, NodeProcess leader) {
+    double before = large.metric(leader, "host_snapshots");
+    while (large.metric(leader, "host_snapshots") < before + 2) {
+      large.open(Math.min(accounts, 100 * LargeInstitution.BATCH), LargeInstitution::account);
     }
   }
 
-  private void catchUp(Giant giant, Writers writers) throws IOException, InterruptedException {
-    NodeProcess follower = giant.follower();
+  private void catchUp(LargeInstitution large, Writers writers)
+      throws IOException, InterruptedException {
+    NodeProcess follower = large.follower();
     follower.kill();
     Path old = follower.home().resolve("old-data");
     Files.move(follower.dataDirectory(), old);
-    rejoin(giant, follower, writers, "an empty disk");
+    rejoin(large, follower, writers, "an empty disk");
     follower.kill();
     NetworkFolder.deleteTree(follower.dataDirectory());
     Files.move(old, follower.dataDirectory());
-    rejoin(giant, follower, writers, "an old disk");
+    rejoin(large, follower, writers, "an old disk");
   }
 
-  private void rejoin(Giant giant, NodeProcess follower, Writers writers, String disk)
+  private void rejoin(LargeInstitution large, NodeProcess follower, Writers writers, String disk)
       throws IOException, InterruptedException {
     long copiesBefore = copies(follower);
     long writesBefore = writers.done();
     Instant start = Instant.now();
     follower.start();
     time(
-        giant,
+        large,
         "a copy to " + disk,
-        () -> PATIENCE.poll(() -> giant.network.isCaughtUp(follower), caughtUp -> caughtUp));
+        () -> PATIENCE.poll(() -> large.network.isCaughtUp(follower), caughtUp -> caughtUp));
     long copies = copies(follower) - copiesBefore;
     check(
-        giant.network.isCaughtUp(follower) && copies <= 1,
+        large.network.isCaughtUp(follower) && copies <= 1,
         "%s caught up in %d s with %d copy, while %,d writes went on",
         disk,
         secondsSince(start),
@@ -187,19 +188,19 @@ public final class LargeLedger extends Subcommand {
   }
 
   /** Blocks as large as may be, of accounts with the longest names. */
-  private void floodWithBlocks(Giant giant) throws IOException, InterruptedException {
+  private void floodWithBlocks(LargeInstitution large) throws IOException, InterruptedException {
     String group = ("x".repeat(64) + "/").repeat(AccountPath.MAX_SEGMENTS - 1);
-    giant.open(Giant.BATCH, number -> group + number);
-    var shares = Giant.shares(Giant.batchFrom(0, number -> group + number));
+    large.open(LargeInstitution.BATCH, number -> group + number);
+    var shares = LargeInstitution.shares(LargeInstitution.batchFrom(0, number -> group + number));
     int taken = 0;
     int putOff = 0;
     for (int block = 0; block < BLOCKS; block++) {
       InstructionRequest sale =
-          InstructionRequest.deliver("block-" + block, giant.deadline)
-              .block(Giant.ASSETS.getLast(), shares)
+          InstructionRequest.deliver("block-" + block, large.deadline)
+              .block(LargeInstitution.ASSETS.getLast(), shares)
               .block(Instruments.CURRENCY, shares)
               .build();
-      ApiError error = giant.client.offer(List.of(sale)).join().getFirst().error();
+      ApiError error = large.client.offer(List.of(sale)).join().getFirst().error();
       taken += error == null ? 1 : 0;
       putOff += error != null && error.code() == ErrorCode.OVERLOADED ? 1 : 0;
     }
@@ -209,27 +210,28 @@ public final class LargeLedger extends Subcommand {
         SMALL_HEAP_MIB,
         taken,
         putOff);
-    giant.network.checkNoneCrashed();
-    giant.network.stop();
-    giant.network.startAndAwait(this::say);
-    check(openInstructions(giant) == taken, "all three replicas came back with them after a kill");
-    NodeProcess follower = giant.follower();
+    large.network.checkNoneCrashed();
+    large.network.stop();
+    large.network.startAndAwait(this::say);
+    check(openInstructions(large) == taken, "all three replicas came back with them after a kill");
+    NodeProcess follower = large.follower();
     follower.kill();
     NetworkFolder.deleteTree(follower.dataDirectory());
-    giant.network.startAndAwait(this::say);
-    check(giant.network.isCaughtUp(follower), "one with an empty disk copied them");
+    large.network.startAndAwait(this::say);
+    check(large.network.isCaughtUp(follower), "one with an empty disk copied them");
   }
 
-  private static long openInstructions(Giant giant) {
-    return giant.clientOf(giant.leader()).status(false).join().work().openInstructions();
+  private static long openInstructions(LargeInstitution large) {
+    return large.clientOf(large.leader()).status(false).join().work().openInstructions();
   }
 
-  private void time(Giant giant, String what, Work work) throws IOException, InterruptedException {
+  private void time(LargeInstitution large, String what, Work work)
+      throws IOException, InterruptedException {
     Instant start = Instant.now();
-    NodeProcess leader = giant.leader();
-    try (Pulse pulse = new Pulse(giant.clientOf(leader))) {
+    NodeProcess leader = large.leader();
+    try (LatencyProbe latencyProbe = new LatencyProbe(large.clientOf(leader))) {
       work.run();
-      Pulse.Slowest slowest = pulse.stop(giant.collectorLog(leader.plan()));
+      LatencyProbe.Slowest slowest = latencyProbe.stop(large.collectorLog(leader.plan()));
       check(
           slowest.heldMillis() <= HOLD_MILLIS,
           "%-24s took %,7d ms; the leader's loop was held for %,3d ms at most, or %,3d with the collector",

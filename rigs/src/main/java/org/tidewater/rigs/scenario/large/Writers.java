@@ -31,9 +31,9 @@ final class Writers implements AutoCloseable {
     MoveRequest move =
         MoveRequest.of(
             "move-" + sent++,
-            Giant.account(from),
-            Giant.account((from + accounts / 2) % accounts),
-            Giant.ASSETS.getFirst(),
+            LargeInstitution.account(from),
+            LargeInstitution.account((from + accounts / 2) % accounts),
+            LargeInstitution.ASSETS.getFirst(),
             1);
     var _ =
         client.move(move).handle((_, error) -> (error == null ? done : failed).incrementAndGet());

@@ -13,9 +13,9 @@ import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.replica.config.Tuning;
-import org.tidewater.rigs.proxy.Switchboard;
-import org.tidewater.rigs.scenario.route.Parties;
-import org.tidewater.rigs.scenario.route.Route;
+import org.tidewater.rigs.proxy.Proxies;
+import org.tidewater.rigs.scenario.route.DeepRoute;
+import org.tidewater.rigs.scenario.route.PartyClients;
 import picocli.CommandLine.Command;
 
 /** {@code tidewater scenario lost-secrets}. */
@@ -36,9 +36,9 @@ public final class LostSecrets implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory("tidewater-lost-secrets-");
-    Topology topology = Route.topology();
+    Topology topology = DeepRoute.topology();
     List<Trial> trials = Trial.all();
-    try (Switchboard links = new Switchboard();
+    try (Proxies links = new Proxies();
         LocalNetwork network =
             LocalNetwork.create(
                 directory,
@@ -48,8 +48,8 @@ public final class LostSecrets implements Callable<Integer> {
         Connector connector = new Connector(1)) {
       System.err.println("Starting " + network.plan().describe());
       network.startAndAwait(System.err::println);
-      network.fund(Parties.HOLDINGS, System.err::println);
-      play(trials, network, links, new Parties(network, connector));
+      network.fund(PartyClients.HOLDINGS, System.err::println);
+      play(trials, network, links, new PartyClients(network, connector));
     } catch (IOException | RuntimeException e) {
       System.err.println("The nodes' logs and data are kept in " + directory);
       throw e;
@@ -60,7 +60,7 @@ public final class LostSecrets implements Callable<Integer> {
   }
 
   private static void play(
-      List<Trial> trials, LocalNetwork network, Switchboard links, Parties parties)
+      List<Trial> trials, LocalNetwork network, Proxies links, PartyClients parties)
       throws IOException, InterruptedException {
     long sales = 0;
     long transfers = 0;

@@ -3,7 +3,7 @@ package org.tidewater.rigs.scenario.secrets;
 import java.util.ArrayList;
 import java.util.List;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.rigs.scenario.route.Route;
+import org.tidewater.rigs.scenario.route.DeepRoute;
 
 /**
  * One crash of one ledger.
@@ -40,8 +40,8 @@ record Trial(Moment moment, LedgerName teller, LedgerName victim, LedgerName hea
   /** Every crash at every ledger between a root and the deep party. */
   static List<Trial> all() {
     List<Trial> trials = new ArrayList<>();
-    List<LedgerName> cash = Route.CASH;
-    List<LedgerName> shares = Route.SECURITIES;
+    List<LedgerName> cash = DeepRoute.CASH;
+    List<LedgerName> shares = DeepRoute.SECURITIES;
     for (Crash crash : Crash.values()) {
       for (int hop = 1; hop < cash.size() - 1; hop++) {
         trials.add(

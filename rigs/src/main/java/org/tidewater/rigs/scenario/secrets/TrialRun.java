@@ -1,7 +1,7 @@
 package org.tidewater.rigs.scenario.secrets;
 
-import static org.tidewater.rigs.scenario.route.Route.DEEP;
-import static org.tidewater.rigs.scenario.route.Route.NEAR;
+import static org.tidewater.rigs.scenario.route.DeepRoute.DEEP;
+import static org.tidewater.rigs.scenario.route.DeepRoute.NEAR;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -17,9 +17,9 @@ import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Ticket;
-import org.tidewater.rigs.proxy.Switchboard;
-import org.tidewater.rigs.scenario.route.Parties;
-import org.tidewater.rigs.scenario.route.Route;
+import org.tidewater.rigs.proxy.Proxies;
+import org.tidewater.rigs.scenario.route.DeepRoute;
+import org.tidewater.rigs.scenario.route.PartyClients;
 import org.tidewater.rigs.scenario.secrets.Trial.Crash;
 import org.tidewater.rigs.scenario.secrets.Trial.Moment;
 
@@ -31,15 +31,15 @@ final class TrialRun {
   private static final Ladder LADDER = Ladder.DEFAULT;
 
   private final LocalNetwork network;
-  private final Switchboard links;
-  private final Parties parties;
+  private final Proxies links;
+  private final PartyClients parties;
   private final Trial trial;
   private final String reference;
   private final Instant cutoff = Instant.now().plusMillis(LADDER.longestAttemptMillis());
   private final Instant deadline = cutoff.plusMillis(LADDER.descentMillis());
 
   TrialRun(
-      LocalNetwork network, Switchboard links, Parties parties, Trial trial, String reference) {
+      LocalNetwork network, Proxies links, PartyClients parties, Trial trial, String reference) {
     this.network = network;
     this.links = links;
     this.parties = parties;
@@ -88,7 +88,7 @@ final class TrialRun {
         Ticket ticket = instruct(DEEP, InstructionRequest.receive(reference, deadline));
         await(
             "EXPECT has reached the root",
-            Route.SECURITIES.getFirst(),
+            DeepRoute.SECURITIES.getFirst(),
             work -> work.matching() > 0);
         yield stopClaim(
             ticket.hash(),
@@ -98,10 +98,11 @@ final class TrialRun {
       }
       case SETTLED -> {
         Ticket ticket = sell();
-        Runnable releaseShares = cut(DEEP, Route.SECURITIES.get(Route.SECURITIES.size() - 2));
+        Runnable releaseShares =
+            cut(DEEP, DeepRoute.SECURITIES.get(DeepRoute.SECURITIES.size() - 2));
         buy(ticket);
         await("the seller has locked", DEEP, work -> work.locks() > 1);
-        Runnable releaseMatched = cut(Route.SECURITIES.getFirst(), Route.CASH.getFirst());
+        Runnable releaseMatched = cut(DeepRoute.SECURITIES.getFirst(), DeepRoute.CASH.getFirst());
         releaseShares.run();
         await("the shares are matched", NEAR, work -> work.locks() > 1);
         yield letSecretIn(ticket.hash(), releaseMatched);
@@ -120,7 +121,8 @@ final class TrialRun {
   private Runnable letSecretIn(HashLock hash, Runnable release) {
     Runnable mendHearer = cut(trial.victim(), trial.hearer());
     release.run();
-    Parties.await("the secret is in the victim's log", () -> savedAt(trial.victim(), hash) >= 2);
+    PartyClients.await(
+        "the secret is in the victim's log", () -> savedAt(trial.victim(), hash) >= 2);
     if (savedAt(trial.hearer(), hash) > 0 && !trial.hearer().equals(DEEP)) { // It drew the secret.
       throw new IllegalStateException(
           "the secret got past " + trial.victim() + " before the crash");
@@ -144,7 +146,7 @@ final class TrialRun {
 
   private Ticket sell() {
     Ticket ticket = instruct(DEEP, InstructionRequest.deliver(reference, deadline));
-    await("EXPECT has reached the root", Route.CASH.getFirst(), work -> work.matching() > 0);
+    await("EXPECT has reached the root", DeepRoute.CASH.getFirst(), work -> work.matching() > 0);
     return ticket;
   }
 
@@ -157,7 +159,7 @@ final class TrialRun {
   }
 
   private void await(String what, LedgerName ledger, Predicate<LedgerStatus.Work> test) {
-    Parties.await(what, () -> parties.leaderSays(ledger, status -> test.test(status.work())));
+    PartyClients.await(what, () -> parties.leaderSays(ledger, status -> test.test(status.work())));
   }
 
   private Runnable cut(LedgerName one, LedgerName other) {

@@ -57,7 +57,7 @@ final class Round {
   private final Attack attack;
   private final Asset asset;
   private final RandomGenerator random;
-  private final Lookout lookout;
+  private final LinkObserver linkObserver;
   private final BareNetwork network;
   private long references;
 
@@ -65,8 +65,8 @@ final class Round {
     this.attack = attack;
     asset = tree == Tree.CASH ? EURO : SHARE;
     random = new SplittableRandom(seed);
-    lookout = new Lookout(attack, tree, this::nowMillis);
-    network = new BareNetwork(random, lookout);
+    linkObserver = new LinkObserver(attack, tree, this::nowMillis);
+    network = new BareNetwork(random, linkObserver);
   }
 
   private long nowMillis() {
@@ -92,10 +92,10 @@ final class Round {
       } else {
         network.apply(FIRM, new Control.Hold(CLIENT, deal.firms(), true, Revision.FIRST));
       }
-      lookout.follow(deal.hash(), isShort ? deal.hash() : null);
+      linkObserver.follow(deal.hash(), isShort ? deal.hash() : null);
       network.runUntil(nowMillis() + 2_000);
     }
-    return lookout.refunds();
+    return linkObserver.refunds();
   }
 
   private List<Sighting> playCredits() {
@@ -115,14 +115,14 @@ final class Round {
         planShort(account, creditMillis.get(place));
         continue;
       }
-      network.at(creditMillis.get(place), () -> lookout.suspect(credit(account, size())));
+      network.at(creditMillis.get(place), () -> linkObserver.suspect(credit(account, size())));
       if (!account.equals(MAIN)) {
         planFunded(account, random.nextLong(fromMillis, untilMillis));
       }
     }
     planNoise(lastMillis);
     network.runUntil(lastMillis + attack.termMillis());
-    return lookout.sightings();
+    return linkObserver.sightings();
   }
 
   private void open() {
@@ -155,9 +155,10 @@ final class Round {
 
   private void fund(Deal deal, AccountPath desk, long units) {
     HashLock credit = credit(attack == Attack.SWEPT ? MAIN : desk, units);
-    lookout.suspect(credit);
-    lookout.follow(deal.hash(), credit);
-    lookout.whenCredited(credit, () -> network.at(nowMillis(), () -> react(deal, desk, units)));
+    linkObserver.suspect(credit);
+    linkObserver.follow(deal.hash(), credit);
+    linkObserver.whenCredited(
+        credit, () -> network.at(nowMillis(), () -> react(deal, desk, units)));
   }
 
   private void react(Deal deal, AccountPath desk, long units) {
@@ -174,7 +175,7 @@ final class Round {
     move(desk, units);
     network.at(
         goMillis - leadMillis(),
-        () -> lookout.follow(deal(desk, true, units, goMillis).hash(), null));
+        () -> linkObserver.follow(deal(desk, true, units, goMillis).hash(), null));
   }
 
   private void planNoise(long untilMillis) {

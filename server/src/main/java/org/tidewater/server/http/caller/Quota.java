@@ -13,14 +13,14 @@ import org.tidewater.api.json.ErrorCode;
  */
 public final class Quota {
   private static final long MAX_HELD_BYTES = 32 << 20;
-  private static final int MAX_ERRANDS = 4;
+  private static final int MAX_SIDE_JOBS = 4;
 
   private final LoopShare time = new LoopShare(2);
   private final ReadTurns.Line requests = new ReadTurns.Line();
   private final ReadTurns.Line streams = new ReadTurns.Line();
   private long heldBytes;
-  private int errands;
-  private CompletableFuture<?> lastErrand = CompletableFuture.completedFuture(null);
+  private int sideJobs;
+  private CompletableFuture<?> lastSideJob = CompletableFuture.completedFuture(null);
 
   public ReadTurns.Line requests() {
     return requests;
@@ -36,13 +36,13 @@ public final class Quota {
    * Throws if too much is waiting.
    */
   public <T> CompletableFuture<T> inOrder(Supplier<T> work, Executor threads, Executor loop) {
-    if (errands >= MAX_ERRANDS) {
+    if (sideJobs >= MAX_SIDE_JOBS) {
       throw exceeded();
     }
-    errands++;
-    CompletableFuture<T> done = lastErrand.handleAsync((_, _) -> work.get(), threads);
-    lastErrand = done.handle((_, _) -> null);
-    var _ = lastErrand.thenRunAsync(() -> errands--, loop);
+    sideJobs++;
+    CompletableFuture<T> done = lastSideJob.handleAsync((_, _) -> work.get(), threads);
+    lastSideJob = done.handle((_, _) -> null);
+    var _ = lastSideJob.thenRunAsync(() -> sideJobs--, loop);
     return done;
   }
 

@@ -20,7 +20,7 @@ public final class ServedLedger {
 
   private final Replica replica;
   private final ReadTurns turns;
-  private final Doorkeeper doorkeeper;
+  private final Authenticator authenticator;
   private final DownloadRoom downloads = new DownloadRoom();
   private final ListingRoom listings = new ListingRoom();
   private final StreamRoom streams = new StreamRoom();
@@ -29,7 +29,7 @@ public final class ServedLedger {
   public ServedLedger(Replica replica, List<Credential> credentials, ReadTurns turns) {
     this.turns = turns;
     this.replica = replica;
-    this.doorkeeper = new Doorkeeper(this, credentials);
+    this.authenticator = new Authenticator(this, credentials);
     replica.onEvents(streams::announceEvents);
   }
 
@@ -53,17 +53,17 @@ public final class ServedLedger {
     return streams;
   }
 
-  public Doorkeeper doorkeeper() {
-    return doorkeeper;
+  public Authenticator authenticator() {
+    return authenticator;
   }
 
   boolean holdsValid(Grant grant) {
-    return grant.equals(doorkeeper.validGrant(grant.tokenSha256()));
+    return grant.equals(authenticator.validGrant(grant.tokenSha256()));
   }
 
   /** The clients of the server's own credentials, each of which has the whole ledger. */
   public List<ClientId> fileClients() {
-    return doorkeeper.fileClients();
+    return authenticator.fileClients();
   }
 
   /** Whether a client does well to wait here. */

@@ -50,7 +50,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final ConnectionRoom room;
   private final RequestOrder order;
   private final Deque<Reply> waiting = new ArrayDeque<>();
-  private @Nullable Flow stream;
+  private @Nullable OpenEndedBody stream;
   private ScheduledFuture<?> idleCheck;
   private int load;
   private boolean known;

@@ -30,8 +30,8 @@ import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Wire;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
+import org.tidewater.server.http.caller.Authenticator;
 import org.tidewater.server.http.caller.Caller;
-import org.tidewater.server.http.caller.Doorkeeper;
 import org.tidewater.server.http.caller.Quota;
 import org.tidewater.server.translate.Refusals;
 
@@ -58,7 +58,7 @@ public final class Reply {
   private Expectation expectation;
   private @Nullable Caller caller;
   private @Nullable HttpResponse response;
-  private @Nullable Flow stream;
+  private @Nullable OpenEndedBody stream;
   private int weight = 1;
   private int heldBytes;
   private boolean released;
@@ -111,7 +111,7 @@ public final class Reply {
   /** Runs the request's first step. Its credential may have been revoked since its head came. */
   public void begin(Runnable step) {
     if (isRevoked()) {
-      fail(Doorkeeper.invalidToken());
+      fail(Authenticator.invalidToken());
     } else {
       guard(step);
     }
@@ -122,7 +122,7 @@ public final class Reply {
     return answer ->
         guard(() -> {
           switch (answer) {
-            case Answer.Ok<T> _ when isRevokedRead() -> fail(Doorkeeper.invalidToken());
+            case Answer.Ok<T> _ when isRevokedRead() -> fail(Authenticator.invalidToken());
             case Answer.Ok<T>(T value) -> next.accept(value);
             case Answer.Failed<T>(Failure failure) -> fail(Refusals.of(failure));
           }
@@ -180,14 +180,14 @@ public final class Reply {
   }
 
   /** Gives the rest of the connection to a stream, whose end is the connection's. */
-  public void stream(Flow events) {
+  public void stream(OpenEndedBody events) {
     // Otherwise nginx holds events back until they fill a buffer.
     headers.set("x-accel-buffering", "no");
     flow(events, HttpHeaderValues.TEXT_EVENT_STREAM);
   }
 
   /** The same, for a body whose end the client must be able to tell from a broken connection. */
-  public void chunked(Flow body, CharSequence contentType) {
+  public void chunked(OpenEndedBody body, CharSequence contentType) {
     headers.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
     flow(body, contentType);
   }
@@ -200,7 +200,7 @@ public final class Reply {
     }
   }
 
-  private void flow(Flow body, CharSequence contentType) {
+  private void flow(OpenEndedBody body, CharSequence contentType) {
     stream = body;
     headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     finish(
@@ -292,7 +292,7 @@ public final class Reply {
     return response;
   }
 
-  @Nullable Flow stream() {
+  @Nullable OpenEndedBody stream() {
     return stream;
   }
 

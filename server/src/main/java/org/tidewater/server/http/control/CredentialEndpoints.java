@@ -26,7 +26,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
-import org.tidewater.server.http.read.Reads;
+import org.tidewater.server.http.read.ReadEndpoints;
 import org.tidewater.server.translate.Documents;
 import org.tidewater.server.translate.Grants;
 import org.tidewater.server.translate.Refusals;
@@ -58,7 +58,7 @@ public final class CredentialEndpoints {
     if (!grant.subtree().isWhole() && caller.ledger().fileClients().contains(grant.client())) {
       throw new ApiException(Refusals.of(Refusal.CLIENT_CONFLICT, Field.CLIENT));
     }
-    if (caller.ledger().doorkeeper().isInFile(grant.tokenSha256())) {
+    if (caller.ledger().authenticator().isInFile(grant.tokenSha256())) {
       throw new ApiException(Refusals.of(Refusal.CREDENTIAL_CONFLICT, Field.TOKEN_SHA256));
     }
     change(caller, new Access.Issue(grant), grant.name(), token, reply);
@@ -86,7 +86,7 @@ public final class CredentialEndpoints {
   }
 
   public static void list(Caller caller, Reply reply) {
-    Reads.fresh(
+    ReadEndpoints.fresh(
         caller,
         ledger -> ledger.credentials().all(),
         reply,
@@ -97,7 +97,7 @@ public final class CredentialEndpoints {
   }
 
   public static void whoAmI(Caller caller, Reply reply) {
-    Reads.fresh(caller, ledger -> describe(caller, ledger), reply, reply::ok);
+    ReadEndpoints.fresh(caller, ledger -> describe(caller, ledger), reply, reply::ok);
   }
 
   private static WhoAmI describe(Caller caller, Ledger ledger) {

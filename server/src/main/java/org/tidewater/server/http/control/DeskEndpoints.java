@@ -28,8 +28,8 @@ import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.read.BookRead;
 import org.tidewater.server.http.read.Lister;
-import org.tidewater.server.http.read.Reads;
-import org.tidewater.server.http.read.Whole;
+import org.tidewater.server.http.read.ReadEndpoints;
+import org.tidewater.server.http.read.WholeListing;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.http.write.Write;
 import org.tidewater.server.translate.Documents;
@@ -79,10 +79,10 @@ public final class DeskEndpoints {
             request.parameter("client", ClientId::new),
             request.parameter("cursor", Listings::instructionCursor),
             request.pageSize());
-    boolean all = Whole.isAskedFor(request);
+    boolean all = WholeListing.isAskedFor(request);
     Lister lister = new Lister(caller);
     Consistency consistency = request.consistency();
-    Reads.fresh(
+    ReadEndpoints.fresh(
         caller,
         consistency == Consistency.FRESH ? EnumSet.allOf(Tree.class) : Set.of(),
         ledger -> {
@@ -105,7 +105,7 @@ public final class DeskEndpoints {
       Reply reply,
       Supplier<OpenInstructions> snapshot,
       Function<OpenInstructions, InstructionPage> view) {
-    Supplier<Whole> whole =
+    Supplier<WholeListing> whole =
         () -> {
           OpenInstructions all = snapshot.get();
           long rows =
@@ -113,14 +113,14 @@ public final class DeskEndpoints {
                   .limit(Wire.MAX_PAGE_SIZE + 1)
                   .mapToLong(row -> row.instruction().order().weight())
                   .sum();
-          return Whole.json(rows, "instructions", view.apply(all));
+          return WholeListing.json(rows, "instructions", view.apply(all));
         };
-    return () -> Optional.of(() -> Whole.send(request, reply, whole));
+    return () -> Optional.of(() -> WholeListing.send(request, reply, whole));
   }
 
   public static void locks(Request request, Reply reply) {
     BookRead read = new BookRead(request);
-    boolean all = Whole.isAskedFor(request);
+    boolean all = WholeListing.isAskedFor(request);
     Locks.Query query =
         new Locks.Query(
             request.caller().subtree(),
@@ -141,7 +141,9 @@ public final class DeskEndpoints {
                 scan,
                 reply,
                 found ->
-                    Whole.send(
-                        request, reply, () -> Whole.json(found.locks().size(), "locks", found))));
+                    WholeListing.send(
+                        request,
+                        reply,
+                        () -> WholeListing.json(found.locks().size(), "locks", found))));
   }
 }

@@ -30,10 +30,10 @@ import org.tidewater.server.translate.Fields;
 
 /** Joining, and the operator's card. Only admitting a child needs a leader. */
 public final class MembershipEndpoints {
-  private final Neighbourhood neighbourhood;
+  private final KnownOperators knownOperators;
 
-  public MembershipEndpoints(Neighbourhood neighbourhood) {
-    this.neighbourhood = neighbourhood;
+  public MembershipEndpoints(KnownOperators knownOperators) {
+    this.knownOperators = knownOperators;
   }
 
   public void introduce(Caller caller, Reply reply) {
@@ -52,8 +52,8 @@ public final class MembershipEndpoints {
             Json.name(config.role()),
             depths,
             config.ladder(),
-            neighbourhood.contact(config.name()),
-            neighbourhood.card()));
+            knownOperators.contact(config.name()),
+            knownOperators.card()));
   }
 
   public void admit(Caller caller, ByteBuf body, Reply reply) {
@@ -64,7 +64,7 @@ public final class MembershipEndpoints {
     }
     LedgerName name = Fields.required("ledger", request.ledger(), LedgerName::new);
     Role role = Fields.required("role", request.role(), Role::parse);
-    Optional<String> clash = Fields.required("contact", request.contact(), neighbourhood::clash);
+    Optional<String> clash = Fields.required("contact", request.contact(), knownOperators::clash);
     if (clash.isPresent()) {
       throw new ApiException(
           ErrorCode.NAME_TAKEN,
@@ -89,19 +89,19 @@ public final class MembershipEndpoints {
   /** Replies with the card as it now stands here, which may be newer than the one that was sent. */
   public void publish(ByteBuf body, Reply reply) {
     Card card = read(Card.class, body);
-    if (!card.operator().equals(neighbourhood.card().operator())) {
+    if (!card.operator().equals(knownOperators.card().operator())) {
       throw Fields.invalid("operator", "an operator publishes only its own card");
     }
     try {
-      neighbourhood.publish(card);
+      knownOperators.publish(card);
     } catch (IllegalArgumentException e) {
       throw Fields.invalid("editions", String.valueOf(e.getMessage()));
     }
-    reply.ok(neighbourhood.card());
+    reply.ok(knownOperators.card());
   }
 
   public void peers(Caller caller, Reply reply) {
-    reply.ok(neighbourhood.peers(caller.replica().name()));
+    reply.ok(knownOperators.peers(caller.replica().name()));
   }
 
   private static <T> T read(Class<T> type, ByteBuf body) {
@@ -111,8 +111,8 @@ public final class MembershipEndpoints {
   public void neighbours(Caller caller, Reply reply) {
     caller.requireWholeLedger();
     Ledger ledger = caller.replica().inspect();
-    neighbourhood.dial(caller.replica().name());
-    List<Peers.Host> hosts = neighbourhood.peers(caller.replica().name()).hosts();
+    knownOperators.dial(caller.replica().name());
+    List<Peers.Host> hosts = knownOperators.peers(caller.replica().name()).hosts();
     reply.ok(
         new Neighbours(
             ledger.closures().isDraining(),

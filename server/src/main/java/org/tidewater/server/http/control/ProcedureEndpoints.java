@@ -18,9 +18,9 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.Heap;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
-import org.tidewater.server.http.errand.Download;
-import org.tidewater.server.http.read.Reads;
+import org.tidewater.server.http.read.ReadEndpoints;
 import org.tidewater.server.http.route.Request;
+import org.tidewater.server.http.side.DownloadReply;
 import org.tidewater.server.http.write.Write;
 import org.tidewater.server.translate.Conditions;
 import org.tidewater.server.translate.Documents;
@@ -35,7 +35,7 @@ public final class ProcedureEndpoints {
   /** Unless it is to be fresh, it is answered even while the ledger serves nothing else. */
   public void condition(Request request, Reply reply) {
     if (request.choice("consistency", Consistency.values()) == Consistency.FRESH) {
-      Reads.fresh(
+      ReadEndpoints.fresh(
           request.caller(),
           ledger -> Conditions.of(ledger, startedAt, Consistency.FRESH),
           reply,
@@ -88,7 +88,8 @@ public final class ProcedureEndpoints {
         .replica()
         .backUp(
             reply.onAnswer(backup ->
-                new Download(caller, reply, Download.BINARY, fileName).send(backup::writeTo)));
+                new DownloadReply(caller, reply, DownloadReply.BINARY, fileName)
+                    .send(backup::writeTo)));
   }
 
   public static void suspend(Request request, ByteBuf body, Reply reply) {

@@ -90,8 +90,8 @@ public record BookRead(
 
   public <T> void run(Function<Ledger, T> query, Reply reply, Consumer<T> next) {
     switch (consistency) {
-      case FRESH -> Reads.fresh(caller, trees(), query, reply, next);
-      case AS_IT_STANDS -> Reads.asItStands(caller, query, reply, next);
+      case FRESH -> ReadEndpoints.fresh(caller, trees(), query, reply, next);
+      case AS_IT_STANDS -> ReadEndpoints.asItStands(caller, query, reply, next);
     }
   }
 }

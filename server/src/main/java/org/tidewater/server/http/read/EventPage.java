@@ -37,7 +37,7 @@ final class EventPage {
   }
 
   void read(Consumer<Events> next) {
-    Reads.fresh(caller, this::readOn, reply, run -> take(run, next));
+    ReadEndpoints.fresh(caller, this::readOn, reply, run -> take(run, next));
   }
 
   private Optional<Events> readOn(Ledger ledger) {
@@ -64,9 +64,11 @@ final class EventPage {
         || outcomes.stream().mapToInt(Events::blockWeight).sum() >= Events.MAX_BLOCK_WEIGHT) {
       next.accept(new Events(outcomes, false, run.last()));
     } else {
-      reply.expect(outcomes.size() * Whole.ROW_BYTES);
-      Turn.carryOn(
-          caller, reply, () -> Turn.read(caller, this::readOn, reply, more -> take(more, next)));
+      reply.expect(outcomes.size() * WholeListing.ROW_BYTES);
+      ReadSteps.carryOn(
+          caller,
+          reply,
+          () -> ReadSteps.read(caller, this::readOn, reply, more -> take(more, next)));
     }
   }
 

@@ -20,8 +20,8 @@ import org.tidewater.ledger.view.Notices;
 import org.tidewater.ledger.view.Notices.Notice;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.server.http.caller.Caller;
-import org.tidewater.server.http.connection.Flow;
 import org.tidewater.server.http.connection.HttpConnection;
+import org.tidewater.server.http.connection.OpenEndedBody;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.translate.InstructionViews;
 import tools.jackson.core.JsonGenerator;
@@ -33,7 +33,7 @@ import tools.jackson.databind.SerializationFeature;
  * One client's outcomes as server-sent events. It reads the ledger only as fast as the socket
  * drains.
  */
-public final class EventStream implements Flow {
+public final class EventStream implements OpenEndedBody {
   /** A write has this many of a backlog, beside as many as have happened since the last. */
   private static final int BACKLOG_PER_WRITE = 500;
 

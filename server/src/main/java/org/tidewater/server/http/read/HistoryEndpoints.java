@@ -18,8 +18,8 @@ import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
-import org.tidewater.server.http.errand.Download;
 import org.tidewater.server.http.route.Request;
+import org.tidewater.server.http.side.DownloadReply;
 import org.tidewater.server.statement.Period;
 import org.tidewater.server.statement.StatementCsv;
 import org.tidewater.server.statement.StatementJson;
@@ -68,7 +68,7 @@ public final class HistoryEndpoints {
           Statement.Heading heading =
               StatementViews.heading(
                   ledger, query, nowMillis, read.consistency(), look.linkPosition());
-          new Download(
+          new DownloadReply(
                   caller,
                   reply,
                   asCsv ? CSV : JSON,
@@ -115,6 +115,8 @@ public final class HistoryEndpoints {
         .run(
             Ledger::export,
             reply,
-            export -> new Download(caller, reply, Download.BINARY, fileName).send(export::writeTo));
+            export ->
+                new DownloadReply(caller, reply, DownloadReply.BINARY, fileName)
+                    .send(export::writeTo));
   }
 }

@@ -22,13 +22,13 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
-import org.tidewater.server.http.errand.Errand;
-import org.tidewater.server.http.errand.Pieces;
 import org.tidewater.server.http.route.Request;
+import org.tidewater.server.http.side.ByteChunks;
+import org.tidewater.server.http.side.SideJob;
 import org.tidewater.server.translate.Fields;
 import org.tidewater.server.translate.InstructionViews;
 
-/** The endpoints that say in ISO 20022 what {@link Reads} says in JSON. */
+/** The endpoints that say in ISO 20022 what {@link ReadEndpoints} says in JSON. */
 public final class IsoReads {
   private static final int MESSAGE_BYTES = 1_000;
 
@@ -80,13 +80,13 @@ public final class IsoReads {
         reply,
         snapshot -> {
           Instant now = Instant.ofEpochMilli(caller.replica().agreedMillis());
-          Whole.send(request, reply, () -> statement(name, snapshot.get(), now));
+          WholeListing.send(request, reply, () -> statement(name, snapshot.get(), now));
         });
   }
 
-  private static Whole statement(String account, BalancePage balances, Instant readAt) {
-    return new Whole(
-        Whole.rowsOf(balances),
+  private static WholeListing statement(String account, BalancePage balances, Instant readAt) {
+    return new WholeListing(
+        WholeListing.rowsOf(balances),
         HttpHeaderValues.APPLICATION_XML.toString(),
         "holdings.xml",
         bytes -> Writer.one(bytes, out -> Semt002.write(out, account, balances, readAt)));
@@ -100,7 +100,7 @@ public final class IsoReads {
   }
 
   private static byte[] advise(ClientId client, List<Instruction> outcomes) {
-    Pieces bytes = new Pieces();
+    ByteChunks bytes = new ByteChunks();
     Writer.many(bytes, out -> outcomes.forEach(outcome -> advise(out, client, outcome)));
     return bytes.take();
   }
@@ -118,7 +118,7 @@ public final class IsoReads {
   /** Writes it off the loop. Until then it counts against the credential as a reply would. */
   private static void sendLong(Request request, Reply reply, Supplier<byte[]> writing) {
     reply.expect(request.pageSize() * MESSAGE_BYTES);
-    new Errand(request.caller(), reply)
+    new SideJob(request.caller(), reply)
         .write(() -> {
           byte[] body = writing.get();
           return () -> send(reply, body);

@@ -38,7 +38,7 @@ public final class LookUps {
   }
 
   public void run(Consumer<InstructionState> next) {
-    Reads.fresh(
+    ReadEndpoints.fresh(
         caller,
         ledger ->
             Optional.ofNullable(ledger.lookUp(client, reference))
@@ -59,7 +59,7 @@ public final class LookUps {
     // Many look-ups may have passed the first read before any of their answers was made.
     Consumer<Answer<Instruction>> done =
         reply.onAnswer(fresh ->
-            Turn.carryOn(caller, reply, () -> reply.begin(() -> next.accept(state(fresh)))));
+            ReadSteps.carryOn(caller, reply, () -> reply.begin(() -> next.accept(state(fresh)))));
     LookUp.freshen(
         caller.replica(),
         client,

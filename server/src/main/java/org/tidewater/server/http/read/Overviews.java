@@ -75,7 +75,7 @@ public final class Overviews {
   public static void senders(Request request, Reply reply) {
     Caller caller = request.caller();
     Reference reference = request.reference();
-    Reads.fresh(caller, ledger -> senders(caller, ledger, reference), reply, reply::ok);
+    ReadEndpoints.fresh(caller, ledger -> senders(caller, ledger, reference), reply, reply::ok);
   }
 
   private static Senders senders(Caller caller, Ledger ledger, Reference reference) {

@@ -16,9 +16,9 @@ import org.tidewater.api.text.Tokens;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
+import org.tidewater.server.http.caller.Authenticator;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.caller.Credential;
-import org.tidewater.server.http.caller.Doorkeeper;
 import org.tidewater.server.http.caller.ReadTurns;
 import org.tidewater.server.http.caller.ServedLedger;
 import org.tidewater.server.http.connection.Reply;
@@ -78,11 +78,11 @@ public final class Router {
     String tokenSha256 = Tokens.sha256(authorization.substring(BEARER.length()).strip());
     ServedLedger ledger = ledgers.get(name);
     if (ledger == null) {
-      throw new ApiException(Doorkeeper.invalidToken());
+      throw new ApiException(Authenticator.invalidToken());
     }
-    Caller caller = ledger.doorkeeper().find(tokenSha256);
+    Caller caller = ledger.authenticator().find(tokenSha256);
     if (caller == null) {
-      ledger.doorkeeper().turnAway(tokenSha256, reply::fail);
+      ledger.authenticator().turnAway(tokenSha256, reply::fail);
     }
     return caller;
   }

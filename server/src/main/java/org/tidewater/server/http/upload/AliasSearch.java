@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.files.instruct.Accounts;
-import org.tidewater.files.instruct.Row;
+import org.tidewater.files.instruct.InstructionRow;
+import org.tidewater.files.instruct.NamedAccounts;
 import org.tidewater.files.iso.Aliases;
 import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.server.http.errand.Errand;
+import org.tidewater.server.http.side.SideJob;
 
 /**
  * Finds the accounts that a file's aliases stand for. It looks only where the caller may, so
@@ -23,17 +23,18 @@ final class AliasSearch {
   private AliasSearch() {}
 
   /** An alias that fits no account stays, for the ledger to refuse. */
-  static List<Row> resolve(List<Row> rows, @Nullable AccountPath top, Errand errand) {
+  static List<InstructionRow> resolve(
+      List<InstructionRow> rows, @Nullable AccountPath top, SideJob sideJob) {
     Set<String> wanted =
         rows.stream()
-            .flatMap(row -> Accounts.of(row.instruction()))
+            .flatMap(row -> NamedAccounts.of(row.instruction()))
             .filter(Aliases::isAlias)
             .collect(toSet());
     Map<String, String> paths = new HashMap<>();
     AccountPath last = null;
     while (paths.size() < wanted.size()) {
       AccountPath after = last;
-      List<AccountPath> page = errand.read(ledger -> ledger.accounts(top, after, PATHS_AT_A_TIME));
+      List<AccountPath> page = sideJob.read(ledger -> ledger.accounts(top, after, PATHS_AT_A_TIME));
       if (page.isEmpty()) {
         break;
       }
@@ -48,8 +49,8 @@ final class AliasSearch {
     return paths.isEmpty() ? rows : rows.stream().map(row -> renamed(row, paths)).toList();
   }
 
-  private static Row renamed(Row row, Map<String, String> paths) {
-    return new Row(
-        row.number(), Accounts.renamed(row.instruction(), id -> paths.getOrDefault(id, id)));
+  private static InstructionRow renamed(InstructionRow row, Map<String, String> paths) {
+    return new InstructionRow(
+        row.number(), NamedAccounts.renamed(row.instruction(), id -> paths.getOrDefault(id, id)));
   }
 }

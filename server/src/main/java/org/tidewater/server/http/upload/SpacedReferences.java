@@ -5,11 +5,11 @@ import static java.util.stream.Collectors.toSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.tidewater.files.instruct.Row;
+import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.server.http.caller.Caller;
-import org.tidewater.server.http.errand.Errand;
+import org.tidewater.server.http.side.SideJob;
 
 /**
  * Version 0.1.0 stored a CSV row's reference with plain spaces for its no-break ones. Such a row,
@@ -20,7 +20,7 @@ final class SpacedReferences {
 
   private SpacedReferences() {}
 
-  static List<Row> resolve(List<Row> rows, Caller caller, Errand errand) {
+  static List<InstructionRow> resolve(List<InstructionRow> rows, Caller caller, SideJob sideJob) {
     if (rows.stream()
         .map(SpacedReferences::reference)
         .allMatch(text -> spaced(text).equals(text))) {
@@ -33,7 +33,7 @@ final class SpacedReferences {
       List<String> some =
           doubtful.subList(from, Math.min(doubtful.size(), from + LOOK_UPS_AT_A_TIME));
       stored.addAll(
-          errand.read(ledger ->
+          sideJob.read(ledger ->
               some.stream()
                   .filter(
                       text -> !holds(ledger, caller, text) && holds(ledger, caller, spaced(text)))
@@ -48,7 +48,7 @@ final class SpacedReferences {
     return ledger.lookUp(caller.client(), new Reference(reference)) != null;
   }
 
-  private static String reference(Row row) {
+  private static String reference(InstructionRow row) {
     return row.instruction().reference();
   }
 

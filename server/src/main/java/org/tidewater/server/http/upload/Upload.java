@@ -26,20 +26,20 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.Wire;
 import org.tidewater.files.FileException;
 import org.tidewater.files.Problem;
-import org.tidewater.files.answer.Answers;
 import org.tidewater.files.instruct.Conventions;
 import org.tidewater.files.instruct.DateOrder;
 import org.tidewater.files.instruct.DecimalMark;
+import org.tidewater.files.instruct.FileAnswers;
 import org.tidewater.files.instruct.InstructionFile;
-import org.tidewater.files.instruct.Row;
+import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Body;
 import org.tidewater.server.http.connection.Reply;
-import org.tidewater.server.http.errand.Errand;
-import org.tidewater.server.http.errand.Pieces;
 import org.tidewater.server.http.route.Endpoint;
 import org.tidewater.server.http.route.Request;
+import org.tidewater.server.http.side.ByteChunks;
+import org.tidewater.server.http.side.SideJob;
 import org.tidewater.server.translate.FileRules;
 
 /** One instruction file: gathered on the loop, then read, carried out and answered off it. */
@@ -59,7 +59,7 @@ public final class Upload implements Body {
   private final UploadRoom room = UploadRoom.SHARED;
   private final long roomTaken;
   private final ScheduledFuture<?> timer;
-  private final Pieces file = new Pieces();
+  private final ByteChunks file = new ByteChunks();
   private boolean started;
 
   /** {@code commands} is called off the loop. */
@@ -107,8 +107,8 @@ public final class Upload implements Body {
 
   private void start() {
     started = true;
-    Errand errand = new Errand(caller, reply);
-    var _ = errand.start(() -> answerOrRefuse(errand)).thenRunAsync(this::leave, reply.loop());
+    SideJob sideJob = new SideJob(caller, reply);
+    var _ = sideJob.start(() -> answerOrRefuse(sideJob)).thenRunAsync(this::leave, reply.loop());
   }
 
   @Override
@@ -132,11 +132,11 @@ public final class Upload implements Body {
     return reply.loop().schedule(reply::hangUp, TRAVEL_SECONDS, TimeUnit.SECONDS);
   }
 
-  private Runnable answerOrRefuse(Errand errand) {
-    Pieces answer = new Pieces();
+  private Runnable answerOrRefuse(SideJob sideJob) {
+    ByteChunks answer = new ByteChunks();
     HttpHeaders counts;
     try {
-      counts = answer(errand, answer);
+      counts = answer(sideJob, answer);
     } catch (FileException e) {
       return () -> reply.json(HttpResponseStatus.BAD_REQUEST, malformed(e.problems()));
     }
@@ -148,15 +148,17 @@ public final class Upload implements Body {
     };
   }
 
-  private HttpHeaders answer(Errand errand, Pieces out) {
-    List<Row> rows =
+  private HttpHeaders answer(SideJob sideJob, ByteChunks out) {
+    List<InstructionRow> rows =
         AliasSearch.resolve(
             InstructionFile.read("file", file.take(), conventions, new FileRules(), room.maxRows()),
             caller.confine("account", null),
-            errand);
-    Filing filing =
-        new Filing(caller, errand, SpacedReferences.resolve(rows, caller, errand), commands);
-    Answers answers = new Answers(dryRun, dryRun ? filing.rehearse() : filing.carryOut());
+            sideJob);
+    FileSubmission submission =
+        new FileSubmission(
+            caller, sideJob, SpacedReferences.resolve(rows, caller, sideJob), commands);
+    FileAnswers answers =
+        new FileAnswers(dryRun, dryRun ? submission.rehearse() : submission.carryOut());
     answers.write(format, out);
     return new DefaultHttpHeaders()
         .setInt(Wire.ACCEPTED_HEADER, answers.accepted())

@@ -1,0 +1,129 @@
+package org.tidewater.cli.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.FileReport;
+import org.tidewater.api.json.InstructionState;
+import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Outcome;
+import org.tidewater.api.json.Receipt;
+import org.tidewater.api.json.Waiting;
+import tools.jackson.databind.JsonNode;
+
+/** The API's documents as a person reads them. */
+public final class DocumentText {
+  private static final Set<String> IN_HEADLINE =
+      Set.of("reference", "status", "cancel_requested", "waiting", "consistency");
+
+  private DocumentText() {}
+
+  /** A ticket comes last, so that a shell can cut it out. */
+  static String of(Receipt receipt) {
+    return receipt.reference()
+        + "  "
+        + Json.name(receipt.status())
+        + (receipt.created() ? "" : "  (sent before)")
+        + (receipt.ticket() == null ? "" : "  ticket " + receipt.ticket());
+  }
+
+  static String of(FileReport.Line line) {
+    if (line.status() != null) {
+      return of(new Receipt(line.reference(), line.status(), line.created(), line.ticket(), null));
+    }
+    return line.reference()
+        + (line.error() == null
+            ? "  would be accepted"
+            : "  refused: row " + line.row() + ", " + line.error());
+  }
+
+  static String of(Outcome outcome) {
+    return outcome.event()
+        + "  "
+        + outcome.finishedAt()
+        + "  "
+        + outcome.reference()
+        + "  "
+        + Json.name(outcome.status());
+  }
+
+  static String headline(InstructionState state) {
+    Waiting waiting = state.waiting();
+    return state.reference()
+        + "  "
+        + Json.name(state.status())
+        + (waiting == null ? meaning(state.status()) : "  " + waiting.text());
+  }
+
+  /** The headline, and under it every other field. */
+  static String of(InstructionState state) {
+    StringBuilder text = new StringBuilder(headline(state));
+    addFields(text, Json.MAPPER.valueToTree(state));
+    if (state.consistency() == Consistency.AS_IT_STANDS) {
+      addField(text, "consistency", Json.name(state.consistency()));
+    }
+    return text.toString();
+  }
+
+  static String table(List<String> headings, List<List<String>> rows, int textColumns) {
+    return table(Stream.concat(Stream.of(headings), rows.stream()).toList(), textColumns);
+  }
+
+  /** Aligns columns: the first {@code textColumns} to the left, and the rest to the right. */
+  public static String table(List<List<String>> rows, int textColumns) {
+    int[] widths =
+        IntStream.range(0, rows.getFirst().size())
+            .map(column ->
+                rows.stream().mapToInt(row -> row.get(column).length()).max().orElseThrow())
+            .toArray();
+    List<String> lines = new ArrayList<>();
+    for (List<String> row : rows) {
+      StringBuilder line = new StringBuilder();
+      for (int column = 0; column < widths.length; column++) {
+        String cell = row.get(column);
+        String padding = " ".repeat(widths[column] - cell.length());
+        line.append(column < textColumns ? cell + padding : padding + cell).append("  ");
+      }
+      lines.add(line.toString().stripTrailing());
+    }
+    return String.join("\n", lines);
+  }
+
+  private static void addFields(StringBuilder text, JsonNode object) {
+    object.forEachEntry((name, value) -> {
+      if (IN_HEADLINE.contains(name) || (value.isBoolean() && !value.asBoolean())) {
+        return;
+      }
+      if (value.isObject()) {
+        if (!name.equals("timeline")) {
+          addField(text, "kind", name);
+        }
+        addFields(text, value);
+      } else if (value.isArray()) {
+        value.forEach(share ->
+            addField(
+                text,
+                name,
+                share.path("account").asString() + " " + share.path("amount").asString()));
+      } else {
+        addField(text, name, value.asString());
+      }
+    });
+  }
+
+  private static void addField(StringBuilder text, String name, String value) {
+    text.append(String.format("\n  %-23s %s", name, value));
+  }
+
+  private static String meaning(InstructionStatus status) {
+    return switch (status) {
+      case HELD, SCHEDULED, SHORT, PENDING, LOCKED, OVERDUE, SETTLED -> "";
+      case IRREGULAR -> ": only one leg was booked, because another party broke the protocol";
+      case EXPIRED, CANCELLED -> ": this side has paid nothing";
+    };
+  }
+}

@@ -1,0 +1,68 @@
+package org.tidewater.cli.network;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.network.holding.Holding;
+import org.tidewater.network.holding.Instruments;
+import org.tidewater.network.holding.LedgerAccount;
+import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.network.topology.Topology;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
+
+/** What {@code up} gives every institution, and the commands that it suggests. */
+record StarterHoldings(Topology topology) {
+  private static final List<String> ACCOUNTS = List.of("growth/equities", "income/equities");
+  private static final Asset SHARES = Instruments.isin(1);
+
+  List<Holding> holdings() {
+    List<Holding> holdings = new ArrayList<>();
+    for (LedgerName institution : topology.names(LedgerKind.INSTITUTION)) {
+      for (String path : ACCOUNTS) {
+        LedgerAccount account = new LedgerAccount(institution, path);
+        holdings.add(new Holding(account, SHARES, 10_000));
+        holdings.add(new Holding(account, Instruments.CURRENCY, 1_000_000_00));
+      }
+    }
+    return holdings;
+  }
+
+  /** Where to find the first few institutions' web consoles. */
+  List<String> consoles(NetworkFolder folder) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (LedgerName name : topology.names(LedgerKind.INSTITUTION).stream().limit(2).toList()) {
+      String address = folder.readProfile(name).addresses().getFirst();
+      lines.add("The console of %s is at https://%s/?ledger=%s".formatted(name, address, name));
+    }
+    return lines;
+  }
+
+  List<String> suggestions(String folderArgument) {
+    List<String> commands = new ArrayList<>(List.of("status"));
+    List<LedgerName> parties =
+        topology.names(LedgerKind.INSTITUTION).stream()
+            .filter(name -> !topology.member(name).isFund())
+            .toList();
+    if (parties.size() >= 2) {
+
+      String terms =
+          " --account %s --isin %s --quantity 100 --amount 2500.00 --currency %s"
+              .formatted(ACCOUNTS.getFirst(), SHARES, Instruments.CURRENCY);
+      commands.add("instruct --ledger " + parties.get(0) + " --side sell" + terms);
+      commands.add(
+          "instruct --ledger "
+              + parties.get(1)
+              + " --side buy"
+              + terms
+              + " --wait --ticket TICKET");
+      commands.add("balances --ledger " + parties.get(1));
+    }
+    commands.add("down");
+    List<String> lines = new ArrayList<>(List.of("", "Try:"));
+    commands.forEach(command -> lines.add("  ./tidewater " + command + folderArgument));
+    lines.add("");
+    return lines;
+  }
+}

@@ -1,0 +1,265 @@
+package org.tidewater.files.instruct;
+
+import static java.util.stream.Collectors.toSet;
+
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.files.Problem;
+import org.tidewater.files.Problems;
+import org.tidewater.files.csv.CsvHeader;
+import org.tidewater.files.csv.CsvRow;
+import org.tidewater.files.csv.CsvScanner;
+import org.tidewater.files.csv.Titles;
+
+/** What each of a CSV file's columns means. No cell that might matter is passed over. */
+final class ColumnLayout {
+  /** A file without one leg's columns is more likely mistitled than a file of transfers. */
+  private static final List<String> REQUIRED =
+      EnumSet.range(Column.REFERENCE, Column.SECURITIES_ACCOUNT).stream()
+          .filter(column -> column != Column.DEADLINE)
+          .map(Column::title)
+          .toList();
+
+  /** So strict in form that a neighbour's cell, shifted into one of these, is refused. */
+  private static final Set<Column> ANCHORS =
+      EnumSet.of(
+          Column.SIDE,
+          Column.ISIN,
+          Column.CURRENCY,
+          Column.DEADLINE,
+          Column.SETTLEMENT_DATE,
+          Column.TICKET);
+
+  private static final Set<Column> TIMES = EnumSet.of(Column.DEADLINE, Column.SETTLEMENT_DATE);
+  private static final Set<Column> NUMBERS = EnumSet.of(Column.QUANTITY, Column.AMOUNT);
+  private static final Pattern WHOLE = Pattern.compile("\\d+");
+  private static final Pattern TAIL_OF_A_NUMBER = Pattern.compile("\\d{1,3}|\\d+\\.\\d+");
+  private static final Pattern SPLIT_AMOUNT = Pattern.compile("[1-9]\\d{0,2},\\d{3}\\.\\d+");
+
+  private enum Use {
+    READ,
+    /** Means the same as a column that is read, and must agree with it. */
+    ECHO,
+    REMARK,
+    PASSED_OVER,
+    /** At the user's word. */
+    IGNORED,
+    UNKNOWN
+  }
+
+  private final CsvHeader header;
+  private final Problems problems;
+  private final Map<Column, Integer> positions = new EnumMap<>(Column.class);
+  private final List<@Nullable Column> columns = new ArrayList<>();
+  private final List<Use> uses = new ArrayList<>();
+  private final Set<Integer> reported = new HashSet<>();
+  private final int lastRead;
+
+  ColumnLayout(CsvHeader header, List<String> ignored, Problems problems) {
+    this.header = header;
+    this.problems = problems;
+    Set<String> skipped = keys(ignored);
+    for (int position = 0; position < header.width(); position++) {
+      boolean skip = skipped.contains(Titles.key(name(position)));
+      columns.add(skip ? null : ColumnSynonyms.column(name(position)));
+      uses.add(skip ? Use.IGNORED : Use.UNKNOWN);
+    }
+    for (Column column : Column.values()) {
+      place(column);
+    }
+    for (int position = 0; position < header.width(); position++) {
+      if (uses.get(position) == Use.UNKNOWN) {
+        uses.set(position, otherUse(position));
+      }
+    }
+    if (!positions.containsKey(Column.DEADLINE) && !positions.containsKey(Column.SETTLEMENT_DATE)) {
+      throw problems.stop(header.line(), "the header lacks deadline, or settlement_date");
+    }
+    lastRead = Collections.max(positions.values());
+  }
+
+  static CsvScanner scanner(List<String> ignored) {
+    Set<String> skipped = keys(ignored);
+    return new CsvScanner(
+        REQUIRED,
+        title -> {
+          Column column = skipped.contains(Titles.key(title)) ? null : ColumnSynonyms.column(title);
+          return column == null ? "" : column.title();
+        });
+  }
+
+  CsvHeader header() {
+    return header;
+  }
+
+  /** The cell without surrounding space; empty if the row or the file leaves it out. */
+  String text(CsvRecord row, Column column) {
+    return CsvRow.text(row, positions.getOrDefault(column, Integer.MAX_VALUE));
+  }
+
+  /** Whether the row's cells are under their own titles. Notes any that would be lost. */
+  boolean check(CsvRecord row) {
+    if (isShifted(row)) {
+      problems.add(new Problem(row.getStartingLineNumber(), "", CsvRow.TOO_WIDE));
+      return false;
+    }
+    for (int position = 0; position < width(row); position++) {
+      String fault = fault(row, position);
+      if (fault != null && reported.add(position)) {
+        problems.add(
+            new Problem(
+                row.getStartingLineNumber(),
+                "",
+                "the column %s holds %s, %s give --ignore-columns %1$s (ignore_columns in the API)"
+                    .formatted(
+                        Problems.quote(name(position)),
+                        Problems.quote(CsvRow.text(row, position)),
+                        fault)));
+      }
+    }
+    return true;
+  }
+
+  /** Whether a column that is read lies beyond the row's last cell, or is that cell. */
+  boolean endsEarly(CsvRecord row) {
+    return row.getFieldCount() < header.width() && lastRead >= row.getFieldCount() - 1;
+  }
+
+  /** A column's own name goes before a synonym. */
+  private void place(Column column) {
+    List<Integer> named = new ArrayList<>();
+    for (int position = 0; position < header.width(); position++) {
+      if (columns.get(position) == column) {
+        named.add(isOwnName(position, column) ? 0 : named.size(), position);
+      }
+    }
+    if (named.isEmpty()) {
+      return;
+    }
+    if (named.size() > 1 && isOwnName(named.get(1), column)) {
+      throw problems.stop(header.line(), "the header repeats " + column.title());
+    }
+    int first = named.getFirst();
+    positions.put(column, first);
+    for (int position : named) {
+      boolean descriptive =
+          isOwnName(first, column) && ColumnSynonyms.isDescriptive(name(position));
+      uses.set(position, position == first ? Use.READ : descriptive ? Use.PASSED_OVER : Use.ECHO);
+    }
+  }
+
+  private boolean isOwnName(int position, Column column) {
+    return Titles.key(name(position)).equals(Titles.key(column.title()));
+  }
+
+  private Use otherUse(int position) {
+    if (ColumnSynonyms.isRemark(name(position))) {
+      return Use.REMARK;
+    }
+    return ColumnSynonyms.isDescriptive(name(position)) ? Use.PASSED_OVER : Use.UNKNOWN;
+  }
+
+  /** A column with no title goes by its place, from 1. */
+  private String name(int position) {
+    String title = header.titles().get(position);
+    return Titles.key(title).isEmpty() ? "column " + (position + 1) : title.strip();
+  }
+
+  private @Nullable String fault(CsvRecord row, int position) {
+    Use use = uses.get(position);
+    String cell = use == Use.IGNORED ? "" : CsvRow.text(row, position);
+    if (cell.isEmpty()) {
+      return null;
+    }
+    Column meant = columns.get(position);
+    if (use == Use.ECHO && meant != null && !cell.equals(text(row, meant))) {
+      return "but another column also gives the %s, and differs; make them agree, or"
+          .formatted(meant.title());
+    } else if (endsANumber(row, position, cell)) {
+      return "which may be the end of the number before it; quote that number, or";
+    } else if (use == Use.UNKNOWN && !isRowNumber(cell, position)) {
+      return "and is not known; rename it, or if it has no bearing on settlement,";
+    }
+    return null;
+  }
+
+  /** Data frames and reports number their rows in a first column with no title. */
+  private boolean isRowNumber(String cell, int position) {
+    return position == 0
+        && Titles.key(header.titles().getFirst()).isEmpty()
+        && WHOLE.matcher(cell).matches();
+  }
+
+  /**
+   * An unquoted 2,500.00 fits a row that leaves its last cell out. Among remarks any number is
+   * suspect. Elsewhere, as under a price, only the plainest case is.
+   */
+  private boolean endsANumber(CsvRecord row, int position, String cell) {
+    Column before = position == 0 ? null : read(position - 1);
+    if (header.separator() != ',' || !NUMBERS.contains(before) || position <= lastAnchor(row)) {
+      return false;
+    }
+    String start = CsvRow.text(row, position - 1);
+    return uses.get(position) == Use.REMARK
+        ? WHOLE.matcher(start).matches() && TAIL_OF_A_NUMBER.matcher(cell).matches()
+        : before == Column.AMOUNT && SPLIT_AMOUNT.matcher(start + "," + cell).matches();
+  }
+
+  /**
+   * Empty cells beyond the header's may be the exporter's habit, or the effect of an unquoted
+   * separator. They pass only if no cell can have been split without an anchor showing it.
+   */
+  private boolean isShifted(CsvRecord row) {
+    if (row.getFieldCount() <= header.width()) {
+      return false;
+    }
+    for (int position = lastAnchor(row) + 1; position + 1 < header.width(); position++) {
+      Column column = read(position);
+      boolean maySplit =
+          column == null
+              ? position < lastRead
+              : column == Column.REFERENCE || NUMBERS.contains(column);
+      if (maySplit && !CsvRow.text(row, position + 1).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int lastAnchor(CsvRecord row) {
+    int position = width(row) - 1;
+    while (position >= 0 && (!isAnchor(position) || CsvRow.text(row, position).isEmpty())) {
+      position--;
+    }
+    return position;
+  }
+
+  /** Not if the cell before it could pass there, as a trade date would for a value date. */
+  private boolean isAnchor(int position) {
+    Column before = position == 0 ? null : read(position - 1);
+    return ANCHORS.contains(read(position))
+        && before != null
+        && !(TIMES.contains(before) && TIMES.contains(read(position)));
+  }
+
+  private int width(CsvRecord row) {
+    return Math.min(header.width(), row.getFieldCount());
+  }
+
+  private @Nullable Column read(int position) {
+    return uses.get(position) == Use.READ ? columns.get(position) : null;
+  }
+
+  private static Set<String> keys(List<String> titles) {
+    return titles.stream().map(Titles::key).collect(toSet());
+  }
+}

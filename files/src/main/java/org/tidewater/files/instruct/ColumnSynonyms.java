@@ -1,0 +1,95 @@
+package org.tidewater.files.instruct;
+
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.files.csv.Titles;
+
+/**
+ * What desks call their columns. A title belongs here only if it has one meaning: "Nominal" is no
+ * quantity of units, and "Status" or "Fees" may change what is to settle.
+ */
+final class ColumnSynonyms {
+  private static final Pattern COMMA = Pattern.compile(",");
+  private static final Map<String, Column> COLUMNS = new HashMap<>();
+
+  private static final Set<String> REMARKS =
+      keys(
+          """
+          note, notes, comment, comments, remark, remarks, memo, description, narrative, free text,
+          trader, trader name, dealer, entered by, created by, security name, security description,
+          instrument name, issuer, name, counterparty, counterparty name, broker, desk\
+          """);
+
+  private static final Set<String> PARTICULARS =
+      keys(
+          """
+          trade date, trade time, trade date time, td, execution time, created, created at, trader id,
+          trade id, trade ref, trade reference, order id, deal id, execution id, internal id, id,
+          client ref, client reference, our ref, our reference, ticker, symbol, cusip, sedol, security,
+          price, unit price, trade price, venue, exchange, account name, fund name,
+          row, line, no, row no, line no, row number, line number, index, unnamed 0\
+          """);
+
+  static {
+    for (Column column : Column.values()) {
+      keys(column.title() + "," + synonyms(column)).forEach(key -> COLUMNS.put(key, column));
+    }
+  }
+
+  private ColumnSynonyms() {}
+
+  static @Nullable Column column(String title) {
+    return COLUMNS.get(Titles.key(title));
+  }
+
+  /** Whether it tells of a trade, and cannot change how it settles. */
+  static boolean isDescriptive(String title) {
+    return isRemark(title) || PARTICULARS.contains(Titles.key(title));
+  }
+
+  /** Whether its cells are words, so that a bare number is out of place there. */
+  static boolean isRemark(String title) {
+    return REMARKS.contains(Titles.key(title));
+  }
+
+  private static String synonyms(Column column) {
+    return switch (column) {
+      case REFERENCE ->
+          """
+          ref, client ref, client reference, our ref, our reference, trade ref, trade reference,
+          instruction ref, instruction reference, instruction id, transaction id, TxId\
+          """;
+      case SIDE -> "direction, buy/sell, deliver/receive, movement type";
+      case ISIN -> "isin code, security isin";
+      case QUANTITY -> "qty, shares, units, settlement quantity";
+      case AMOUNT -> "settlement amount, net amount, cash amount, consideration, net consideration";
+      case CURRENCY -> "ccy, currency code, settlement currency, settlement ccy";
+      case DEADLINE -> "cut-off, settlement deadline";
+      case SECURITIES_ACCOUNT ->
+          """
+          account, security account, securities acct, sec account, sec acct, safekeeping account,
+          custody account\
+          """;
+      case CASH_ACCOUNT -> "cash acct, cash a/c, cash account no, cash account number";
+      case SETTLEMENT_DATE ->
+          """
+          value date, isd, sd, settle date, settl date, sett date, settlement dt, SttlmDt,
+          intended settlement date, contractual settlement date\
+          """;
+      case HOLD -> "hold?, on hold, on hold?, held, hold indicator, hold ind, hold flag, HldInd";
+      case PRIORITY -> "settlement priority";
+      case TICKET, INTERNAL, BLOCK -> "";
+    };
+  }
+
+  private static Set<String> keys(String titles) {
+    Stream<String> each = COMMA.splitAsStream(titles);
+    return each.map(Titles::key).collect(toUnmodifiableSet());
+  }
+}

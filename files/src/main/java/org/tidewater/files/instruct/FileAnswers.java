@@ -1,0 +1,111 @@
+package org.tidewater.files.instruct;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.FileReport;
+import org.tidewater.api.json.FileReport.Line;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.Json;
+import org.tidewater.files.csv.Cells;
+import org.tidewater.files.iso.Sese024;
+import org.tidewater.files.iso.Writer;
+
+/** One verdict for each instruction of a file, in the file's order. */
+public record FileAnswers(boolean dryRun, List<RowVerdict> all) {
+  /** The terms are those that the other party must repeat. No account is among them. */
+  private static final List<String> CSV_COLUMNS =
+      List.of(
+          "row",
+          "reference",
+          "result",
+          "status",
+          "isin",
+          "quantity",
+          "amount",
+          "currency",
+          "deadline",
+          "ticket",
+          "error_code",
+          "error_field",
+          "error_message");
+
+  public int refused() {
+    return (int) all.stream().filter(RowVerdict.Refused.class::isInstance).count();
+  }
+
+  public int accepted() {
+    return all.size() - refused();
+  }
+
+  public void write(FileReport.Format format, OutputStream bytes) {
+    switch (format) {
+      case JSON ->
+          Json.MAPPER.writeValue(
+              bytes,
+              new FileReport(
+                  dryRun, accepted(), refused(), all.stream().map(FileAnswers::line).toList()));
+      case CSV -> writeCsv(bytes);
+      case SESE024 -> Writer.many(bytes, out -> all.forEach(verdict -> advise(out, verdict)));
+    }
+  }
+
+  private void writeCsv(OutputStream bytes) {
+    try (CsvWriter out = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(bytes)) {
+      out.writeRecord(CSV_COLUMNS);
+      for (RowVerdict verdict : all) {
+        InstructionRequest terms = verdict.row().instruction();
+        Line line = line(verdict);
+        ApiError error = line.error();
+        out.writeRecord(
+            String.valueOf(line.row()),
+            Cells.text(line.reference()),
+            result(verdict),
+            line.status() == null ? null : Json.name(line.status()),
+            terms.isin(),
+            terms.quantity(),
+            terms.amount(),
+            terms.currency(),
+            terms.deadline(),
+            line.ticket(),
+            error == null ? null : Json.name(error.code()),
+            error == null ? null : error.field(),
+            error == null ? null : error.message());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static String result(RowVerdict verdict) {
+    return switch (verdict) {
+      case RowVerdict.Accepted accepted -> accepted.created() ? "accepted" : "sent_before";
+      case RowVerdict.Acceptable _ -> "acceptable";
+      case RowVerdict.Refused refused -> refused.error().retry() ? "send_again" : "refused";
+    };
+  }
+
+  private static Line line(RowVerdict verdict) {
+    long row = verdict.row().number();
+    String reference = verdict.row().instruction().reference();
+    return switch (verdict) {
+      case RowVerdict.Accepted(_, var state, var created) ->
+          new Line(row, reference, state.status(), created, state.ticket(), null);
+      case RowVerdict.Acceptable _ -> new Line(row, reference, null, true, null, null);
+      case RowVerdict.Refused(_, var error) -> new Line(row, reference, null, false, null, error);
+    };
+  }
+
+  private static void advise(Writer out, RowVerdict verdict) {
+    String reference = verdict.row().instruction().reference();
+    switch (verdict) {
+      case RowVerdict.Accepted accepted -> Sese024.write(out, accepted.state());
+      case RowVerdict.Acceptable _ -> Sese024.writeChecked(out, reference);
+      case RowVerdict.Refused refused -> Sese024.writeRefused(out, reference, refused.error());
+    }
+  }
+}

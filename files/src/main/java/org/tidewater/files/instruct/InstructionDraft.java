@@ -1,0 +1,177 @@
+package org.tidewater.files.instruct;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.text.AssetCodes;
+import org.tidewater.api.text.Decimals;
+import org.tidewater.api.text.SettlementDay;
+import org.tidewater.files.Problem;
+import org.tidewater.files.Problems;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Ticket;
+
+/** One row or message on its way to being an instruction, with the first fault of each field. */
+final class InstructionDraft {
+  private final long number;
+  private final Function<Column, String> places;
+  private final Map<Column, String> values = new EnumMap<>(Column.class);
+  private final Map<Column, String> faults = new EnumMap<>(Column.class);
+  private final List<Problem> otherFaults = new ArrayList<>();
+
+  /** {@code places} says where the format keeps a field, if its name does not. */
+  InstructionDraft(long number, Function<Column, String> places) {
+    this.number = number;
+    this.places = places;
+  }
+
+  long number() {
+    return number;
+  }
+
+  /** Sets a field, unless its text is empty. {@code plain} spells it as the API does. */
+  void set(Column column, String text, UnaryOperator<String> plain) {
+    try {
+      if (!text.isEmpty()) {
+        values.put(column, plain.apply(text));
+      }
+    } catch (IllegalArgumentException e) {
+      refuse(column, Problems.quote(text) + ": " + e.getMessage());
+    }
+  }
+
+  @Nullable String get(Column column) {
+    return values.get(column);
+  }
+
+  void refuse(Column column, String message) {
+    faults.putIfAbsent(column, message);
+  }
+
+  /** For a part of the file that is no column. */
+  void refuse(String field, String message) {
+    otherFaults.add(new Problem(number, field, message));
+  }
+
+  void require(Column... columns) {
+    for (Column column : columns) {
+      if (!values.containsKey(column)) {
+        refuse(column, "is missing");
+      }
+    }
+  }
+
+  /** The instruction, or null if there are {@link #problems}. */
+  @Nullable InstructionRequest finish(ApiRules rules) {
+    require(Column.REFERENCE, Column.SIDE);
+    if (!has(Column.SETTLEMENT_DATE)) {
+      require(Column.DEADLINE);
+    }
+    check(Column.REFERENCE, rules::checkReference);
+    check(Column.SECURITIES_ACCOUNT, rules::checkAccount);
+    check(Column.CASH_ACCOUNT, rules::checkAccount);
+    check(Column.TICKET, Ticket::parse);
+    check(Column.SETTLEMENT_DATE, SettlementDay::parse);
+    checkLeg(Column.ISIN, AssetCodes::isin, Column.QUANTITY);
+    checkLeg(Column.CURRENCY, AssetCodes::currency, Column.AMOUNT);
+    if (has(Column.ISIN) || has(Column.QUANTITY)) {
+      require(Column.SECURITIES_ACCOUNT);
+    }
+    if (!faults.isEmpty() || !otherFaults.isEmpty()) {
+      return null;
+    }
+    try {
+      return rules.plainest(request());
+    } catch (ApiException e) {
+      refuse(Objects.requireNonNullElse(e.error().field(), ""), e.error().message());
+      return null;
+    }
+  }
+
+  List<Problem> problems() {
+    List<Problem> problems = new ArrayList<>();
+    faults.forEach((column, message) -> {
+      String place = places.apply(column);
+      problems.add(
+          new Problem(number, column.title(), place.isEmpty() ? message : place + " " + message));
+    });
+    problems.addAll(otherFaults);
+    return problems;
+  }
+
+  private boolean has(Column column) {
+    return values.containsKey(column) || faults.containsKey(column);
+  }
+
+  private void check(Column column, Consumer<String> rule) {
+    set(
+        column,
+        values.getOrDefault(column, ""),
+        text -> {
+          rule.accept(text);
+          return text;
+        });
+  }
+
+  private void checkLeg(Column code, Function<String, Asset> assets, Column amount) {
+    if (!has(code) && !has(amount)) {
+      return;
+    }
+    require(code, amount);
+    set(code, values.getOrDefault(code, ""), text -> assets.apply(Words.code(text)).code());
+    if (!faults.containsKey(code)) {
+      Asset asset = Asset.of(requireNonNull(values.get(code)));
+      check(
+          amount,
+          text -> {
+            if (Decimals.parse(asset, text).units() == 0) {
+              throw new IllegalArgumentException("must be more than zero");
+            }
+          });
+    }
+  }
+
+  private InstructionRequest request() {
+    return new InstructionRequest(
+        requireNonNull(get(Column.REFERENCE)),
+        InstructionRequest.Side.valueOf(requireNonNull(get(Column.SIDE))),
+        get(Column.ISIN),
+        get(Column.QUANTITY),
+        get(Column.AMOUNT),
+        get(Column.CURRENCY),
+        deadline(),
+        get(Column.SECURITIES_ACCOUNT),
+        get(Column.CASH_ACCOUNT),
+        null,
+        null,
+        digit(Column.PRIORITY),
+        digit(Column.INTERNAL),
+        get(Column.TICKET),
+        get(Column.SETTLEMENT_DATE),
+        Boolean.parseBoolean(get(Column.HOLD)));
+  }
+
+  /** Never left to the ticket, so that a buyer whose date is not the seller's is refused. */
+  private String deadline() {
+    String stated = get(Column.DEADLINE);
+    if (stated != null) {
+      return stated;
+    }
+    return SettlementDay.cutOffOf(requireNonNull(get(Column.SETTLEMENT_DATE))).toString();
+  }
+
+  private @Nullable Integer digit(Column column) {
+    String text = get(column);
+    return text == null ? null : Integer.valueOf(text);
+  }
+}

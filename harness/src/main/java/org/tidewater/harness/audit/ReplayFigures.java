@@ -1,0 +1,48 @@
+package org.tidewater.harness.audit;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.tidewater.harness.replay.FinalAnswers;
+import org.tidewater.harness.workload.Trade;
+
+/**
+ * How well a replay went.
+ *
+ * @param firstMillis the earliest buyer's time of a trade that settled
+ * @param lastMillis when the last settlement was told
+ * @param waits of the trades that could have settled at once, whether or not they did
+ * @param settledWaits of every trade that settled, including time spent short
+ */
+public record ReplayFigures(
+    int trades,
+    int settled,
+    int ideal,
+    long firstMillis,
+    long lastMillis,
+    Waits waits,
+    Waits settledWaits) {
+
+  public static ReplayFigures of(List<Trade> trades, Ideal ideal, FinalAnswers answers) {
+    int[] settled = IntStream.range(0, trades.size()).filter(answers::isSettled).toArray();
+    long first =
+        IntStream.of(settled).mapToLong(i -> trades.get(i).buyerAtMillis()).min().orElse(0);
+    long last = IntStream.of(settled).mapToLong(answers::finalMillis).max().orElse(0);
+    return new ReplayFigures(
+        trades.size(),
+        settled.length,
+        ideal.count(),
+        first,
+        last,
+        new Waits(trades, answers, ideal::settlesAtOnce),
+        new Waits(trades, answers, answers::isSettled));
+  }
+
+  public double settlementsPerSecond() {
+    return settled * 1_000.0 / Math.max(1, lastMillis - firstMillis);
+  }
+
+  /** May pass 100, since the ideal settler leaves out a trade's last ten seconds. */
+  public double percentOfIdeal() {
+    return ideal == 0 ? 100 : 100.0 * settled / ideal;
+  }
+}

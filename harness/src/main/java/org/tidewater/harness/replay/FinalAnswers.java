@@ -1,0 +1,91 @@
+package org.tidewater.harness.replay;
+
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What each party was told and when, by its trade's index in the workload. Not thread-safe. */
+public final class FinalAnswers {
+  private static final FinalAnswer[] BY_ORDINAL = FinalAnswer.values();
+
+  private final byte[] answers;
+  private final long[] millis;
+  private final BitSet contradicted = new BitSet();
+  private final Map<String, Integer> refusals = new TreeMap<>();
+  private int count;
+  private int settled;
+  private long putOffs;
+
+  public FinalAnswers(int trades) {
+    answers = new byte[2 * trades];
+    millis = new long[2 * trades];
+  }
+
+  /** The first answer stands. A later one that differs marks the trade as contradicted. */
+  @SuppressWarnings("EnumOrdinal") // Never stored.
+  public void tell(int trade, TradeSide party, FinalAnswer answer, long atMillis) {
+    int slot = party.instruction(trade);
+    FinalAnswer first = answer(trade, party);
+    if (first == FinalAnswer.NONE) {
+      answers[slot] = (byte) answer.ordinal();
+      millis[slot] = atMillis;
+      count++;
+      settled += isSettled(trade) ? 1 : 0;
+    } else if (first != answer) {
+      contradicted.set(trade);
+    }
+  }
+
+  public void refuse(int trade, TradeSide party, String reason, long atMillis) {
+    refusals.merge(reason, 1, Integer::sum);
+    tell(trade, party, FinalAnswer.REFUSED, atMillis);
+  }
+
+  void countPutOff() {
+    putOffs++;
+  }
+
+  /** How often a seller was told to try again later. */
+  public long putOffs() {
+    return putOffs;
+  }
+
+  public FinalAnswer answer(int trade, TradeSide party) {
+    return BY_ORDINAL[answers[party.instruction(trade)]];
+  }
+
+  /** From the start of the replay. Meaningless if the answer is {@link FinalAnswer#NONE}. */
+  public long millis(int trade, TradeSide party) {
+    return millis[party.instruction(trade)];
+  }
+
+  /** When the later of the two was told. */
+  public long finalMillis(int trade) {
+    return Math.max(millis(trade, TradeSide.SELLER), millis(trade, TradeSide.BUYER));
+  }
+
+  /** Whether both parties were told that it settled. */
+  public boolean isSettled(int trade) {
+    return answer(trade, TradeSide.SELLER) == FinalAnswer.SETTLED
+        && answer(trade, TradeSide.BUYER) == FinalAnswer.SETTLED;
+  }
+
+  public boolean isContradicted(int trade) {
+    return contradicted.get(trade);
+  }
+
+  /** How many parties have an answer. */
+  public int count() {
+    return count;
+  }
+
+  public int settledTrades() {
+    return settled;
+  }
+
+  /** How many instructions were refused for each reason. */
+  public Map<String, Integer> refusals() {
+    return Collections.unmodifiableMap(refusals);
+  }
+}

@@ -1,0 +1,105 @@
+package org.tidewater.harness.replay;
+
+import static java.util.Comparator.comparingLong;
+
+import java.util.ArrayDeque;
+import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.TreeSet;
+import java.util.function.IntConsumer;
+import org.tidewater.api.json.Wire;
+import org.tidewater.protocol.value.LedgerName;
+
+/**
+ * What is waiting to be sent to one ledger. Every instruction is offered when it falls due, buyers
+ * first. Sellers that get a 429 wait as long as it asks, and return in batches that start small,
+ * those with the most time left first.
+ */
+final class SendQueue {
+  /** What falls due behind these joins the next batch, so batches grow as a ledger slows. */
+  private static final int BATCHES_IN_FLIGHT = 2;
+
+  /** A long batch gains nothing by waiting, and holding it back would lighten the offered load. */
+  private static final int LONG_BATCHES_IN_FLIGHT = 16;
+
+  private static final int LONG_BATCH = 250;
+
+  /** A batch of this many shares its request's cost well enough not to wait for more. */
+  private static final int WORTH_SENDING = 64;
+
+  private static final int FIRST_RETURN = 8;
+
+  private record PutOff(long expiryMillis, int seller) {}
+
+  final LedgerName ledger;
+  private final Queue<Integer> buyers = new ArrayDeque<>();
+  private final Queue<Integer> sellers = new ArrayDeque<>();
+  private final NavigableSet<PutOff> putOff =
+      new TreeSet<>(comparingLong(PutOff::expiryMillis).thenComparingInt(PutOff::seller));
+  private int inFlight;
+  private int nextReturn;
+  private long restUntilMillis;
+  private long gatherUntilMillis;
+
+  SendQueue(LedgerName ledger) {
+    this.ledger = ledger;
+  }
+
+  void add(int instruction) {
+    (TradeSide.of(instruction) == TradeSide.BUYER ? buyers : sellers).add(instruction);
+  }
+
+  void putOff(int seller, long expiryMillis, long nowMillis) {
+    putOff.add(new PutOff(expiryMillis, seller));
+    nextReturn = FIRST_RETURN;
+    restUntilMillis = nowMillis + 1_000L * Wire.RETRY_AFTER_SECONDS;
+  }
+
+  boolean hasPutOff() {
+    return !putOff.isEmpty();
+  }
+
+  /** Gives up the sellers that no ledger would take any more, and brings back some others. */
+  void review(long nowMillis, IntConsumer giveUp) {
+    while (hasPutOff() && putOff.first().expiryMillis() <= nowMillis) {
+      giveUp.accept(putOff.removeFirst().seller());
+    }
+    // A busy ledger always has a few new sellers waiting, and they must not shut the others out.
+    if (nowMillis >= restUntilMillis
+        && sellers.size() < LONG_BATCH
+        && inFlight < BATCHES_IN_FLIGHT) {
+      for (int left = nextReturn; left > 0 && hasPutOff(); left--) {
+        sellers.add(putOff.removeLast().seller());
+      }
+      nextReturn = Math.min(2 * nextReturn, Wire.MAX_BATCH_ITEMS);
+    }
+  }
+
+  boolean isIdle() {
+    return buyers.isEmpty() && sellers.isEmpty() && !hasPutOff();
+  }
+
+  /** Until then, a few instructions wait for company. */
+  void gatherUntil(long millis) {
+    gatherUntilMillis = millis;
+  }
+
+  boolean canSend(long nowMillis) {
+    int waiting = buyers.size() + sellers.size();
+    return waiting >= (nowMillis < gatherUntilMillis ? WORTH_SENDING : 1)
+        && inFlight < (waiting < LONG_BATCH ? BATCHES_IN_FLIGHT : LONG_BATCHES_IN_FLIGHT);
+  }
+
+  int[] takeBatch() {
+    int[] batch = new int[Math.min(buyers.size() + sellers.size(), Wire.MAX_BATCH_ITEMS)];
+    for (int index = 0; index < batch.length; index++) {
+      batch[index] = buyers.isEmpty() ? sellers.remove() : buyers.remove();
+    }
+    inFlight++;
+    return batch;
+  }
+
+  void answered() {
+    inFlight--;
+  }
+}

@@ -1,5 +1,0 @@
-/** Work towards a reply that is too long for the loop, and so has a thread of its own. */
-@NullMarked
-package org.tidewater.server.http.errand;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,139 @@
+package org.tidewater.server.http.read;
+
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.tidewater.api.json.BalancePage;
+import org.tidewater.api.json.LedgerStatus;
+import org.tidewater.api.json.Outcome;
+import org.tidewater.api.json.Wire;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.Snapshot;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.view.BalanceQuery;
+import org.tidewater.ledger.view.Health;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.ReplicaStatus;
+import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.caller.DownloadRoom;
+import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.http.route.HealthChecks;
+import org.tidewater.server.http.route.Request;
+import org.tidewater.server.http.side.SideJob;
+import org.tidewater.server.translate.Fields;
+import org.tidewater.server.translate.InstructionViews;
+import org.tidewater.server.translate.LedgerViews;
+
+/** The endpoints that change nothing. */
+public final class ReadEndpoints {
+
+  private ReadEndpoints() {}
+
+  /** Runs a query on fresh books of this ledger alone, in the caller's turn. */
+  public static <T> void fresh(
+      Caller caller, Function<Ledger, T> query, Reply reply, Consumer<T> next) {
+    fresh(caller, Set.of(), query, reply, next);
+  }
+
+  /** The same, once all that these trees have settled is booked here. */
+  public static <T> void fresh(
+      Caller caller, Set<Tree> trees, Function<Ledger, T> query, Reply reply, Consumer<T> next) {
+    if (!caller.ledger().turns().hasRoom(caller.quota().requests())) {
+      reply.putOff();
+      return;
+    }
+    // Books only move on, so they are still fresh when the read's turn comes.
+    caller
+        .replica()
+        .readFresh(trees, _ -> true, reply.onAnswer(_ -> asItStands(caller, query, reply, next)));
+  }
+
+  /** Runs the query and {@code next} in one turn, since making the answer often costs the most. */
+  static <T> void asItStands(
+      Caller caller, Function<Ledger, T> query, Reply reply, Consumer<T> next) {
+    ReadSteps.take(caller, reply, () -> ReadSteps.read(caller, query, reply, next));
+  }
+
+  public static void events(Request request, Reply reply) {
+    long after = request.number("after", 0, Long.MAX_VALUE, 0);
+    new EventPage(request, "after", after, request.pageSize(), reply)
+        .read(events ->
+            reply.ok(
+                new Outcome.Page(
+                    events.outcomes().stream().map(InstructionViews::outcome).toList(),
+                    events.last())));
+  }
+
+  /**
+   * Starts from fresh books, so a cursor from a replica that was further ahead is never refused.
+   */
+  public static void eventStream(Request request, Reply reply) {
+    Caller caller = request.caller();
+    String resumed = request.headers().get(Wire.LAST_EVENT_HEADER);
+    String field = resumed == null ? "after" : "Last-Event-ID";
+    long after =
+        resumed == null
+            ? request.number(field, 0, Long.MAX_VALUE, 0)
+            : Fields.required(field, resumed, text -> Request.parseNumber(text, 0, Long.MAX_VALUE));
+    EventStream stream = new EventStream(caller, request.client(), after, reply);
+    new EventPage(request, field, after, 1, reply).read(_ -> stream.confirm());
+    stream.beginEarlyIfSlow();
+  }
+
+  public static void balances(Request request, Reply reply) {
+    BookRead read = new BookRead(request);
+    int levels = (int) request.number("levels", 0, AccountPath.MAX_SEGMENTS, 1);
+    if (WholeListing.isAskedFor(request)) {
+      read.all(levels, reply, all -> WholeListing.send(request, reply, () -> whole(all.get())));
+      return;
+    }
+    BalanceQuery query =
+        new BalanceQuery(
+            read.account(),
+            read.tree(),
+            read.asset(),
+            levels,
+            request.parameter("cursor", AccountPath::new),
+            request.pageSize());
+    read.run(ledger -> ledger.balances(query), reply, found -> reply.ok(read.page(query, found)));
+  }
+
+  private static WholeListing whole(BalancePage balances) {
+    return WholeListing.json(WholeListing.rowsOf(balances), "balances", balances);
+  }
+
+  /** Answered even while rejoining, which is when an operator needs it most. */
+  public static void status(Request request, Reply reply) {
+    Caller caller = request.caller();
+    caller.requireWholeLedger();
+    boolean withHash = request.flag("hash");
+    if (withHash) {
+      caller.requireOperator("hash");
+    }
+    Replica replica = caller.replica();
+    replica.keepUp();
+    Ledger ledger = replica.inspect();
+    ReplicaStatus status = replica.status();
+    Health health = ledger.health(System.currentTimeMillis());
+    long lastEvent = ledger.events(caller.client(), 0, 0).last();
+    if (!withHash) {
+      reply.ok(LedgerViews.status(status, health, lastEvent, null));
+      return;
+    }
+    Snapshot state = ledger.freeze();
+    DownloadRoom room = caller.ledger().downloads();
+    room.enter(caller);
+    var _ =
+        new SideJob(caller, reply)
+            .start(() -> {
+              LedgerStatus hashed = LedgerViews.status(status, health, lastEvent, state.hash());
+              return () -> reply.ok(hashed);
+            })
+            .thenRunAsync(() -> room.leave(caller), reply.loop());
+  }
+
+  public static void health(Request request, Reply reply) {
+    HealthChecks.answer(request.caller().ledger().whyNotReady(), reply);
+  }
+}

@@ -1,0 +1,118 @@
+package org.tidewater.server.http.side;
+
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.server.http.caller.Authenticator;
+import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.translate.Refusals;
+
+/** Work towards one reply that is too long for the loop. It has a thread, and visits the loop. */
+public final class SideJob {
+  /** A halted replica never answers. */
+  private static final long VISIT_MILLIS = 3 * Replica.TIMEOUT_MILLIS;
+
+  private static final long LONGEST_WAIT_MILLIS = 1_000;
+
+  private final Caller caller;
+  private final Reply reply;
+
+  public SideJob(Caller caller, Reply reply) {
+    this.caller = caller;
+    this.reply = reply;
+  }
+
+  /**
+   * The work gives the step that finishes the reply, which runs on the loop. The future completes
+   * there just after, whether or not the work failed.
+   */
+  public CompletableFuture<Void> start(Supplier<Runnable> work) {
+    return finish(
+        CompletableFuture.supplyAsync(
+            work, task -> Thread.ofVirtual().name("side-job").start(task)));
+  }
+
+  /**
+   * The same for writing out a read's answer, which never waits, and so could take every core.
+   * Throws if the credential has too many waiting.
+   */
+  public void write(Supplier<Runnable> work) {
+    long lateNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(LONGEST_WAIT_MILLIS);
+    Supplier<Runnable> ifWanted =
+        () ->
+            reply.channel().isActive() && System.nanoTime() - lateNanos < 0
+                ? work.get()
+                : reply::putOff;
+    var _ = finish(caller.quota().inOrder(ifWanted, SideWork.THREADS, reply.loop()));
+  }
+
+  private CompletableFuture<Void> finish(CompletableFuture<Runnable> finish) {
+    return finish.handleAsync(
+        (_, _) -> {
+          reply.guard(() -> finish.join().run());
+          return null;
+        },
+        reply.loop());
+  }
+
+  /** Makes a call on the loop, unless the client has gone. The future has the replica's answer. */
+  public <T> CompletableFuture<Answer<T>> visit(Consumer<Consumer<Answer<T>>> call) {
+    CompletableFuture<Answer<T>> answer = new CompletableFuture<>();
+    reply
+        .loop()
+        .execute(() -> {
+          try {
+            if (reply.isReleased()) {
+              throw new ApiException(Refusals.of(Failure.UNAVAILABLE));
+            }
+
+            call.accept(answer::complete);
+          } catch (RuntimeException e) {
+            answer.completeExceptionally(e);
+          }
+        });
+    return answer.completeOnTimeout(
+        new Answer.Failed<>(Failure.UNKNOWN_OUTCOME), VISIT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** A short read of fresh books, which waits for the credential's turn. */
+  public <T> T read(Function<Ledger, T> query) {
+    return switch (this.<T>visit(done -> readFresh(query, done)).join()) {
+      case Answer.Failed<T>(Failure failure) -> throw new ApiException(Refusals.of(failure));
+      case Answer.Ok<T>(T value) -> value;
+    };
+  }
+
+  /** Only a read is stopped here. The log judges a write, and its answer says what was done. */
+  private <T> void readFresh(Function<Ledger, T> query, Consumer<Answer<T>> done) {
+    if (caller.isRevoked()) {
+      throw new ApiException(Authenticator.invalidToken());
+    }
+    Runnable read = () -> reply.guard(() -> done.accept(caller.read(query)));
+    caller
+        .replica()
+        .readFresh(
+            Set.of(),
+            _ -> true,
+            fresh -> {
+              if (fresh instanceof Answer.Failed<Boolean>(Failure failure)) {
+                done.accept(new Answer.Failed<>(failure));
+              } else {
+                caller.ledger().turns().await(reply.loop(), caller.quota().requests(), read);
+              }
+            });
+  }
+
+  public static void pause(long millis) {
+    new CompletableFuture<Boolean>().completeOnTimeout(true, millis, TimeUnit.MILLISECONDS).join();
+  }
+}

@@ -1,0 +1,195 @@
+package org.tidewater.server.http.upload;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.Wire;
+import org.tidewater.files.instruct.InstructionRow;
+import org.tidewater.files.instruct.NamedAccounts;
+import org.tidewater.files.instruct.RowVerdict;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.side.SideJob;
+import org.tidewater.server.translate.InstructionViews;
+import org.tidewater.server.translate.Refusals;
+
+/** Puts a file's instructions to the ledger in order, a batch at a time, and answers for each. */
+final class FileSubmission {
+  /** 500 plain trades, or fewer blocks, so that applying a batch does not hold up the loop. */
+  private static final int MAX_BATCH_ACCOUNTS = 1_000;
+
+  /** So that preparing, replicating, applying and answering all overlap. */
+  private static final int BATCHES_IN_FLIGHT = 4;
+
+  private record Flight(List<Integer> places, CompletableFuture<Answer<List<Result>>> answer) {}
+
+  private static final ApiError NOT_SENT =
+      ApiError.of(ErrorCode.UNAVAILABLE, null, "this row was not tried; send the file again");
+
+  private static final Set<ErrorCode> PASSING =
+      Set.of(ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE, ErrorCode.UNKNOWN_OUTCOME);
+
+  private final Caller caller;
+  private final SideJob sideJob;
+  private final List<InstructionRow> rows;
+  private final Function<InstructionRequest, Command.Request> commands;
+  private final List<RowVerdict> verdicts = new ArrayList<>();
+
+  /** The ledger's time at its latest answer. Only the loop may ask for it. */
+  private volatile long nowMillis;
+
+  FileSubmission(
+      Caller caller,
+      SideJob sideJob,
+      List<InstructionRow> rows,
+      Function<InstructionRequest, Command.Request> commands) {
+    this.caller = caller;
+    this.sideJob = sideJob;
+    this.rows = rows;
+    this.commands = commands;
+    rows.forEach(row -> verdicts.add(new RowVerdict.Refused(row, NOT_SENT)));
+  }
+
+  /** Sends again for a while what met overload or a change of leader. */
+  List<RowVerdict> carryOut() {
+    long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(Wire.FILE_RETRY_SECONDS);
+    List<Integer> left = all();
+    while (true) {
+      send(left);
+      left = left.stream().filter(this::isWorthResending).toList();
+      if (left.isEmpty() || System.nanoTime() - endNanos > 0) {
+        return verdicts;
+      }
+      SideJob.pause(TimeUnit.SECONDS.toMillis(Wire.RETRY_AFTER_SECONDS));
+    }
+  }
+
+  /** Says what {@link #carryOut} would, but for overload, and changes nothing. */
+  List<RowVerdict> rehearse() {
+    Set<String> tickets = new HashSet<>();
+    for (List<Integer> batch : batches(all())) {
+      List<Command.Request> requests = requests(batch);
+      List<Result> results =
+          sideJob.read(ledger -> ledger.rehearse(caller.signed(requests), noteTime()));
+      for (int i = 0; i < batch.size(); i++) {
+        String ticket = rows.get(batch.get(i)).instruction().ticket();
+        boolean taken =
+            results.get(i) instanceof Result.Done && ticket != null && !tickets.add(ticket);
+        note(
+            batch.get(i),
+            taken ? new Result.Refused(Refusal.TICKET_IN_USE, Field.TICKET) : results.get(i));
+      }
+    }
+    return verdicts;
+  }
+
+  /** Stops at a batch that fails as a whole, as those after it would only do the same. */
+  private void send(List<Integer> places) {
+    Deque<Flight> flights = new ArrayDeque<>();
+    for (List<Integer> batch : batches(places)) {
+      List<Command.Request> requests = requests(batch);
+      flights.add(new Flight(batch, sideJob.visit(done -> submit(requests, done))));
+      if (flights.size() == BATCHES_IN_FLIGHT && !land(flights.remove())) {
+        break;
+      }
+    }
+    flights.forEach(this::land);
+  }
+
+  private void submit(List<Command.Request> requests, Consumer<Answer<List<Result>>> done) {
+    caller.submit(
+        requests,
+        answer -> {
+          noteTime();
+          done.accept(answer);
+        });
+  }
+
+  private long noteTime() {
+    nowMillis = caller.replica().agreedMillis();
+    return nowMillis;
+  }
+
+  /** Whether the ledger gave each row a result. */
+  private boolean land(Flight flight) {
+    List<Integer> places = flight.places;
+    return switch (flight.answer.join()) {
+      case Answer.Ok<List<Result>>(List<Result> results) -> {
+        IntStream.range(0, places.size()).forEach(i -> note(places.get(i), results.get(i)));
+        yield true;
+      }
+      case Answer.Failed<List<Result>>(Failure failure) -> {
+        places.forEach(place -> refuse(place, Refusals.of(failure)));
+        yield false;
+      }
+    };
+  }
+
+  private void note(int place, Result result) {
+    InstructionRow row = rows.get(place);
+    switch (result) {
+      case Result.Accepted(var instruction, var created) ->
+          verdicts.set(
+              place,
+              new RowVerdict.Accepted(
+                  row, InstructionViews.state(caller.client(), instruction, nowMillis), created));
+      case Result.Refused refused -> refuse(place, Refusals.of(refused));
+      case Result.Done _ -> verdicts.set(place, new RowVerdict.Acceptable(row));
+    }
+  }
+
+  /** A row stays in doubt until the ledger judges it, for its first copy may yet arrive. */
+  private void refuse(int place, ApiError error) {
+    boolean inDoubt =
+        verdicts.get(place) instanceof RowVerdict.Refused(_, var earlier)
+            && earlier.code() == ErrorCode.UNKNOWN_OUTCOME;
+    boolean judged = !error.retry() && error.code() != ErrorCode.UNAUTHENTICATED;
+    if (!inDoubt || judged) {
+      verdicts.set(place, new RowVerdict.Refused(rows.get(place), error));
+    }
+  }
+
+  private boolean isWorthResending(int place) {
+    return verdicts.get(place) instanceof RowVerdict.Refused(_, var error)
+        && PASSING.contains(error.code());
+  }
+
+  private List<Integer> all() {
+    return IntStream.range(0, rows.size()).boxed().toList();
+  }
+
+  private List<List<Integer>> batches(List<Integer> places) {
+    List<List<Integer>> batches = new ArrayList<>();
+    long accounts = 0;
+    for (int place : places) {
+      long more = Math.max(2, NamedAccounts.of(rows.get(place).instruction()).count());
+      if (batches.isEmpty() || accounts + more > MAX_BATCH_ACCOUNTS) {
+        batches.add(new ArrayList<>());
+        accounts = 0;
+      }
+      batches.getLast().add(place);
+      accounts += more;
+    }
+    return batches;
+  }
+
+  private List<Command.Request> requests(List<Integer> batch) {
+    return batch.stream().map(place -> commands.apply(rows.get(place).instruction())).toList();
+  }
+}

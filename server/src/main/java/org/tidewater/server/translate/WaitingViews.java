@@ -1,0 +1,121 @@
+package org.tidewater.server.translate;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Waiting;
+import org.tidewater.api.text.Decimals;
+import org.tidewater.api.text.SettlementDay;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Standing;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Timeline;
+import org.tidewater.protocol.value.Tree;
+
+/** Says what an open instruction waits for, from nothing but this side's own state. */
+final class WaitingViews {
+  private WaitingViews() {}
+
+  static @Nullable Waiting of(Instruction instruction, long nowMillis) {
+    Standing standing = instruction.standing();
+    Timeline timeline = instruction.timeline();
+    if (standing == null
+        || timeline == null
+        || !(instruction.order() instanceof Order.Settle order)) {
+      return null;
+    }
+    long leftMillis = Math.max(0, timeline.expiryMillis() - nowMillis);
+    Tree toCome = standing.legToCome();
+    String text =
+        toCome != null
+            ? decided(instruction, toCome, nowMillis)
+            : instruction.status() == Status.LOCKED
+                ? attempt(instruction, order, standing, nowMillis)
+                : "Waiting for "
+                    + need(standing.cause(), order)
+                    + ". "
+                    + (leftMillis == 0 ? "No time is" : span(leftMillis))
+                    + " left.";
+    return new Waiting(
+        cause(standing.cause()),
+        text,
+        Instant.ofEpochMilli(timeline.expiryMillis()),
+        leftMillis,
+        toCome == null ? null : toCome == Tree.CASH ? Waiting.Leg.CASH : Waiting.Leg.SECURITIES);
+  }
+
+  private static String decided(Instruction instruction, Tree toCome, long nowMillis) {
+    return "The trade is decided: its %s leg is booked, and its %s leg is still to come%s."
+        .formatted(
+            Json.name(toCome.other()),
+            Json.name(toCome),
+            instruction.isOverdue(nowMillis)
+                ? ", " + span(nowMillis - instruction.dueMillis()) + " overdue"
+                : "");
+  }
+
+  private static String attempt(
+      Instruction instruction, Order.Settle order, Standing standing, long nowMillis) {
+    String outcome =
+        instruction.isOverdue(nowMillis)
+            ? "the outcome is "
+                + span(nowMillis - instruction.dueMillis())
+                + (order.gives() == null
+                    ? " overdue."
+                    : " overdue, and the lock is kept until it comes.")
+            : "an attempt is under way, and its outcome is due within "
+                + span(instruction.dueMillis() - nowMillis)
+                + ".";
+    String otherwise =
+        instruction.cancelRequested()
+            ? " If it fails, the instruction is cancelled."
+            : standing.held() ? " If it fails, the instruction is held." : "";
+    return "Waiting for the network: " + outcome + otherwise;
+  }
+
+  private static String need(Standing.Cause cause, Order.Settle order) {
+    return switch (cause) {
+      case OWN_SECURITIES -> "your own shares: it needs " + needed(order) + " available";
+      case OWN_CASH -> "your own cash: it needs " + needed(order) + " available";
+      case HOLD -> "you to release it from hold";
+      case SETTLEMENT_DATE ->
+          "its settlement date, "
+              + SettlementDay.format(Instant.ofEpochMilli(order.notBeforeMillis()));
+      case PAUSE -> "a random pause to end: it is funded, and must not show by which credit";
+      case OTHER_SIDE -> "the other side";
+      case NETWORK -> "the network: this ledger's parent is taking no new work";
+    };
+  }
+
+  private static String needed(Order.Settle order) {
+    Split split = requireNonNull(order.gives());
+    return Decimals.format(split.asset(), split.leg().amount().units()) + " " + split.asset();
+  }
+
+  /** The two largest units, which is as exact as a reader needs. */
+  private static String span(long millis) {
+    Duration span = Duration.ofSeconds(Math.ceilDiv(millis, 1_000));
+    if (span.toDays() > 0) {
+      return span.toDays() + " d " + span.toHoursPart() + " h";
+    } else if (span.toHours() > 0) {
+      return span.toHours() + " h " + span.toMinutesPart() + " min";
+    }
+    return (span.toMinutes() > 0 ? span.toMinutes() + " min " : "") + span.toSecondsPart() + " s";
+  }
+
+  private static Waiting.Cause cause(Standing.Cause cause) {
+    return switch (cause) {
+      case OWN_SECURITIES -> Waiting.Cause.OWN_SECURITIES;
+      case OWN_CASH -> Waiting.Cause.OWN_CASH;
+      case HOLD -> Waiting.Cause.HOLD;
+      case SETTLEMENT_DATE -> Waiting.Cause.SETTLEMENT_DATE;
+      case OTHER_SIDE -> Waiting.Cause.OTHER_SIDE;
+      case PAUSE, NETWORK -> Waiting.Cause.NETWORK;
+    };
+  }
+}

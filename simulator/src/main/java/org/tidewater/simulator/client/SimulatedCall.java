@@ -1,0 +1,104 @@
+package org.tidewater.simulator.client;
+
+import java.util.List;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.simulator.layout.Cluster;
+import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Machine;
+
+/** One batch of requests, sent to one replica after another until one of them answers it. */
+final class SimulatedCall {
+  /** Hears how each try goes. */
+  interface Caller {
+    /** Builds the requests for one more try. */
+    List<? extends Command.Request> requests();
+
+    default void changedNothing() {}
+
+    /** May be called more than once, because an impatient client has several tries alive. */
+    void answered(List<Result> results);
+  }
+
+  private static final long RETRY_MILLIS = 150;
+
+  private final Cluster cluster;
+  private final ClientHistory history;
+  private final LedgerName ledger;
+  private final int firstReplica;
+  private final Caller caller;
+  private long patienceMillis;
+  private int tries;
+  private boolean answered;
+
+  SimulatedCall(
+      Cluster cluster,
+      ClientHistory history,
+      LedgerName ledger,
+      Dice dice,
+      long patienceMillis,
+      Caller caller) {
+    this.cluster = cluster;
+    this.history = history;
+    this.ledger = ledger;
+    this.firstReplica = dice.nextInt(cluster.group(ledger).size());
+    this.patienceMillis = patienceMillis;
+    this.caller = caller;
+  }
+
+  void start() {
+    history.callBegan();
+    send();
+  }
+
+  private void send() {
+    int thisTry = ++tries;
+    List<Machine> group = cluster.group(ledger);
+    Machine machine = group.get((firstReplica + thisTry) % group.size());
+    if (!machine.isUp()) {
+      retry(thisTry, RETRY_MILLIS);
+      return;
+    }
+    List<? extends Command.Request> requests = caller.requests();
+    machine.call(
+        ledger,
+        replica -> replica.submit(requests, answer -> machine.reply(() -> hear(thisTry, answer))));
+    retry(thisTry, patienceMillis);
+    patienceMillis = Math.min(4 * patienceMillis + 1, Replica.TIMEOUT_MILLIS);
+  }
+
+  private void hear(int thisTry, Answer<List<Result>> answer) {
+    switch (answer) {
+      case Answer.Ok<List<Result>>(List<Result> results) -> {
+        if (!answered) {
+          answered = true;
+          history.callEnded();
+        }
+        caller.answered(results);
+      }
+      case Answer.Failed<List<Result>>(Failure failure) -> {
+        if (failure != Failure.UNKNOWN_OUTCOME) {
+          caller.changedNothing();
+        }
+        retry(thisTry, RETRY_MILLIS);
+      }
+    }
+  }
+
+  private void retry(int afterTry, long delayMillis) {
+    cluster
+        .world()
+        .timeline()
+        .afterMillis(
+            delayMillis,
+            () -> {
+              if (!answered && tries == afterTry) {
+                send();
+              }
+            });
+  }
+}

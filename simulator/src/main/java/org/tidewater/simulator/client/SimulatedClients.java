@@ -1,0 +1,320 @@
+package org.tidewater.simulator.client;
+
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.view.Balances;
+import org.tidewater.ledger.view.OpenInstructions;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.LookUp;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.simulator.layout.Cluster;
+import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.Timeline;
+import org.tidewater.simulator.world.Violation.Promise;
+
+/** Every ledger's client. Calls return at once; answers go to the {@link ClientHistory}. */
+public final class SimulatedClients {
+  private static final long PATIENCE_MILLIS = 1_000;
+  private static final int PAGE_SIZE = 1_000;
+
+  private final Cluster cluster;
+  private final ClientHistory history;
+  private final Timeline timeline;
+  private final Dice dice;
+  private final Map<String, Integer> calls = new HashMap<>();
+  private boolean bids = true;
+
+  public SimulatedClients(Cluster cluster, ClientHistory history) {
+    this.cluster = cluster;
+    this.history = history;
+    this.timeline = cluster.world().timeline();
+    this.dice = cluster.world().dice().fork("clients");
+    cluster.watch(new EventFollower(history));
+  }
+
+  /** From now on buyers get no tag, so that a script can stage the path that retries take. */
+  public void makeNoBids() {
+    bids = false;
+  }
+
+  /** Describes a move, an issue or a redemption, without instructing it. */
+  public SimulatedParty prepare(LedgerName ledger, Order order) {
+    return history.addParty(ledger, order);
+  }
+
+  /** Describes a trade or a transfer, without instructing it. */
+  public Deal agree(DealSide deliverer, DealSide receiver, Deadline deadline) {
+    return history.addDeal(
+        prepare(Side.DELIVER, deliverer, receiver.ledger(), deadline),
+        prepare(Side.RECEIVE, receiver, deliverer.ledger(), deadline));
+  }
+
+  /** A second taker of the deal's ticket, as when its maker passes it on twice. */
+  public SimulatedParty rival(Deal deal, DealSide stake) {
+    Order.Settle maker = (Order.Settle) deal.maker().order();
+    Side side = maker.side() == Side.DELIVER ? Side.RECEIVE : Side.DELIVER;
+    SimulatedParty rival = prepare(side, stake, deal.maker().ledger(), maker.deadline());
+    rival.face(deal.maker());
+    return rival;
+  }
+
+  private SimulatedParty prepare(Side side, DealSide own, LedgerName other, Deadline deadline) {
+    Scope scope = cluster.topology().scope(own.ledger(), other);
+    return prepare(
+        own.ledger(),
+        new Order.Settle(
+            side, own.securities(), own.cash(), deadline, scope, own.priority(), null));
+  }
+
+  public void instruct(Deal deal) {
+    instruct(deal.maker());
+    instruct(deal.taker());
+  }
+
+  /** A party that needs a ticket waits until the other has it. */
+  public void instruct(SimulatedParty party) {
+    instruct(party, PATIENCE_MILLIS);
+  }
+
+  /** Sends again after this long with no answer, while the first request may still be alive. */
+  public void instruct(SimulatedParty party, long patienceMillis) {
+    Dice own = nextDice(party.reference().value());
+    SimulatedCall call =
+        new SimulatedCall(
+            cluster, history, party.ledger(), own, patienceMillis, new Instructing(party, own));
+    if (party.needsTicket()) {
+      SimulatedParty maker = party.counterparty().orElseThrow();
+      maker.whenAccepted(() -> {
+        party.takeTicket(maker.known().map(Instruction::ticket).orElseThrow());
+        call.start();
+      });
+    } else {
+      call.start();
+    }
+  }
+
+  /** Asks to cancel, as soon as the party has been accepted. */
+  public void cancel(SimulatedParty party) {
+    control(party, new Command.Cancel(ClientHistory.client(party.ledger()), party.reference()));
+  }
+
+  public void hold(SimulatedParty party) {
+    control(party, new Control.Hold(ClientHistory.client(party.ledger()), party.reference(), true));
+  }
+
+  public void release(SimulatedParty party) {
+    party.releasing();
+    control(
+        party, new Control.Hold(ClientHistory.client(party.ledger()), party.reference(), false));
+  }
+
+  /** Once for a party. Each repeat then finds its revision overtaken, and must still succeed. */
+  public void prioritise(SimulatedParty party, int priority) {
+    control(
+        party,
+        new Control.Prioritise(
+            ClientHistory.client(party.ledger()), party.reference(), priority, Revision.FIRST));
+  }
+
+  private void control(SimulatedParty party, Control control) {
+    party.whenAccepted(() ->
+        submit(
+            party.ledger(),
+            List.of(control),
+            results -> {
+              if (!(results.getFirst() instanceof Result.Accepted accepted)) {
+                throw Promise.SAVED_ON_A_MAJORITY.broken(control + " got " + results);
+              }
+              history.tell(accepted.instruction());
+            }));
+  }
+
+  /** Sends requests that are safe to repeat, such as opening accounts, until they are answered. */
+  public void submit(
+      LedgerName ledger, List<? extends Command.Request> requests, Consumer<List<Result>> done) {
+    SimulatedCall.Caller caller =
+        new SimulatedCall.Caller() {
+          @Override
+          public List<? extends Command.Request> requests() {
+            return requests;
+          }
+
+          @Override
+          public void answered(List<Result> results) {
+            done.accept(results);
+          }
+        };
+    new SimulatedCall(cluster, history, ledger, nextDice(ledger.value()), PATIENCE_MILLIS, caller)
+        .start();
+  }
+
+  /** One try at a fresh read of one tree, or of both if that is null. */
+  public Reading read(LedgerName ledger, Machine at, @Nullable Tree tree) {
+    Reading reading = new Reading(ledger, tree, true, timeline.micros());
+    Set<Tree> trees = EnumSet.allOf(Tree.class);
+    trees.removeIf(t -> !reading.query().touches(t) || cluster.topology().depth(ledger, t) == 0);
+    at.call(
+        ledger,
+        replica ->
+            replica.readFresh(
+                trees,
+                books -> books.balances(reading.query()),
+                answer -> at.reply(() -> history.answer(reading, answer))));
+    return reading;
+  }
+
+  public Reading readAsItStands(LedgerName ledger, Machine at) {
+    Reading reading = new Reading(ledger, null, false, timeline.micros());
+    at.call(
+        ledger,
+        replica -> {
+          Answer<Balances> answer =
+              replica.readAsItStands(books -> books.balances(reading.query()));
+          at.reply(() -> history.answer(reading, answer));
+        });
+    return reading;
+  }
+
+  /** One try at looking up a party that has been accepted. */
+  public void lookUp(SimulatedParty party, Machine at) {
+    Instruction before = party.known().orElseThrow();
+    long beganMicros = timeline.micros();
+    ClientId client = ClientHistory.client(party.ledger());
+    at.call(
+        party.ledger(),
+        replica ->
+            replica.readFresh(
+                Set.of(),
+                books -> Optional.ofNullable(books.lookUp(client, party.reference())),
+                answer -> {
+                  if (!(answer instanceof Answer.Ok<Optional<Instruction>>(var own))) {
+                    return;
+                  }
+                  Consumer<Optional<Instruction>> tell =
+                      found -> at.reply(() -> history.lookedUp(party, before, beganMicros, found));
+                  if (own.isEmpty()) {
+                    tell.accept(own);
+                    return;
+                  }
+                  LookUp.freshen(
+                      replica,
+                      client,
+                      own.get(),
+                      fresh -> {
+                        if (fresh instanceof Answer.Ok<Instruction>(var found)) {
+                          tell.accept(Optional.of(found));
+                        }
+                      });
+                }));
+  }
+
+  /** One try at a fresh listing of a ledger's open instructions. */
+  public void list(LedgerName ledger, Machine at) {
+    long beganMicros = timeline.micros();
+    var query =
+        new OpenInstructions.Query(
+            Subtree.WHOLE,
+            EnumSet.allOf(OpenInstructions.Stage.class),
+            null,
+            null,
+            null,
+            null,
+            null,
+            PAGE_SIZE);
+    at.call(
+        ledger,
+        replica ->
+            replica.readFresh(
+                EnumSet.allOf(Tree.class),
+                books -> books.openInstructions(query, books.nowMillis()).finish(),
+                answer -> {
+                  if (answer instanceof Answer.Ok<OpenInstructions>(var page)) {
+                    at.reply(() ->
+                        page.rows().forEach(row -> history.shown(row.instruction(), beganMicros)));
+                  }
+                }));
+  }
+
+  /** One ledger's calls never disturb another's secrets or choice of replica. */
+  private Dice nextDice(String caller) {
+    return dice.fork(caller + " " + calls.merge(caller, 1, Integer::sum));
+  }
+
+  private final class Instructing implements SimulatedCall.Caller {
+    private final SimulatedParty party;
+    private final Dice secrets;
+    private final Dice entropy;
+    private final Dice tags;
+
+    Instructing(SimulatedParty party, Dice dice) {
+      this.party = party;
+      this.secrets = dice.fork("secrets");
+      this.entropy = dice.fork("entropy");
+      this.tags = dice.fork("tags");
+    }
+
+    /** As a server does, each try draws a new secret, and the first to be logged wins. */
+    @Override
+    public List<Command.Request> requests() {
+      party.requested(timeline.micros());
+      Secret secret =
+          party.order() instanceof Order.Settle settle && settle.holdsSecret()
+              ? new Secret(
+                  secrets.nextLong(), secrets.nextLong(), secrets.nextLong(), secrets.nextLong())
+              : null;
+      if (secret != null) {
+        party.drew(secret);
+      }
+      ClientId client = ClientHistory.client(party.ledger());
+      return List.of(
+          new Command.Instruct(
+              client,
+              party.reference(),
+              party.order(),
+              secret,
+              entropy.nextLong(),
+              bids ? new Tag(tags.nextLong()) : Tag.NONE));
+    }
+
+    @Override
+    public void changedNothing() {
+      party.requestChangedNothing();
+    }
+
+    @Override
+    public void answered(List<Result> results) {
+      switch (results.getFirst()) {
+        case Result.Accepted accepted -> history.tell(accepted.instruction());
+        case Result.Refused refused when refused.reason() != Refusal.REFERENCE_CONFLICT -> {
+          cluster.world().trace().note(() -> party + " is refused: " + refused.reason());
+          party.requestChangedNothing();
+          party.refused(refused.reason());
+        }
+        case Result.Refused _, Result.Done _ ->
+            throw Promise.SAVED_ON_A_MAJORITY.broken("instructing " + party + ": " + results);
+      }
+    }
+  }
+}

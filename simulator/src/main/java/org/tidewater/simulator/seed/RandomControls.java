@@ -1,0 +1,50 @@
+package org.tidewater.simulator.seed;
+
+import org.tidewater.ledger.command.Order;
+import org.tidewater.simulator.Simulation;
+import org.tidewater.simulator.client.Deal;
+import org.tidewater.simulator.client.SimulatedClients;
+import org.tidewater.simulator.client.SimulatedParty;
+import org.tidewater.simulator.world.Dice;
+
+/** Holds, releases, priorities and settlement dates, drawn for one deal in four. */
+record RandomControls(Simulation simulation, Dice dice) {
+  /**
+   * Call it before the parties are instructed.
+   *
+   * @param bothMillis when the later party instructs
+   * @return when nothing stands in the deal's way any more, or never
+   */
+  int meddle(Deal deal, int bothMillis) {
+    SimulatedParty party = dice.nextBoolean() ? deal.maker() : deal.taker();
+    int midFlightMillis = bothMillis + (int) dice.anyScale(1, 200) - 20;
+    int laterMillis = midFlightMillis + (int) dice.anyScale(1, 4_000);
+    SimulatedClients clients = simulation.clients();
+    return switch (dice.nextInt(16)) {
+      case 0 -> {
+        party.defer(simulation.deadlineIn(laterMillis).epochMillis(), false);
+        yield laterMillis;
+      }
+      case 1 -> {
+        party.defer(0, true);
+        simulation.after(laterMillis, () -> clients.release(party));
+        yield laterMillis;
+      }
+      case 2 -> {
+        simulation.after(midFlightMillis, () -> clients.hold(party));
+        if (dice.percent(70)) {
+          simulation.after(laterMillis, () -> clients.release(party));
+        }
+        yield Integer.MAX_VALUE; // A late copy of the hold may follow the release.
+      }
+      case 3 -> {
+        int priority = dice.between(0, Order.Settle.MAX_PRIORITY);
+        simulation.after(
+            dice.nextBoolean() ? midFlightMillis : laterMillis,
+            () -> clients.prioritise(party, priority));
+        yield bothMillis;
+      }
+      default -> bothMillis;
+    };
+  }
+}
