@@ -10,6 +10,8 @@ import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
@@ -59,7 +61,8 @@ public final class Journal {
     this.context = context;
     this.book = book;
     this.tape = new Tape(Series.POSTINGS, shelf, context.limits().pageBytes());
-    this.lines = new LineWriter(book, tape);
+    Role role = context.config().role();
+    this.lines = new LineWriter(book, tape, role.isIn(Tree.SECURITIES) && role.isIn(Tree.CASH));
     this.worthwhileAt = spacing(0);
   }
 

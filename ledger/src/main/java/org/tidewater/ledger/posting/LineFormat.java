@@ -7,8 +7,8 @@ import org.tidewater.protocol.value.HashLock;
  * What {@link LineWriter} and {@link LineReader} agree on. Each posting is written as it differs
  * from those before, back to the beginning of a checkpoint, so that is where reading starts.
  *
- * <p>Both keep the accounts and assets lately named in {@link #SLOTS} slots. A posting gives its
- * slots, and spells out only what is new to one.
+ * <p>Both keep the accounts, assets and proofs lately named in {@link #SLOTS} slots each. A posting
+ * gives its slots, and spells out only what is new to one.
  */
 final class LineFormat {
   // A line's first byte.
@@ -25,6 +25,9 @@ final class LineFormat {
 
   /** A block's allocations share a proof, and so do a root's two postings for one trade. */
   static final int SAME_PROOF = 0x40;
+
+  /** Both of those: the proof is the one in a slot, from the trade's other leg. */
+  static final int RECENT_PROOF = NEW_PROOF | SAME_PROOF;
 
   static final int LATER = 0x80;
 
@@ -45,6 +48,10 @@ final class LineFormat {
 
   static int checkOf(HashLock hash) {
     return (int) (hash.word0() >>> UNCHECKED_BITS);
+  }
+
+  static int slotOf(HashLock hash) {
+    return checkOf(hash) >>> Byte.SIZE;
   }
 
   static HashLock withCheck(HashLock hash, int check) {

@@ -23,6 +23,11 @@ final class LineReader {
   private final Hasher hasher = new Hasher();
   private final @Nullable AccountPath[] accounts = new AccountPath[SLOTS];
   private final @Nullable Asset[] assets = new Asset[SLOTS];
+  private final Cause.@Nullable Proof[] proofs = new Cause.Proof[SLOTS];
+
+  /** For each slot of proofs, the reference that was last given with it. */
+  private final @Nullable Reference[] references = new Reference[SLOTS];
+
   private final long[] childPositions = new long[SLOTS];
   private final long[] parentPositions = new long[2];
   private long sequence;
@@ -47,6 +52,8 @@ final class LineReader {
   private Line beginCheckpoint(ByteReader in) {
     Arrays.fill(accounts, null);
     Arrays.fill(assets, null);
+    Arrays.fill(proofs, null);
+    Arrays.fill(references, null);
     Arrays.fill(parentPositions, 0);
     client = null;
     proof = null;
@@ -78,20 +85,41 @@ final class LineReader {
             : 0;
     long childPosition =
         has(news, LineFormat.HAS_CHILD) ? readPosition(in, childPositions, accountSlot) : 0;
+    if (has(flags, LineFormat.NEW_PROOF)) {
+      proof = readProof(flags, in);
+    }
     if (has(news, LineFormat.NEW_CLIENT)) {
       client = new ClientId(Compact.readText(in));
     }
-    Cause.Origin origin = has(flags, LineFormat.HAS_ORIGIN) ? readOrigin(known(client), in) : null;
-    if (has(flags, LineFormat.NEW_PROOF)) {
-      int check = in.readByte() << Byte.SIZE | in.readByte();
-      Secret secret = Secret.read(in);
-      proof = new Cause.Proof(LineFormat.withCheck(hasher.hash(secret), check), secret);
-    }
+    Cause.Origin origin = has(flags, LineFormat.HAS_ORIGIN) ? readOrigin(shown(flags), in) : null;
     Cause cause =
         new Cause(
             KINDS[news & LineFormat.KIND], origin, shown(flags), parentPosition, childPosition);
     return new Line.Posting(
         ++sequence, timeMillis, known(accounts[accountSlot]), asset, amount, balance, cause);
+  }
+
+  private Cause.Proof readProof(int flags, ByteReader in) {
+    int slot = in.readByte();
+    if (!has(flags, LineFormat.SAME_PROOF)) {
+      int check = slot << Byte.SIZE | in.readByte();
+      Secret secret = Secret.read(in);
+      proofs[slot] = new Cause.Proof(LineFormat.withCheck(hasher.hash(secret), check), secret);
+      references[slot] = null;
+    }
+    return known(proofs[slot]);
+  }
+
+  private Cause.Origin readOrigin(Cause.@Nullable Proof its, ByteReader in) {
+    String text = Compact.readText(in);
+    Reference reference =
+        text.isEmpty()
+            ? known(references[LineFormat.slotOf(known(its).hash())])
+            : new Reference(text);
+    if (its != null) {
+      references[LineFormat.slotOf(its.hash())] = reference;
+    }
+    return new Cause.Origin(known(client), reference, in.readByte());
   }
 
   private Line.Posting readVersionOnePosting(int flags, ByteReader in) {
@@ -105,7 +133,7 @@ final class LineReader {
     long childPosition = Compact.readNumber(in);
     Cause.Origin origin =
         has(flags, LineFormat.HAS_ORIGIN)
-            ? readOrigin(new ClientId(Compact.readText(in)), in)
+            ? new Cause.Origin(new ClientId(Compact.readText(in)), new Reference(Compact.readText(in)), in.readByte())
             : null;
     if (has(flags, LineFormat.NEW_PROOF)) {
       proof = new Cause.Proof(HashLock.read(in), Secret.read(in));
@@ -129,10 +157,6 @@ final class LineReader {
   private static long readPosition(ByteReader in, long[] lasts, int at) {
     lasts[at] = Compact.readNear(in, lasts[at]);
     return lasts[at];
-  }
-
-  private static Cause.Origin readOrigin(ClientId client, ByteReader in) {
-    return new Cause.Origin(client, new Reference(Compact.readText(in)), in.readByte());
   }
 
   private static boolean has(int flags, int flag) {

@@ -12,6 +12,7 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.ledger.tape.Tape;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Secret;
@@ -24,6 +25,7 @@ final class LineWriter {
 
   private final Book book;
   private final Tape tape;
+  private final boolean booksBothLegs;
   private final ByteWriter line = new ByteWriter();
   private final long[] parentPositions = new long[2];
 
@@ -38,7 +40,11 @@ final class LineWriter {
   /** A ledger books only a secret that opens its hash, so equal hashes have equal secrets. */
   private @Nullable HashLock proven;
 
-  LineWriter(Book book, Tape tape) {
+  /** Null until wanted, and always at a ledger that is in one tree. */
+  private @Nullable RecentProofs recent;
+
+  LineWriter(Book book, Tape tape, boolean booksBothLegs) {
+    this.booksBothLegs = booksBothLegs;
     this.book = book;
     this.tape = tape;
   }
@@ -71,22 +77,26 @@ final class LineWriter {
     Compact.writeNumber(balance, line);
     writePosition(cause.parentPosition(), parentPositions, LineFormat.treeOf(asset));
     writePosition(cause.childPosition(), accounts, 2 * accountSlot + 1);
-    writeOrigin(cause.origin(), news);
     writeProof(cause.proof(), flags);
+    writeOrigin(cause, news);
     sequence++;
     timeMillis = nowMillis;
     append();
   }
 
   private int flags(long nowMillis, long amount, Cause cause) {
-    Cause.Proof proof = cause.proof();
     return LineFormat.POSTING
         | (nowMillis == timeMillis ? 0 : LineFormat.LATER)
         | (amount < 0 ? LineFormat.DEBIT : 0)
         | (cause.origin() == null ? 0 : LineFormat.HAS_ORIGIN)
-        | (proof == null
-            ? 0
-            : proof.hash().equals(proven) ? LineFormat.SAME_PROOF : LineFormat.NEW_PROOF);
+        | (cause.proof() == null ? 0 : flagsOf(cause.proof().hash()));
+  }
+
+  private int flagsOf(HashLock hash) {
+    if (hash.equals(proven)) {
+      return LineFormat.SAME_PROOF;
+    }
+    return recent != null && recent.has(hash) ? LineFormat.RECENT_PROOF : LineFormat.NEW_PROOF;
   }
 
   @SuppressWarnings("EnumOrdinal") // Kinds are only ever appended.
@@ -105,22 +115,33 @@ final class LineWriter {
     }
   }
 
-  private void writeOrigin(Cause.@Nullable Origin origin, int news) {
+  private void writeProof(Cause.@Nullable Proof proof, int flags) {
+    if (proof == null || (flags & LineFormat.NEW_PROOF) == 0) {
+      return;
+    }
+    proven = proof.hash();
+    line.writeByte(LineFormat.slotOf(proven));
+    if ((flags & LineFormat.SAME_PROOF) == 0) {
+      proof.secret().write(line.writeByte(LineFormat.checkOf(proven)));
+      if (booksBothLegs) {
+        recent = recent != null ? recent : new RecentProofs();
+        recent.add(proven);
+      }
+    }
+  }
+
+  private void writeOrigin(Cause cause, int news) {
+    Cause.Origin origin = cause.origin();
     if (origin != null) {
       if ((news & LineFormat.NEW_CLIENT) != 0) {
         client = origin.client();
         Compact.writeText(client.value(), line);
       }
-      Compact.writeText(origin.reference().value(), line);
+      Reference reference = origin.reference();
+      boolean repeated =
+          recent != null && cause.proof() != null && recent.repeats(cause.proof().hash(), reference);
+      Compact.writeText(repeated ? "" : reference.value(), line);
       line.writeByte(origin.sharedDepth());
-    }
-  }
-
-  private void writeProof(Cause.@Nullable Proof proof, int flags) {
-    if (proof != null && (flags & LineFormat.NEW_PROOF) != 0) {
-      proven = proof.hash();
-      int check = LineFormat.checkOf(proven);
-      proof.secret().write(line.writeByte(check >>> Byte.SIZE).writeByte(check));
     }
   }
 
@@ -142,6 +163,7 @@ final class LineWriter {
     Arrays.fill(assets, 0);
     client = null;
     proven = null;
+    recent = null;
     line.writeByte(LineFormat.BEGUN).writeLong(sequence).writeLong(timeMillis);
     append();
   }
@@ -170,7 +192,7 @@ final class LineWriter {
 
   void write(ByteWriter out) {
     out.writeLong(sequence).writeLong(timeMillis).writeNullable(proven, HashLock::write);
-    out.writeNullable(client, ClientId::write);
+    out.writeNullable(client, ClientId::write).writeNullable(recent, RecentProofs::write);
     out.writeLong(parentPositions[0]).writeLong(parentPositions[1]);
     out.writeList(
         IntStream.range(0, assets.length).filter(slot -> accounts[2 * slot] != 0).boxed().toList(),
@@ -194,6 +216,7 @@ final class LineWriter {
       return;
     }
     client = in.readNullable(ClientId::read);
+    recent = in.readNullable(RecentProofs::read);
     Arrays.setAll(parentPositions, _ -> in.readLong());
     for (int left = in.readCount(); left > 0; left--) {
       makeSlots();

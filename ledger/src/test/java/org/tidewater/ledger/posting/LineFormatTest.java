@@ -54,13 +54,13 @@ class LineFormatTest {
   }
 
   private static Cause cause(Random random) {
-    Secret secret = new Secret(random.nextInt(3), 1, 2, 3);
+    Secret secret = new Secret(random.nextInt(random.nextBoolean() ? 3 : 500), 1, 2, 3);
     ClientId client = new ClientId("c" + random.nextInt(3));
     return new Cause(
         List.of(Cause.Kind.values()).get(random.nextInt(Cause.Kind.values().length)),
         random.nextBoolean()
             ? null
-            : new Cause.Origin(client, new Reference("r" + random.nextInt(99)), random.nextInt(6)),
+            : new Cause.Origin(client, new Reference("r" + random.nextInt(3)), random.nextInt(6)),
         random.nextBoolean() ? null : new Cause.Proof(secret.hash(), secret),
         random.nextInt(2) * random.nextLong(1L << 40),
         random.nextInt(2) * random.nextLong(1L << 40));
@@ -72,6 +72,23 @@ class LineFormatTest {
     long first = journal.freeze().end();
     journal.add(relayed(2));
     assertThat(journal.freeze().end() - first).isEqualTo(48);
+  }
+
+  @Test
+  void aTradesSecondLegRepeatsNeitherItsSecretNorItsReference() {
+    journal.add(own(1, 1), own(2, 2));
+    long first = journal.freeze().end();
+    journal.add(own(3, 1));
+    assertThat(journal.freeze().end() - first).isEqualTo(11);
+    assertThat(read(journal, 0)).containsExactly(own(1, 1), own(2, 2), own(3, 1));
+  }
+
+  private static Line own(long sequence, long trade) {
+    Secret secret = new Secret(trade, 0, 0, 0);
+    Cause.Origin origin = new Cause.Origin(new ClientId("desk"), new Reference("t-" + trade), 1);
+    Cause.Proof proof = new Cause.Proof(secret.hash(), secret);
+    Cause cause = new Cause(Cause.Kind.TRADE, origin, proof, sequence, 0);
+    return new Line.Posting(sequence, 5, new AccountPath("main"), EURO, 1, sequence, cause);
   }
 
   @Test

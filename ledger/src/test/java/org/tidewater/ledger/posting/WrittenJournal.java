@@ -13,7 +13,7 @@ import org.tidewater.ledger.tape.Tape;
 public final class WrittenJournal {
   private final Tape tape = new Tape(Series.POSTINGS, new HeapShelf(), 512);
   private final Book book = new Book(Salt.NONE, (_, _) -> {}, (_, _, _, _) -> {});
-  private final LineWriter writer = new LineWriter(book, tape);
+  private final LineWriter writer = new LineWriter(book, tape, true);
 
   public void add(Line... lines) {
     for (Line line : lines) {
