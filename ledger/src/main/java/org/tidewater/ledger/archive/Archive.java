@@ -31,6 +31,7 @@ public final class Archive {
   private static final int BYTES_PER_STEP = 256 << 10;
 
   private static final class Client {
+    final ClientId id;
     final int number;
 
     long lastEvent;
@@ -40,7 +41,8 @@ public final class Archive {
 
     long firstOnLastPage;
 
-    Client(int number) {
+    Client(ClientId id, int number) {
+      this.id = id;
       this.number = number;
     }
   }
@@ -53,6 +55,9 @@ public final class Archive {
 
   /** Second copies, so that one far deadline does not keep all the outcomes after it. */
   private final Outcomes lasting;
+
+  /** Most ledgers have one busy client, and a trade asks for it six times. */
+  private @Nullable Client lastClient;
 
   private long added;
 
@@ -100,13 +105,20 @@ public final class Archive {
   }
 
   private Client clientCalled(ClientId id) {
-    Client known = clients.get(id);
-    return known != null ? known : clients.computeIfAbsent(id, _ -> new Client(clients.size()));
+    Client known = known(id);
+    return known != null ? known : clients.computeIfAbsent(id, _ -> new Client(id, clients.size()));
+  }
+
+  private @Nullable Client known(ClientId id) {
+    if (lastClient == null || !lastClient.id.equals(id)) {
+      lastClient = clients.get(id);
+    }
+    return lastClient;
   }
 
   /** Notes the keys under which an instruction is, or will be, indexed. */
   public void noteKeys(ClientId id, Reference reference, HashLock hash, Digests digests) {
-    Client client = clients.get(id);
+    Client client = known(id);
     if (client != null) {
       digests.add(keys.ofReference(client.number, reference));
       digests.add(keys.ofHash(hash, false));
@@ -124,7 +136,7 @@ public final class Archive {
   }
 
   public @Nullable Instruction find(ClientId id, Reference reference) {
-    Client client = clients.get(id);
+    Client client = known(id);
     if (client == null) {
       return null;
     }
@@ -147,7 +159,7 @@ public final class Archive {
 
   /** Whether this client has used the hash in that way. */
   public boolean hasPlayed(ClientId id, HashLock hash, boolean holdsSecret) {
-    Client client = clients.get(id);
+    Client client = known(id);
     return client != null && hasPlayed((its, _, _) -> its == client.number, hash, holdsSecret);
   }
 
@@ -174,7 +186,7 @@ public final class Archive {
   }
 
   private Events events(ClientId id, long after, int limit, int mostPages) {
-    Client client = clients.get(id);
+    Client client = known(id);
     if (client == null) {
       return new Events(List.of(), false, 0);
     }
@@ -202,7 +214,7 @@ public final class Archive {
 
   /** Some events in brief, and cheaply for a caller that keeps up. */
   public Notices notices(ClientId id, long after, int limit) {
-    Client client = clients.get(id);
+    Client client = known(id);
     List<Notice> kept = client == null ? List.of() : newest.after(id, after, limit);
     if (client != null && !kept.isEmpty()) {
       return new Notices(kept, false, client.lastEvent);
@@ -229,7 +241,6 @@ public final class Archive {
 
   /** Forgets what has been kept long enough, and returns the weight of what remains. */
   public long trim() {
-
     if (backupMillis != 0 && resumedMillis == 0) {
       resumedMillis = context.nowMillis();
     }

@@ -1,6 +1,7 @@
 package org.tidewater.ledger.archive;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -9,7 +10,7 @@ import org.tidewater.ledger.table.Digests;
 
 /**
  * Finds the pages on which a key may be, from four bytes a key outside the heap. It never misses,
- * and about one absent key in 15,000 for each full table costs a needless page read. It is built
+ * and about one absent key in 50,000 for each full table costs a needless page read. It is built
  * again from the pages at a restart, so no snapshot holds it.
  *
  * <p>Keys go into the newest of a series of tables. None is ever rehashed, so there is no pause,
@@ -25,30 +26,57 @@ final class PageIndex {
 
   private static final int MOST_SLOTS = 1 << 22;
 
+  /**
+   * Memory is slow to touch for the first time, and a whole table's would hold the loop. So the next
+   * table's segments are made one by one, as the last keys go into the table before.
+   */
+  private static final int SEGMENT_BITS = 16;
+
+  private static final int SEGMENT_SLOTS = 1 << SEGMENT_BITS;
+  private static final int KEYS_BETWEEN_SEGMENTS = 512;
+
   /** Oldest first. */
   private final List<Table> tables = new ArrayList<>();
 
+  private final List<ByteBuffer> nextSegments = new ArrayList<>();
   private long keys;
 
   /** Pages must come in order. */
   void add(long digest, long page) {
     if (tables.isEmpty() || !tables.getLast().hasRoomFor(page)) {
-      tables.add(
-          new Table(Math.clamp(GROWTH * Long.highestOneBit(keys), FEWEST_SLOTS, MOST_SLOTS), page));
+      tables.add(newTable(slotsAfter(keys), page));
     }
-    tables.getLast().add(digest, page);
+    Table newest = tables.getLast();
+    newest.add(digest, page);
     keys++;
+    int room = newest.room();
+    if (room % KEYS_BETWEEN_SEGMENTS == 0
+        && room / KEYS_BETWEEN_SEGMENTS < slotsAfter(keys + room) / SEGMENT_SLOTS - nextSegments.size()) {
+      nextSegments.add(newSegment(SEGMENT_SLOTS));
+    }
+  }
+
+  private static int slotsAfter(long keys) {
+    return Math.clamp(GROWTH * Long.highestOneBit(keys), FEWEST_SLOTS, MOST_SLOTS);
+  }
+
+  private Table newTable(int slots, long firstPage) {
+    while (nextSegments.size() * SEGMENT_SLOTS < slots) {
+      nextSegments.add(newSegment(Math.min(slots, SEGMENT_SLOTS)));
+    }
+    Table table = new Table(nextSegments.toArray(ByteBuffer[]::new), slots, firstPage);
+    nextSegments.clear();
+    return table;
+  }
+
+  private static ByteBuffer newSegment(int slots) {
+    return ByteBuffer.allocateDirect(slots * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
   }
 
   /** The first thing that {@code search} finds on a page that may hold this key. */
   <T> @Nullable T find(long digest, LongFunction<@Nullable T> search) {
-    // With no branch between them, the tables' cache misses overlap instead of following in turn.
-    int homes = 0;
-    for (int i = 0; i < tables.size(); i++) {
-      homes |= tables.get(i).atHome(digest);
-    }
     T found = null;
-    for (int i = tables.size() - 1; homes != 0 && i >= 0 && found == null; i--) {
+    for (int i = tables.size() - 1; i >= 0 && found == null; i--) {
       found = tables.get(i).find(digest, search);
     }
     return found;
@@ -69,36 +97,55 @@ final class PageIndex {
     return sum;
   }
 
+  long reservedBytes() {
+    long slots = (long) SEGMENT_SLOTS * nextSegments.size();
+    for (Table table : tables) {
+      slots += table.mask + 1;
+    }
+    return slots * Integer.BYTES;
+  }
+
   void forgetBefore(long page) {
     while (!tables.isEmpty() && tables.getFirst().lastPage < page) {
       keys -= tables.removeFirst().size;
     }
   }
 
-  /** A slot is 0, or part of a digest above a page's distance from the table's first. */
+  /**
+   * A slot is 0, or part of a digest above a page's distance from the table's first. A key's search
+   * passes only greater slots, so that of an absent key ends at once even in a full table.
+   */
   private static final class Table {
-    private final ByteBuffer slots;
+    private final ByteBuffer[] segments;
     private final int mask;
     private final long firstPage;
     private long lastPage;
     private int size;
 
-    Table(int capacity, long firstPage) {
-      this.slots = ByteBuffer.allocateDirect(capacity * Integer.BYTES);
+    Table(ByteBuffer[] segments, int capacity, long firstPage) {
+      this.segments = segments;
       this.mask = capacity - 1;
       this.firstPage = firstPage;
     }
 
+    /** How many more keys it will take. */
+    int room() {
+      return mask / 4 * 3 - size;
+    }
+
     boolean hasRoomFor(long page) {
-      return size < mask / 4 * 3 && page - firstPage <= PAGE_MASK;
+      return room() > 0 && page - firstPage <= PAGE_MASK;
     }
 
     void add(long digest, long page) {
-      int slot = (int) digest & mask;
-      while (at(slot) != 0) {
-        slot = (slot + 1) & mask;
+      int homeless = fingerprint(digest) | (int) (page - firstPage);
+      for (int slot = (int) digest & mask; homeless != 0; slot = (slot + 1) & mask) {
+        int there = at(slot);
+        if (Integer.compareUnsigned(there, homeless) < 0) {
+          segments[slot >>> SEGMENT_BITS].putInt(offset(slot), homeless);
+          homeless = there;
+        }
       }
-      slots.putInt(slot * Integer.BYTES, fingerprint(digest) | (int) (page - firstPage));
       lastPage = page;
       size++;
     }
@@ -107,7 +154,7 @@ final class PageIndex {
       int fingerprint = fingerprint(digest);
       T found = null;
       for (int slot = (int) digest & mask;
-          found == null && at(slot) != 0;
+          found == null && Integer.compareUnsigned(at(slot), fingerprint) >= 0;
           slot = (slot + 1) & mask) {
         if ((at(slot) & ~PAGE_MASK) == fingerprint) {
           found = search.apply(firstPage + (at(slot) & PAGE_MASK));
@@ -121,7 +168,11 @@ final class PageIndex {
     }
 
     private int at(int slot) {
-      return slots.getInt(slot * Integer.BYTES);
+      return segments[slot >>> SEGMENT_BITS].getInt(offset(slot));
+    }
+
+    private static int offset(int slot) {
+      return (slot & (SEGMENT_SLOTS - 1)) * Integer.BYTES;
     }
 
     private static int fingerprint(long digest) {
