@@ -27,8 +27,8 @@ final class PageIndex {
   private static final int MOST_SLOTS = 1 << 22;
 
   /**
-   * Memory is slow to touch for the first time, and a whole table's would hold the loop. So the next
-   * table's segments are made one by one, as the last keys go into the table before.
+   * Memory is slow to touch for the first time, and a whole table's would hold the loop. So the
+   * next table's segments are made one by one, as the last keys go into the table before.
    */
   private static final int SEGMENT_BITS = 16;
 
@@ -51,7 +51,8 @@ final class PageIndex {
     keys++;
     int room = newest.room();
     if (room % KEYS_BETWEEN_SEGMENTS == 0
-        && room / KEYS_BETWEEN_SEGMENTS < slotsAfter(keys + room) / SEGMENT_SLOTS - nextSegments.size()) {
+        && room / KEYS_BETWEEN_SEGMENTS
+            < slotsAfter(keys + room) / SEGMENT_SLOTS - nextSegments.size()) {
       nextSegments.add(newSegment(SEGMENT_SLOTS));
     }
   }

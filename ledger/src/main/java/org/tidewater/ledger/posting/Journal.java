@@ -11,13 +11,13 @@ import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.config.Role;
-import org.tidewater.protocol.value.Tree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.tape.Tape;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 

@@ -133,7 +133,10 @@ final class LineReader {
     long childPosition = Compact.readNumber(in);
     Cause.Origin origin =
         has(flags, LineFormat.HAS_ORIGIN)
-            ? new Cause.Origin(new ClientId(Compact.readText(in)), new Reference(Compact.readText(in)), in.readByte())
+            ? new Cause.Origin(
+                new ClientId(Compact.readText(in)),
+                new Reference(Compact.readText(in)),
+                in.readByte())
             : null;
     if (has(flags, LineFormat.NEW_PROOF)) {
       proof = new Cause.Proof(HashLock.read(in), Secret.read(in));

@@ -2,6 +2,7 @@ package org.tidewater.ledger.posting;
 
 import static org.tidewater.ledger.posting.LineFormat.SLOTS;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,6 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.ledger.tape.Tape;
-import org.tidewater.ledger.command.Reference;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Secret;
@@ -37,8 +37,8 @@ final class LineWriter {
   private long timeMillis;
   private @Nullable ClientId client;
 
-  /** A ledger books only a secret that opens its hash, so equal hashes have equal secrets. */
-  private @Nullable HashLock proven;
+  /** The hash of the last proof. */
+  private final HashSlots proven = new HashSlots(1);
 
   /** Null until wanted, and always at a ledger that is in one tree. */
   private @Nullable RecentProofs recent;
@@ -93,7 +93,7 @@ final class LineWriter {
   }
 
   private int flagsOf(HashLock hash) {
-    if (hash.equals(proven)) {
+    if (proven.has(0, hash)) {
       return LineFormat.SAME_PROOF;
     }
     return recent != null && recent.has(hash) ? LineFormat.RECENT_PROOF : LineFormat.NEW_PROOF;
@@ -119,15 +119,22 @@ final class LineWriter {
     if (proof == null || (flags & LineFormat.NEW_PROOF) == 0) {
       return;
     }
-    proven = proof.hash();
-    line.writeByte(LineFormat.slotOf(proven));
+    HashLock hash = proof.hash();
+    proven.set(0, hash);
+    line.writeByte(LineFormat.slotOf(hash));
     if ((flags & LineFormat.SAME_PROOF) == 0) {
-      proof.secret().write(line.writeByte(LineFormat.checkOf(proven)));
+      proof.secret().write(line.writeByte(LineFormat.checkOf(hash)));
       if (booksBothLegs) {
-        recent = recent != null ? recent : new RecentProofs();
-        recent.add(proven);
+        recent().add(hash);
       }
     }
+  }
+
+  private RecentProofs recent() {
+    if (recent == null) {
+      recent = new RecentProofs();
+    }
+    return recent;
   }
 
   private void writeOrigin(Cause cause, int news) {
@@ -137,10 +144,14 @@ final class LineWriter {
         client = origin.client();
         Compact.writeText(client.value(), line);
       }
-      Reference reference = origin.reference();
+      byte[] reference = origin.reference().value().getBytes(StandardCharsets.UTF_8);
       boolean repeated =
-          recent != null && cause.proof() != null && recent.repeats(cause.proof().hash(), reference);
-      Compact.writeText(repeated ? "" : reference.value(), line);
+          recent != null
+              && cause.proof() != null
+              && recent.repeats(cause.proof().hash(), reference);
+      int length = repeated ? 0 : reference.length;
+      Compact.writeNumber(length, line);
+      line.writeRaw(reference, 0, length);
       line.writeByte(origin.sharedDepth());
     }
   }
@@ -162,7 +173,7 @@ final class LineWriter {
     Arrays.fill(accounts, 0);
     Arrays.fill(assets, 0);
     client = null;
-    proven = null;
+    proven.clear();
     recent = null;
     line.writeByte(LineFormat.BEGUN).writeLong(sequence).writeLong(timeMillis);
     append();
@@ -191,7 +202,7 @@ final class LineWriter {
   }
 
   void write(ByteWriter out) {
-    out.writeLong(sequence).writeLong(timeMillis).writeNullable(proven, HashLock::write);
+    out.writeLong(sequence).writeLong(timeMillis).writeNullable(proven.get(0), HashLock::write);
     out.writeNullable(client, ClientId::write).writeNullable(recent, RecentProofs::write);
     out.writeLong(parentPositions[0]).writeLong(parentPositions[1]);
     out.writeList(
@@ -208,9 +219,12 @@ final class LineWriter {
   void restore(ByteReader in) {
     sequence = in.readLong();
     timeMillis = in.readLong();
-    proven = in.readNullable(HashLock::read);
+    HashLock last = in.readNullable(HashLock::read);
+    if (last != null) {
+      proven.set(0, last);
+    }
     if (in.isVersionOne()) {
-      if (proven != null) {
+      if (last != null) {
         var _ = Secret.read(in);
       }
       return;

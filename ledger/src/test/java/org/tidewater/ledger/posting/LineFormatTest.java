@@ -60,7 +60,8 @@ class LineFormatTest {
         List.of(Cause.Kind.values()).get(random.nextInt(Cause.Kind.values().length)),
         random.nextBoolean()
             ? null
-            : new Cause.Origin(client, new Reference("r" + random.nextInt(3)), random.nextInt(6)),
+            : new Cause.Origin(
+                client, new Reference("r".repeat(38 + random.nextInt(3))), random.nextInt(6)),
         random.nextBoolean() ? null : new Cause.Proof(secret.hash(), secret),
         random.nextInt(2) * random.nextLong(1L << 40),
         random.nextInt(2) * random.nextLong(1L << 40));
