@@ -171,6 +171,7 @@ public final class Ledger {
     if (parts.context.isFrozen()) {
       return new Balances.Refused(Refusal.FROZEN);
     }
+    parts.parties.countDues();
     return parts.book.sheet(query).page(positions(child -> parts.links.get(child).sent()));
   }
 
@@ -182,6 +183,7 @@ public final class Ledger {
     Map<LedgerName, Long> sent = new LinkedHashMap<>();
     parts.links.all().forEach(link -> sent.put(link.neighbour(), link.sent()));
     BalanceSheet.Positions positions = positions(child -> sent.getOrDefault(child, 0L));
+    parts.parties.countDues();
     BalanceSheet sheet = parts.book.frozenSheet(query);
     return () -> sheet.all(positions);
   }

@@ -76,7 +76,8 @@ public final class Accounts {
         Figures.generation(before) == generation ? before : Figures.copy(before, generation);
     int rows = Figures.size(own);
     long[] after = figures.add(own, key, firstBy, secondBy);
-    heapBytes += (long) ROW_BYTES * (Figures.size(after) - rows);
+    // Dues are counted at moments that differ between replicas, so their instructions pay for them.
+    heapBytes += Figure.isDue(key) ? 0 : (long) ROW_BYTES * (Figures.size(after) - rows);
     if (after == before) {
       return 0;
     }

@@ -39,6 +39,10 @@ enum Figure {
     return (key & ((1 << BITS) - 1)) == tag;
   }
 
+  static boolean isDue(long key) {
+    return EXPECTED.matches(key) || PROMISED.matches(key);
+  }
+
   /** The same for all of one asset's keys. */
   static long stem(long key) {
     return key >>> BITS;

@@ -55,6 +55,7 @@ public final class Parties {
   private final Archive archive;
   private final Function<Tree, Relay> relays;
   private final PartyTable table;
+  private final Dues dues;
   private final PartyViews views;
   private final WaitingRoom room;
   private final Stranded stranded;
@@ -93,6 +94,7 @@ public final class Parties {
     this.archive = archive;
     this.relays = relays;
     this.table = new PartyTable(context.salt());
+    this.dues = new Dues(table, book);
     this.views = new PartyViews(this, context);
     this.room = new WaitingRoom(context, number -> rowOf(number).order(), advance);
     this.pacer = new Pacer(context, lagMillis);
@@ -123,8 +125,7 @@ public final class Parties {
     weight += row.weight();
     heapBytes += row.heapBytes();
     if (!row.isFinished()) {
-      party(row).countDue(IN, 1);
-      party(row).countDue(OUT, 1);
+      dues.opened(row);
     }
   }
 
@@ -293,6 +294,15 @@ public final class Parties {
 
   PartyTable table() {
     return table;
+  }
+
+  Dues dues() {
+    return dues;
+  }
+
+  /** Brings the book's expected and promised figures up to date, for a read. */
+  public void countDues() {
+    dues.countAll();
   }
 
   PartyViews views() {

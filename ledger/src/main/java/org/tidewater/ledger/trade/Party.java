@@ -201,7 +201,7 @@ final class Party implements Holder.Owner {
 
   /** Each leg is booked as the parent says, whatever became of the other. */
   private void onSettled(Direction direction) {
-    countDue(direction, -1);
+    parties.dues().booked(row, direction);
     if (direction == OUT) {
       row.become(Giving.PAID);
       parties.room().paid(context.nowMillis() - row.lockedMillis());
@@ -267,13 +267,6 @@ final class Party implements Holder.Owner {
         context.nowMillis(), cutoff.epochMillis(), parties.rungMillis(row, cutoff, cutoff));
   }
 
-  /** Counts a leg among its accounts' expected or promised figures for as long as it is open. */
-  void countDue(Direction direction, int sign) {
-    if (row.has(direction) && !row.isFinished() && !row.isBooked(direction)) {
-      parties.book().countDue(stake(direction), direction, sign);
-    }
-  }
-
   private void withdraw() {
     if (row.getting() == Getting.EXPECTING) {
       send(new Message.Withdraw(row.tree(IN), row.hash()));
@@ -300,8 +293,7 @@ final class Party implements Holder.Owner {
     }
     // A party that has paid hears its EXPECT out, since the other leg may be on its way.
     if (!row.isFinished() && !(paid && expecting)) {
-      countDue(IN, -1);
-      countDue(OUT, -1);
+      parties.dues().finished(row);
       Ending ending = row.ending(context.ladder());
       row.become(Course.FINISHED);
       if (ending.status() == Status.IRREGULAR) {

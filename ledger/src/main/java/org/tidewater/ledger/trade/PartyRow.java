@@ -91,6 +91,7 @@ final class PartyRow extends Row {
   private static final Field HELD = LAYOUT.flag();
   private static final Field SHADOWED = LAYOUT.flag();
   private static final LegFields GIVES = LegFields.next();
+  private static final Field COUNTED = LAYOUT.flag();
   private static final Field WEIGHT = LAYOUT.bits(16);
   private static final Field FAILURES = LAYOUT.bits(8);
   private static final Field SHARED_DEPTH = LAYOUT.bits(3);
@@ -209,11 +210,11 @@ final class PartyRow extends Row {
   }
 
   /**
-   * Its row, its objects and indexes, and a place in a line. A block has objects for each share,
+   * Its row, objects, indexes and dues, and a place in a line. A block has objects for each share,
    * and terms so long that the collector may round them up to twice their size.
    */
   int heapBytes() {
-    return 1_300 + 600 * (weight() - 1) + 2 * brief().stored().length;
+    return 1_400 + 1_150 * (weight() - 1) + 2 * brief().stored().length;
   }
 
   /** A buyer's, until it has made its one bid. */
@@ -362,6 +363,15 @@ final class PartyRow extends Row {
 
   void setShadowed(boolean shadowed) {
     set(SHADOWED, shadowed);
+  }
+
+  /** Whether its legs are in the {@link Dues}, which may differ between replicas. */
+  boolean isCounted() {
+    return is(COUNTED);
+  }
+
+  void markCounted() {
+    set(COUNTED, true);
   }
 
   boolean isHeld() {
