@@ -25,6 +25,7 @@ final class Applier {
   }
 
   List<Result> applyAll(long timeMillis, List<Command> commands) {
+    parts.context.renewErrands();
     List<Lookahead.Step> steps = new ArrayList<>(commands.size());
     for (Command command : commands) {
       steps.add(

@@ -182,7 +182,7 @@ public final class Book {
 
   private void post(Stake stake, int balanceSign, int lockedSign, Cause cause) {
     change(stake, balanceSign, lockedSign);
-    if (stake.asset().tree() == Tree.CASH && total(stake.asset()) == 0) {
+    if (balanceSign < 0 && stake.asset().tree() == Tree.CASH && total(stake.asset()) == 0) {
       spentCurrencies.add(stake.asset());
     }
     for (int share = 0; share < stake.shares(); share++) {

@@ -57,13 +57,16 @@ public record Cause(
     private static int sharedDepth(Order.Settle order) {
       Split some = requireNonNull(order.securities() != null ? order.securities() : order.cash());
       AccountPath first = some.allocations().getFirst().account();
-      return Math.min(sharedDepth(first, order.securities()), sharedDepth(first, order.cash()));
+      return Math.min(
+          first.depth(),
+          Math.min(sharedDepth(first, order.securities()), sharedDepth(first, order.cash())));
     }
 
     private static int sharedDepth(AccountPath account, @Nullable Split split) {
       int depth = AccountPath.MAX_SEGMENTS;
       for (int i = 0; split != null && i < split.allocations().size(); i++) {
-        depth = Math.min(depth, account.sharedDepth(split.allocations().get(i).account()));
+        AccountPath other = split.allocations().get(i).account();
+        depth = other.equals(account) ? depth : Math.min(depth, account.sharedDepth(other));
       }
       return depth;
     }

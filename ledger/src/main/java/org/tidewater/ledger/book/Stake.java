@@ -21,7 +21,11 @@ public final class Stake {
   }
 
   public static Stake of(Account account, Leg leg) {
-    return new Stake(leg.asset(), account, leg.amount().units(), null);
+    return of(account, leg.asset(), leg.amount().units());
+  }
+
+  public static Stake of(Account account, Asset asset, long units) {
+    return new Stake(asset, account, units, null);
   }
 
   public Asset asset() {

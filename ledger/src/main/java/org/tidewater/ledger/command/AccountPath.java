@@ -63,11 +63,19 @@ public record AccountPath(String value) implements Comparable<AccountPath> {
 
   /** How many leading segments this path and the other have in common. */
   public int sharedDepth(AccountPath other) {
-    AccountPath group = this;
-    while (group != null && !group.contains(other)) {
-      group = group.parent();
+
+    int depth = 0;
+    int at = 0;
+    for (int end = Math.min(value.length(), other.value.length());
+        at < end && value.charAt(at) == other.value.charAt(at);
+        at++) {
+      depth += value.charAt(at) == '/' ? 1 : 0;
     }
-    return group == null ? 0 : group.depth();
+    return endsSegment(at) && other.endsSegment(at) ? depth + 1 : depth;
+  }
+
+  private boolean endsSegment(int at) {
+    return at == value.length() || value.charAt(at) == '/';
   }
 
   /** Whether the other path is this one or lies under it. */
@@ -107,5 +115,15 @@ public record AccountPath(String value) implements Comparable<AccountPath> {
   @Override
   public String toString() {
     return value;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof AccountPath that && value.equals(that.value);
+  }
+
+  @Override
+  public int hashCode() {
+    return value.hashCode();
   }
 }

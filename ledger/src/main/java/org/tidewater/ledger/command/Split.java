@@ -30,9 +30,9 @@ public record Split(Asset asset, List<Allocation> allocations) {
   }
 
   private static Amount sum(List<Allocation> allocations) {
-    Amount sum = Amount.ZERO;
-    for (Allocation allocation : allocations) {
-      sum = sum.plus(allocation.amount());
+    Amount sum = allocations.getFirst().amount();
+    for (int share = 1; share < allocations.size(); share++) {
+      sum = sum.plus(allocations.get(share).amount());
     }
     return sum;
   }

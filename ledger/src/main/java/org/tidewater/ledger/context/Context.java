@@ -25,11 +25,12 @@ public final class Context {
   private final LoggedLimits limits;
   private final Memory memory;
   private final Map<Alarm, Long> alarms = new EnumMap<>(Alarm.class);
-  private final Queue<Runnable> errands = new ArrayDeque<>();
+
   private final Hasher hasher = new Hasher();
   private final Salt salt;
   private final Closures closures = new Closures();
   private final Inflow inflow;
+  private Queue<Runnable> errands = new ArrayDeque<>();
   private Revision alarmRevision = Revision.FIRST;
   private long nowMillis;
   private long messagePosition;
@@ -106,6 +107,15 @@ public final class Context {
    */
   public void later(Runnable errand) {
     errands.add(errand);
+  }
+
+  /**
+   * Call it between entries. Storing a new object in an old one costs the collector a fence, which
+   * waits for every store that has missed the cache, so the queue is kept as young as its errands.
+   */
+  public void renewErrands() {
+    Invariant.check(errands.isEmpty(), "an errand outlived its command");
+    errands = new ArrayDeque<>(4);
   }
 
   public void runErrands() {

@@ -56,6 +56,11 @@ public final class Inflow {
     this.salt = salt;
   }
 
+  /** Whether it follows no asset. */
+  public boolean isEmpty() {
+    return assets == 0;
+  }
+
   /** A credit from the parent, or any at a root, to an instruction here or to a child. */
   public void credited(Leg leg, boolean own, long totalBefore, long nowMillis) {
     int known = find(leg.asset());

@@ -117,7 +117,7 @@ final class Matcher {
   /** Rule 5: the EXPECT for this lock's hash, if every term is the same. */
   @Nullable OpenRecord offerFor(Message.Lock lock) {
     OpenRecord offer = offer(lock.attempt().hash());
-    return offer != null && isLive(offer) && offer.terms().equals(lock.terms()) ? offer : null;
+    return offer != null && isLive(offer) && offer.hasTerms(lock.terms()) ? offer : null;
   }
 
   /** One of a crowd may still be here after its time, waiting for its GONE. */

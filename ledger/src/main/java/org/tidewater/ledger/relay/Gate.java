@@ -30,6 +30,10 @@ final class Gate {
     return atRoot - atRoot / HEADROOM_DIVISOR * (depth - 1);
   }
 
+  boolean isRoot() {
+    return parent == null;
+  }
+
   /** False where this ledger decides: at a root, or at the top of an internal trade. */
   boolean goesToParent(Scope scope) {
     return parent != null && scope.stepsUp() != 0;

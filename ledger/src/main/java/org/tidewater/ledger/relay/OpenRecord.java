@@ -56,6 +56,7 @@ public final class OpenRecord extends Row {
   private static final Field WITHDRAWING = LAYOUT.flag();
   private static final Field OWN = LAYOUT.flag();
   private static final Field HOLDER = LAYOUT.bits(32);
+  private static final Field INDEX_TAG = LAYOUT.bits(32);
   private static final Field ASSET = LAYOUT.word();
   private static final Field UNITS = LAYOUT.word();
   private static final Field SERIAL = LAYOUT.word();
@@ -65,7 +66,8 @@ public final class OpenRecord extends Row {
     super(rows, slot);
   }
 
-  void fill(long serial, Holder holder, HashLock hash, Terms terms) {
+  void fill(long serial, Holder holder, HashLock hash, Terms terms, long digest) {
+    set(INDEX_TAG, digest >>> Integer.SIZE);
     set(SERIAL, serial);
     set(OWN, holder instanceof Holder.Owner);
     set(HOLDER, holder.slot());
@@ -80,6 +82,11 @@ public final class OpenRecord extends Row {
   /** Greater for a younger record. Only the order is the same at every replica. */
   public long serial() {
     return get(SERIAL);
+  }
+
+  /** As much of its key's digest as an index keeps. */
+  long digest() {
+    return get(INDEX_TAG) << Integer.SIZE;
   }
 
   public HashLock hash() {
@@ -198,6 +205,15 @@ public final class OpenRecord extends Row {
 
   public Deadline deadline() {
     return new Deadline(get(DEADLINE));
+  }
+
+  /** Rule 5. */
+  public boolean hasTerms(Terms terms) {
+    return kind() == terms.kind()
+        && get(STEPS_UP) == terms.scope().stepsUp() + 1
+        && get(ASSET) == terms.leg().asset().packed()
+        && get(UNITS) == terms.leg().amount().units()
+        && get(DEADLINE) == terms.deadline().epochMillis();
   }
 
   public Terms terms() {

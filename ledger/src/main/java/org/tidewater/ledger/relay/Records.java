@@ -71,7 +71,10 @@ public final class Records {
   }
 
   private @Nullable OpenRecord find(HashLock hash, long qualifier) {
-    long digest = digestOf(hash, qualifier);
+    return find(hash, qualifier, digestOf(hash, qualifier));
+  }
+
+  private @Nullable OpenRecord find(HashLock hash, long qualifier, long digest) {
     for (int place = index.first(digest); place != Index.END; place = index.next(digest, place)) {
       OpenRecord record = at(index.slot(place));
       if (record.hasHash(hash) && qualifierOf(record) == qualifier) {
@@ -113,10 +116,11 @@ public final class Records {
   }
 
   private OpenRecord add(Holder holder, HashLock hash, long qualifier, Terms terms) {
-    Invariant.check(find(hash, qualifier) == null, "the first record wins");
+    long digest = digestOf(hash, qualifier);
+    Invariant.check(find(hash, qualifier, digest) == null, "the first record wins");
     OpenRecord record = at(rows.add());
-    record.fill(++lastSerial, holder, hash, terms);
-    index.add(digestOf(hash, qualifier), record.slot());
+    record.fill(++lastSerial, holder, hash, terms, digest);
+    index.add(digest, record.slot());
     return record;
   }
 
@@ -139,7 +143,7 @@ public final class Records {
   void remove(OpenRecord record) {
     unqueue(record);
     count(record, -1);
-    index.remove(digestOf(record.hash(), qualifierOf(record)), record.slot());
+    index.remove(record.digest(), record.slot());
     rows.remove(record.slot());
   }
 

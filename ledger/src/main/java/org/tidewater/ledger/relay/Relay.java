@@ -8,7 +8,6 @@ import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
-import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.ledger.book.Stake;
 import org.tidewater.ledger.config.Branch;
@@ -23,13 +22,10 @@ import org.tidewater.ledger.view.Exposure;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.value.Leg;
-import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 
@@ -53,10 +49,9 @@ public final class Relay {
   private final Gate gate;
   private final Records records;
   private final Allowances allowances;
+  private final Bookkeeper bookkeeper;
   private final Trickle withdrawing = new Trickle();
   private final RecentPeak claimLateness = new RecentPeak();
-  private long settled;
-  private long refunded;
 
   public Relay(
       Context context,
@@ -76,6 +71,7 @@ public final class Relay {
     this.venue = venue;
     this.gate = new Gate(context, parent, depth);
     this.records = new Records(context.salt(), gate, children);
+    this.bookkeeper = new Bookkeeper(context, book, gate);
     this.allowances = new Allowances(context, tree, depth, children.all(), records);
     branch.children().forEach(child -> addChild(links.get(child)));
   }
@@ -117,7 +113,7 @@ public final class Relay {
     }
     OpenRecord record = records.addExpect(holder, expect.hash(), expect.terms());
     allowances.changed(holder);
-    passUp(record, new Message.Expect(expect.hash(), termsAbove(expect.terms()), expect.tag()));
+    passUp(record, climbs(record) ? expect.atParent() : expect);
   }
 
   private void lock(Holder holder, Message.Lock lock) {
@@ -132,7 +128,7 @@ public final class Relay {
     book.lock(stake);
     OpenRecord record = records.addOutgoing(holder, lock.attempt(), lock.terms());
     stopIfFull(holder);
-    passUp(record, new Message.Lock(lock.attempt(), termsAbove(lock.terms()), lock.tag()));
+    passUp(record, climbs(record) ? lock.atParent() : lock);
   }
 
   /** A refusal to the holder of the first record would read as the end of that record. */
@@ -229,63 +225,16 @@ public final class Relay {
         tell(holder, locked);
         allowances.changed(holder);
       }
-      case Message.Settled posting -> settle(posting, record, holder);
+      case Message.Settled posting -> {
+        records.remove(record);
+        tell(holder, bookkeeper.settle(posting, record, holder));
+      }
       case Message.Refunded refund -> {
         records.remove(record);
-        refunded++;
         tell(holder, refund);
-        if (refund.direction() == Direction.OUT) {
-          noteReturn(record);
-          book.release(holder.stake(record.leg()));
-        }
+        bookkeeper.refund(record, holder);
       }
     }
-  }
-
-  private void settle(Message.Settled posting, OpenRecord record, Holder holder) {
-    records.remove(record);
-    settled++;
-    Stake stake = holder.stake(record.leg());
-    if (posting.direction() == Direction.OUT) {
-      book.debitLocked(stake, cause(posting, record, holder));
-    } else {
-      noteCredit(record);
-      book.credit(stake, cause(posting, record, holder));
-    }
-    if (holder instanceof Child child) {
-      Amount balance = new Amount(child.omnibus.balance(stake.asset()));
-      child.tell(
-          new Message.Settled(
-              tree, posting.attempt(), posting.direction(), posting.secret(), balance));
-      child.omnibus.markPosted(stake.asset(), child.link.sent());
-    } else {
-      tell(holder, posting);
-    }
-  }
-
-  private void noteCredit(OpenRecord record) {
-    if (parent == null || gate.goesToParent(record.scope())) {
-      Leg leg = record.leg();
-
-      context.inflow().credited(leg, record.isOwn(), book.total(leg.asset()), context.nowMillis());
-    } else {
-      noteReturn(record);
-    }
-  }
-
-  private void noteReturn(OpenRecord record) {
-    if (record.isOwn()) {
-      context.inflow().returned(record.leg().asset());
-    }
-  }
-
-  private Cause cause(Message.Settled posting, OpenRecord record, Holder holder) {
-    return new Cause(
-        record.kind() == Kind.TRADE ? Cause.Kind.TRADE : Cause.Kind.TRANSFER,
-        holder instanceof Holder.Owner owner ? owner.origin() : null,
-        new Cause.Proof(posting.attempt().hash(), posting.secret()),
-        gate.goesToParent(record.scope()) ? context.messagePosition() : 0,
-        holder instanceof Child child ? child.link.sent() + 1 : 0);
   }
 
   private void stopIfFull(Holder holder) {
@@ -338,8 +287,9 @@ public final class Relay {
     return child == null ? 0 : child.expects + child.locks;
   }
 
-  private Terms termsAbove(Terms terms) {
-    return gate.goesToParent(terms.scope()) ? terms.atParent() : terms;
+  /** Whether it is internal, and is decided further up. */
+  private boolean climbs(OpenRecord record) {
+    return record.scope().isInternal() && gate.goesToParent(record.scope());
   }
 
   private void passUp(OpenRecord record, Message.Up message) {
@@ -404,11 +354,11 @@ public final class Relay {
     return (child == null ? records.withParent() : child.withParent) > 0;
   }
 
-  /** The open EXPECTs and locks that the parent knows of. */
   public long heapBytes() {
     return (long) Memory.RECORD_BYTES * (records.expectCount() + records.lockCount());
   }
 
+  /** The open EXPECTs and locks that the parent knows of. */
   public int recordsWithParent() {
     return records.withParent();
   }
@@ -422,7 +372,12 @@ public final class Relay {
 
   public Tally tally(long wallMillis) {
     int overdue = records.cutoffs().locksBefore(wallMillis - rungMillis(new Cutoff(0)));
-    return new Tally(records.expectCount(), records.lockCount(), overdue, settled, refunded);
+    return new Tally(
+        records.expectCount(),
+        records.lockCount(),
+        overdue,
+        bookkeeper.settled(),
+        bookkeeper.refunded());
   }
 
   /** See {@link Exposure}, as for the next. */
@@ -439,15 +394,14 @@ public final class Relay {
   /** {@code numbers} gives the number of the instruction in a slot, as it was at the freeze. */
   public Frozen freeze(FrozenRecords frozen, IntToLongFunction numbers) {
     return Frozen.inOrder(
-        Frozen.copyOf(out -> out.writeLong(settled).writeLong(refunded)),
+        Frozen.copyOf(bookkeeper::write),
         records.stored(frozen, numbers),
         Frozen.copyOf(allowances::write),
         Frozen.copyOf(withdrawing::write));
   }
 
   public void restore(ByteReader in, LongFunction<Holder> owners) {
-    settled = in.readLong();
-    refunded = in.readLong();
+    bookkeeper.restore(in);
     records.restore(in, name -> requireNonNull(childCalled(name), "not a child"), owners);
     allowances.restore(in);
     withdrawing.restore(in);

@@ -24,6 +24,9 @@ public final class Timers {
   /** The slot whose timer is the top bound, if that is known to be exact. */
   private int first = Rows.NONE;
 
+  /** The top bound's time, so that asking when nothing is due reads no array. */
+  private long boundMillis = NEVER;
+
   /** Sets a timer, or clears it with {@link #NEVER}. */
   public void set(int slot, long dueMillis, long rank) {
     if (2 * slot >= levels[0].length) {
@@ -41,7 +44,10 @@ public final class Timers {
       levels[level][2 * node] = dueMillis;
       levels[level][2 * node + 1] = rank;
     }
-    first = dueMillis == NEVER ? first : slot;
+    if (dueMillis != NEVER) {
+      first = slot;
+      boundMillis = dueMillis;
+    }
   }
 
   /** Only starts a load, as {@link Index#touch} does. */
@@ -57,17 +63,17 @@ public final class Timers {
 
   /** When the first is due, or {@link #NEVER}. */
   public long nextMillis() {
-    while (first == Rows.NONE && top()[0] != NEVER) {
+    while (first == Rows.NONE && boundMillis != NEVER) {
       mend();
     }
-    return top()[0];
+    return boundMillis;
   }
 
   public boolean isDue(long nowMillis) {
-    while (top()[0] <= nowMillis && first == Rows.NONE) {
+    while (boundMillis <= nowMillis && first == Rows.NONE) {
       mend();
     }
-    return top()[0] <= nowMillis;
+    return boundMillis <= nowMillis;
   }
 
   /** Clears the first timer, which {@link #isDue} has just found, and returns its slot. */
@@ -89,6 +95,7 @@ public final class Timers {
       int least = level == 1 ? slot : leastChild(levels[level - 1], node);
       System.arraycopy(levels[level - 1], 2 * least, levels[level], 2 * node, 2);
     }
+    boundMillis = top()[0];
     if (top()[0] != NEVER
         && top()[0] == levels[0][2 * slot]
         && top()[1] == levels[0][2 * slot + 1]) {

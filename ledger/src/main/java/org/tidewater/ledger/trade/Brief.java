@@ -2,8 +2,8 @@ package org.tidewater.ledger.trade;
 
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.StoredOrder;
+import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.Stake;
-import org.tidewater.ledger.command.ClientId;
 
 /**
  * The part of a party that is not numbers. Only a hold replaces it.
@@ -13,13 +13,18 @@ import org.tidewater.ledger.command.ClientId;
  */
 @SuppressWarnings("ArrayRecordComponent") // Never changed or compared.
 record Brief(
-    ClientId client, byte[] stored, @Nullable Stake gives, @Nullable Stake gets, HoldState hold) {
+    Cause.Origin origin,
+    byte[] stored,
+    @Nullable Stake gives,
+    @Nullable Stake gets,
+    HoldState hold) {
   /** Only starts the loads of its bytes. */
   long touch() {
-    return (long) stored[stored.length / 2] + stored[stored.length - 1];
+    String reference = origin.reference().value();
+    return (long) stored[stored.length - 1] + reference.charAt(reference.length() - 1);
   }
 
   Brief with(HoldState next) {
-    return new Brief(client, stored, gives, gets, next);
+    return new Brief(origin, stored, gives, gets, next);
   }
 }

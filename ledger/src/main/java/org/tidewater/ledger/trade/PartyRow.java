@@ -94,7 +94,7 @@ final class PartyRow extends Row {
   private static final Field COUNTED = LAYOUT.flag();
   private static final Field WEIGHT = LAYOUT.bits(16);
   private static final Field FAILURES = LAYOUT.bits(8);
-  private static final Field SHARED_DEPTH = LAYOUT.bits(3);
+
   private static final LegFields GETS = LegFields.next();
   private static final Field ATTEMPTS = LAYOUT.bits(32);
   private static final Field INSTRUCTED = LAYOUT.word();
@@ -135,7 +135,7 @@ final class PartyRow extends Row {
     set(PRIORITY, order.priority());
     setPriorityRevision(Revision.FIRST);
     set(WEIGHT, order.weight());
-    set(SHARED_DEPTH, Cause.Origin.of(request.client(), request.reference(), order).sharedDepth());
+
     set(HOLDS_SECRET, order.holdsSecret());
     if (order.holdsSecret()) {
       set(SECRET, requireNonNull(request.secret()));
@@ -145,7 +145,7 @@ final class PartyRow extends Row {
     rows.attach(
         slot(),
         new Brief(
-            client,
+            Cause.Origin.of(client, request.reference(), order),
             StoredOrder.encode(request.reference(), order, scratch),
             fill(GIVES, order.gives(), book),
             fill(GETS, order.gets(), book),
@@ -177,11 +177,11 @@ final class PartyRow extends Row {
   }
 
   ClientId client() {
-    return brief().client();
+    return origin().client();
   }
 
   Reference reference() {
-    return StoredOrder.reference(brief().stored());
+    return origin().reference();
   }
 
   /** Decodes it, so it is not for a trade's usual path. */
@@ -190,7 +190,7 @@ final class PartyRow extends Row {
   }
 
   Cause.Origin origin() {
-    return new Cause.Origin(client(), reference(), (int) get(SHARED_DEPTH));
+    return brief().origin();
   }
 
   HashLock hash() {
@@ -214,7 +214,7 @@ final class PartyRow extends Row {
    * and terms so long that the collector may round them up to twice their size.
    */
   int heapBytes() {
-    return 1_400 + 1_150 * (weight() - 1) + 2 * brief().stored().length;
+    return 1_400 + 1_150 * (weight() - 1) + 3 * brief().stored().length;
   }
 
   /** A buyer's, until it has made its one bid. */
@@ -290,7 +290,7 @@ final class PartyRow extends Row {
     if (is(leg.block())) {
       return requireNonNull(direction == Direction.OUT ? brief().gives() : brief().gets());
     }
-    return Stake.of(book.account(firstAccount(direction)), terms(direction).leg());
+    return Stake.of(book.account(firstAccount(direction)), asset(direction), get(leg.units()));
   }
 
   Direction directionOf(Leg leg) {

@@ -36,6 +36,10 @@ public sealed interface Message {
       this(hash, terms, Tag.NONE);
     }
 
+    public Expect atParent() {
+      return new Expect(hash, terms.atParent(), tag);
+    }
+
     @Override
     public Tree tree() {
       return terms.tree();
@@ -66,6 +70,10 @@ public sealed interface Message {
 
     public Lock(Attempt attempt, Terms terms) {
       this(attempt, terms, Tag.NONE);
+    }
+
+    public Lock atParent() {
+      return new Lock(attempt, terms.atParent(), tag);
     }
 
     @Override

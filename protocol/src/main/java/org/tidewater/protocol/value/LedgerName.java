@@ -30,4 +30,14 @@ public record LedgerName(String value) implements Comparable<LedgerName> {
   public String toString() {
     return value;
   }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof LedgerName that && value.equals(that.value);
+  }
+
+  @Override
+  public int hashCode() {
+    return value.hashCode();
+  }
 }

@@ -23,4 +23,16 @@ public record Leg(Asset asset, Amount amount) {
   public static Leg read(ByteReader in) {
     return new Leg(Asset.read(in), Amount.read(in));
   }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Leg that
+        && asset.packed() == that.asset.packed()
+        && amount.units() == that.amount.units();
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * asset.hashCode() + amount.hashCode();
+  }
 }
