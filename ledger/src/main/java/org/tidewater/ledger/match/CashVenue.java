@@ -84,7 +84,8 @@ public final class CashVenue implements Venue {
     Bid bid = bids.find(expect.hash());
     if (bid != null
         && bid.stage() == Bid.Stage.WAITING
-        && requireNonNull(relay.records().lock(bid.attempt(), Direction.OUT)).hasTerms(expect.terms())) {
+        && requireNonNull(relay.records().lock(bid.attempt(), Direction.OUT))
+            .hasTerms(expect.terms())) {
       offerBid(bid, offer);
     }
     if (offer.atVenue() == AtVenue.OFFERED && wanted.contains(expect.hash())) {
