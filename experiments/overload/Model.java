@@ -13,20 +13,30 @@ public final class Model {
     int capacity = Integer.parseInt(args[3]);
     LoadModel model =
         new LoadModel(institutions, Bottleneck.valueOf(args[2]), capacity, Long.parseLong(args[4]));
+    model.restsTogether = Boolean.getBoolean("restsTogether");
+    model.absentBuyers = Integer.getInteger("absentBuyers", 0);
+    model.shufflesBuyers = Boolean.getBoolean("shufflesBuyers");
     String result =
         switch (args[0]) {
           case "spikes" -> spikes(model, capacity);
           case "over3" -> overload(model, capacity, 3 * capacity);
           case "over1.3" -> overload(model, capacity, 13 * capacity / 10);
           case "stall" -> stall(model, capacity);
+          case "pause67" -> pause(model, capacity, 67, 2_000);
+          case "pause85" -> pause(model, capacity, 85, 2_000);
+          case "pause50" -> pause(model, capacity, 50, 5_000);
+          case "spikes85" -> standingSpikes(model, capacity);
+          case "busy-date" -> busyDate(model, capacity);
           case "date" -> date(model, capacity, 1);
           case "dates" -> date(model, capacity, institutions / 2);
           default -> throw new IllegalArgumentException("no such case: " + args[0]);
         };
     System.out.printf(
-        "%s: %s%n   %% of capacity each second: %s%n",
+        "%s: %s; C refunded %d locks and M %d%n   %% of capacity each second: %s%n",
         String.join(" ", args),
         result,
+        model.net.health("C").refundedLocks(),
+        model.net.health("M").refundedLocks(),
         LongStream.range(0, model.now() / 1_000)
             .mapToObj(s -> "" + 100 * model.settledASecond(1_000 * s, 1_000 * s + 1_000) / capacity)
             .collect(Collectors.joining(" ")));
@@ -44,9 +54,10 @@ public final class Model {
     model.offer(rate, 25_000);
     List<Trade> light =
         model.trades.stream().filter(t -> t.seller.equals("i5") && t.dueMillis < 15_000).toList();
-    return "%d%% of capacity, %d accepted and expired, %d lapsed, the sixth seller settled %d%%"
+    return "%d%% of capacity, %d ms of work open, %d accepted and expired, %d lapsed, the sixth seller settled %d%%"
         .formatted(
             100 * model.settledASecond(2_000, 25_000) / capacity,
+            500L * model.openInstructions() / capacity,
             model.trades.stream().filter(t -> !t.isSettled() && t.settledSides == 0 && t.toldMillis < Long.MAX_VALUE).count(),
             model.net.health("C").attempts().lapsed(),
             100 * light.stream().filter(Trade::isSettled).count() / light.size());
@@ -60,6 +71,42 @@ public final class Model {
     model.offer(0, 5_000);
     return "waits under 1 s from %d ms after it, %d put off, %d lost"
         .formatted(model.lastSlowMillis() - endMillis, model.putOffs(), model.trades.stream().filter(t -> !t.isSettled()).count());
+  }
+
+  private static String pause(LoadModel model, int capacity, int percent, long millis) {
+    int rate = capacity * percent / 100;
+    model.offer(rate, 3_300);
+    model.stallAll(rate, millis);
+    long endMillis = model.now();
+    model.offer(rate, 25_000);
+    model.offer(0, 8_000);
+    return "waits under 1 s from %d ms after it (the backlog needs %d), %s"
+        .formatted(model.lastSlowMillis() - endMillis, millis * percent / (100 - percent), losses(model));
+  }
+
+  /** One second in ten has twice the load of the others, and the mean is 85% of capacity. */
+  private static String standingSpikes(LoadModel model, int capacity) {
+    int rate = capacity * 85 / 110;
+    for (int round = 0; round < 3; round++) {
+      model.offer(rate, 4_300);
+      model.offer(2 * rate, 1_000);
+      model.offer(rate, 4_700);
+    }
+    model.offer(0, 8_000);
+    return losses(model);
+  }
+
+  private static String losses(LoadModel model) {
+    return "p99 %d ms, %d put off, %d lost"
+        .formatted(model.p99(_ -> true), model.putOffs(), model.trades.stream().filter(t -> !t.isSettled()).count());
+  }
+
+  /** Two seconds' work falls due on a network that is offered twice its capacity. */
+  private static String busyDate(LoadModel model, int capacity) {
+    model.offer(2 * capacity, 4_000);
+    List<Trade> dated = model.addDate(2 * capacity, 1, 4_000);
+    model.offer(2 * capacity, 22_000);
+    return "%d of %d settled".formatted(dated.stream().filter(Trade::isSettled).count(), dated.size());
   }
 
   private static String date(LoadModel model, int capacity, int pairs) {

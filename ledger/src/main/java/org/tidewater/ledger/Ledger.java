@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +33,7 @@ import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.HeapShelf;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.trade.Blotter;
+import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
@@ -235,18 +235,10 @@ public final class Ledger {
     return parts.book.paths(top, after, limit);
   }
 
-  /**
-   * The places of the requests that would be refused as overloaded, if they were logged now. A
-   * paced sale that has credit must also satisfy {@code mayPass}, which is given the pace a second.
-   */
+  /** The places of the requests that would be refused as overloaded, if they were sent on now. */
   public BitSet wouldPutOff(
-      List<? extends Command.Request> requests, long wallMillis, LongPredicate mayPass) {
-    return parts.reception.wouldPutOff(requests, Math.max(wallMillis, nowMillis()), mayPass);
-  }
-
-  /** The places of all the requests that overload may put off. */
-  public BitSet newSales(List<? extends Command.Request> requests) {
-    return parts.reception.newSales(requests);
+      List<? extends Command.Request> requests, long wallMillis, Pacer.Ahead ahead) {
+    return parts.reception.wouldPutOff(requests, Math.max(wallMillis, nowMillis()), ahead);
   }
 
   /** Up to {@code limit} of a client's outcomes that follow the event numbered {@code after}. */

@@ -79,7 +79,7 @@ final class Trees implements Recovery.Children {
             tree,
             tree == Tree.SECURITIES
                 ? new SecuritiesVenue(context, relay, bridge)
-                : new CashVenue(context, relay, bridge));
+                : new CashVenue(context, relay, bridge, lag::belowMillis));
       }
     }
   }

@@ -9,12 +9,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +29,7 @@ import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
@@ -56,6 +59,7 @@ final class LoadModel {
     long dueMillis;
     Order.Settle sale;
     int putOffs;
+    long retryMillis;
     int settledSides;
     long toldMillis = Long.MAX_VALUE;
 
@@ -70,7 +74,6 @@ final class LoadModel {
 
   private record Request(long sentMillis, Runnable work) {}
 
-  private static final long SWAMPED_MILLIS = 250;
   private static final int CHUNK = 8;
   private static final long STALL_MILLIS = 2_000;
 
@@ -86,17 +89,29 @@ final class LoadModel {
   private final Map<String, Queue<Request>> requests = new LinkedHashMap<>();
   private final Map<String, Long> cursors = new HashMap<>();
   private final Map<Link, Long> visible = new HashMap<>();
-  private final Queue<Trade> putOff = new ArrayDeque<>();
-  private final Map<Trade, Long> retryMillis = new HashMap<>();
+  private final Map<String, Deque<Trade>> putOff = new LinkedHashMap<>();
+  private final Map<String, Integer> salesAhead = new HashMap<>();
   private final Map<Reference, Trade> byReference = new HashMap<>();
   private final Map<String, List<Trade>> unsent = new LinkedHashMap<>();
   private long nextBeatMillis;
-  private String stalled = "";
+  private final List<Runnable> shuffled = new ArrayList<>();
+  private final int capacity;
+  private Set<String> stalled = Set.of();
+
+  /** As the benchmark's driver: any refusal rests all of a seller's sales that were put off. */
+  boolean restsTogether;
+
+  /** Of every hundred sales, so many have no buyer. They are left out of {@link #trades}. */
+  int absentBuyers;
+
+  /** Whether a date's buyers instruct in another order than their sellers. */
+  boolean shufflesBuyers;
 
   /** Institution n is "i" + n, below the custodian and the bank numbered n modulo 3. */
   LoadModel(int institutions, Bottleneck bottleneck, int capacity, long beatMillis) {
     this.institutions = institutions;
     this.bottleneck = bottleneck;
+    this.capacity = capacity;
     this.beatMillis = beatMillis;
     this.nextBeatMillis = beatMillis;
     net =
@@ -114,6 +129,7 @@ final class LoadModel {
     }
     net.ledgers.keySet().forEach(name -> requests.put(name, new ArrayDeque<>()));
     net.ledgers.keySet().forEach(name -> unsent.put(name, new ArrayList<>()));
+    net.ledgers.keySet().forEach(name -> putOff.put(name, new ArrayDeque<>()));
     zeroMillis = net.nowMillis;
     net.bids = true;
     inputsABeat = beatMillis * capacity * inputsATrade() / 1_000;
@@ -146,6 +162,9 @@ final class LoadModel {
           buyer = anyInstitution();
         }
         add("i" + seller, "i" + buyer, now(), 20_000);
+        if (absentBuyers > 0 && random.nextInt(100) < absentBuyers) {
+          trades.removeLast().buyer = "";
+        }
       }
       beat();
     }
@@ -178,17 +197,24 @@ final class LoadModel {
 
   /** Stops one ledger while trades are offered. Its neighbours notice as real ones would. */
   void stall(String ledger, int rate, long millis) {
-    stalled = ledger;
-    offer(rate, STALL_MILLIS);
-    tellNeighbours(true);
+    stalled = Set.of(ledger);
+    offer(rate, Math.min(millis, STALL_MILLIS));
+    tellNeighbours(ledger, millis > STALL_MILLIS);
     offer(rate, millis - STALL_MILLIS);
-    tellNeighbours(false);
-    stalled = "";
+    tellNeighbours(ledger, false);
+    stalled = Set.of();
   }
 
-  private void tellNeighbours(boolean isStalled) {
-    for (LedgerName neighbour : net.ledgers.get(stalled).config().neighbours()) {
-      apply(neighbour.value(), new Command.LinkState(new LedgerName(stalled), isStalled));
+  /** Stops every ledger, as a machine's disk can, while trades are offered. */
+  void stallAll(int rate, long millis) {
+    stalled = net.ledgers.keySet();
+    offer(rate, millis);
+    stalled = Set.of();
+  }
+
+  private void tellNeighbours(String ledger, boolean isStalled) {
+    for (LedgerName neighbour : net.ledgers.get(ledger).config().neighbours()) {
+      apply(neighbour.value(), new Command.LinkState(new LedgerName(ledger), isStalled));
     }
   }
 
@@ -208,16 +234,21 @@ final class LoadModel {
 
   /** Trades with one date, between so many pairs of institutions, and light trade around them. */
   List<Trade> openDate(int crowd, int pairs, int otherRate, long millis) {
-    long dateMillis = now() + 3_000;
-    List<Trade> dated =
-        IntStream.range(0, crowd)
-            .mapToObj(
-                n -> add("i" + 2 * (n % pairs), "i" + (2 * (n % pairs) + 1), dateMillis, 20_000))
-            .toList();
-    offer(0, dateMillis - now());
+    List<Trade> dated = addDate(crowd, pairs, 3_000);
+    offer(0, 1_500);
+    Collections.shuffle(shuffled, random);
+    shuffled.forEach(Runnable::run);
+    offer(0, 1_500);
     offer(otherRate, millis);
     offer(0, 6_000);
     return dated;
+  }
+
+  List<Trade> addDate(int crowd, int pairs, long afterMillis) {
+    long dateMillis = now() + afterMillis;
+    return IntStream.range(0, crowd)
+        .mapToObj(n -> add("i" + 2 * (n % pairs), "i" + (2 * (n % pairs) + 1), dateMillis, 20_000))
+        .toList();
   }
 
   /** When the last trade that waited over a second was due. */
@@ -229,6 +260,12 @@ final class LoadModel {
         .orElse(0);
   }
 
+  int openInstructions() {
+    return net.ledgers.keySet().stream()
+        .mapToInt(name -> net.health(name).openInstructions())
+        .sum();
+  }
+
   long putOffs() {
     return trades.stream().mapToLong(one -> one.putOffs).sum();
   }
@@ -238,16 +275,19 @@ final class LoadModel {
     Queue<Request> waiting = requests.get(seller);
     List<Command.Instruct> sales = batch.stream().map(one -> request(one, one.sale)).toList();
     Ledger ledger = net.ledgers.get(seller);
+    long queuedMillis = waiting.size() > capacity / 4 ? now() - waiting.element().sentMillis() : 0;
     BitSet screened =
-        !waiting.isEmpty() && now() - waiting.element().sentMillis() >= SWAMPED_MILLIS
-            ? ledger.newSales(sales)
-            : ledger.wouldPutOff(sales, net.nowMillis, _ -> true);
+        ledger.wouldPutOff(
+            sales,
+            net.nowMillis,
+            new Pacer.Ahead(salesAhead.getOrDefault(seller, 0), queuedMillis));
     for (int place = 0; place < batch.size(); place++) {
       Trade trade = batch.get(place);
       Command.Instruct sale = sales.get(place);
       if (screened.get(place)) {
         putOff(trade);
       } else {
+        salesAhead.merge(seller, trade.sale.notBeforeMillis() == 0 ? 1 : 0, Integer::sum);
         waiting.add(new Request(now(), () -> log(trade, sale)));
       }
     }
@@ -255,23 +295,37 @@ final class LoadModel {
   }
 
   private void log(Trade trade, Command.Instruct sale) {
-    if (apply(trade.seller, sale) instanceof Result.Accepted accepted) {
+    salesAhead.merge(trade.seller, trade.sale.notBeforeMillis() == 0 ? -1 : 0, Integer::sum);
+    if (!(apply(trade.seller, sale) instanceof Result.Accepted accepted)) {
+      putOff(trade);
+    } else if (!trade.buyer.isEmpty()) {
       Order purchase =
           TestNetwork.answer(accepted.instruction().ticket(), Scope.NETWORK, 0)
               .deferred(trade.sale.notBeforeMillis(), false);
-      requests
-          .get(trade.buyer)
-          .add(new Request(now(), () -> apply(trade.buyer, request(trade, purchase))));
-    } else {
-      putOff(trade);
+      Request buy = new Request(now(), () -> apply(trade.buyer, request(trade, purchase)));
+      if (shufflesBuyers && trade.dueMillis > now()) {
+        shuffled.add(() -> requests.get(trade.buyer).add(buy));
+      } else {
+        requests.get(trade.buyer).add(buy);
+      }
     }
   }
 
   private void putOff(Trade trade) {
     trade.putOffs++;
-    if (net.nowMillis + 1_000 < Ladder.DEFAULT.expiryMillis(trade.sale.deadline())) {
-      retryMillis.put(trade, now() + 1_000);
-      putOff.add(trade);
+    trade.retryMillis = now() + 1_000;
+    putOff.get(trade.seller).add(trade);
+  }
+
+  private void bringBack(String seller, Deque<Trade> resting) {
+    long most = restsTogether ? capacity * beatMillis / 2_000 : Long.MAX_VALUE;
+    while (most-- > 0
+        && !resting.isEmpty()
+        && (restsTogether ? resting.getLast() : resting.getFirst()).retryMillis <= now()) {
+      Trade trade = restsTogether ? resting.removeLast() : resting.removeFirst();
+      if (net.nowMillis < Ladder.DEFAULT.expiryMillis(trade.sale.deadline())) {
+        unsent.get(seller).add(trade);
+      }
     }
   }
 
@@ -287,12 +341,10 @@ final class LoadModel {
 
   private void beat() {
     net.nowMillis += nextBeatMillis;
-    while (!putOff.isEmpty() && retryMillis.get(putOff.element()) <= now()) {
-      unsent.get(putOff.element().seller).add(putOff.remove());
-    }
+    putOff.forEach(this::bringBack);
     unsent.forEach(this::sell);
     List<String> running = new ArrayList<>(net.ledgers.keySet());
-    running.remove(stalled);
+    running.removeAll(stalled);
     net.ledgers
         .values()
         .forEach(one -> one.links().all().forEach(link -> visible.put(link, link.sent())));
@@ -325,7 +377,7 @@ final class LoadModel {
       Link near = links.get(turn % links.size());
       Link far = net.ledgers.get(near.neighbour().value()).links().get(new LedgerName(name));
       int count = (int) Math.min(CHUNK, visible.get(far) - near.received());
-      if (count > 0 && !near.neighbour().value().equals(stalled)) {
+      if (count > 0 && !stalled.contains(near.neighbour().value())) {
         List<Message> messages = far.after(near.received(), count);
         apply(
             name,

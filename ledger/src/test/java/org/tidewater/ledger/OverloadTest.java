@@ -38,10 +38,7 @@ class OverloadTest {
     assertThat(model.settledASecond(6_000, 16_000)).isGreaterThan(CAPACITY * 9 / 10);
     assertThat(model.net.health("C").attempts().lapsed()).isZero();
     assertThat(share(model, "i5")).isGreaterThan(share(model, "i0"));
-    assertThat(
-            model.net.ledgers.keySet().stream()
-                .mapToInt(name -> model.net.health(name).openInstructions())
-                .sum())
+    assertThat(model.openInstructions())
         .as("both sides of three seconds' work")
         .isLessThan(6 * CAPACITY);
   }
@@ -68,6 +65,33 @@ class OverloadTest {
     assertThat(model.trades).allMatch(Trade::isSettled);
     assertThat(dated).allMatch(trade -> trade.waitMillis() <= 10_000);
     assertThat(model.p99(trade -> trade.sale.notBeforeMillis() == 0)).isLessThan(1_000);
+  }
+
+  /** The backlog of a stall of s seconds at load L takes s L / (1 - L) to drain. */
+  @ParameterizedTest
+  @EnumSource
+  void aStallNearCapacityRefusesNothingAndIsOverWhenItsBacklogIs(Bottleneck bottleneck) {
+    int rate = CAPACITY * 85 / 100;
+    LoadModel model = model(bottleneck);
+    model.restsTogether = true;
+    model.offer(rate, 2_300);
+    model.stallAll(rate, 2_000);
+    long endMillis = model.now();
+    model.offer(rate, 12_000);
+    model.offer(0, 1_000);
+
+    assertThat(model.putOffs()).isZero();
+    assertThat(model.lastSlowMillis()).isLessThan(endMillis + 2_000 * 85 / 15);
+    assertThat(model.trades).allMatch(Trade::isSettled);
+  }
+
+  @Test
+  void aDateOpensInTimeOnANetworkThatOthersOverload() {
+    LoadModel model = model(Bottleneck.ALL_PROCESSORS);
+    List<Trade> dated = model.addDate(2 * CAPACITY, 1, 4_000);
+    model.offer(2 * CAPACITY, 19_000);
+
+    assertThat(dated).allMatch(Trade::isSettled);
   }
 
   private static double share(LoadModel model, String seller) {

@@ -7,6 +7,7 @@ import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 import static org.tidewater.ledger.command.Status.SETTLED;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,6 +21,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Scope;
@@ -146,7 +148,7 @@ class PacingTest {
             .toList();
 
     List<Integer> foreseen =
-        net.ledgers.get("alpha").wouldPutOff(batch, net.nowMillis, _ -> true).stream()
+        net.ledgers.get("alpha").wouldPutOff(batch, net.nowMillis, Pacer.Ahead.NOTHING).stream()
             .boxed()
             .toList();
 
@@ -161,7 +163,7 @@ class PacingTest {
   }
 
   @Test
-  void theScreenCanHoldBackASaleThatHasCreditButNeverARepeat() {
+  void theScreenCountsSalesOnTheirWayToTheLogButNeverPutsOffARepeat() {
     Handle earlier = net.sell("alpha", 1, 1);
     lagAlpha(600);
     List<Command.Instruct> batch =
@@ -170,8 +172,59 @@ class PacingTest {
             request(earlier.first.reference(), earlier.first.order()));
     Ledger alpha = net.ledgers.get("alpha");
 
-    assertThat(alpha.wouldPutOff(batch, net.nowMillis, pace -> pace > 0).stream()).isEmpty();
-    assertThat(alpha.wouldPutOff(batch, net.nowMillis, _ -> false).stream()).containsExactly(0);
+    assertThat(alpha.wouldPutOff(batch, net.nowMillis, new Pacer.Ahead(31, 0)).stream()).isEmpty();
+    assertThat(alpha.wouldPutOff(batch, net.nowMillis, new Pacer.Ahead(32, 0)).stream())
+        .containsExactly(0);
+  }
+
+  @Test
+  void aSaleThatHasExpiredIsToldSoAndNotToTryAgain() {
+    lagAlpha(600);
+    taken("alpha", 1_000);
+    List<Command.Instruct> late = List.of(request(new Reference("late"), sale(1_000)));
+
+    assertThat(net.ledgers.get("alpha").wouldPutOff(late, net.nowMillis, Pacer.Ahead.NOTHING))
+        .isEqualTo(new BitSet());
+  }
+
+  @Test
+  void aQueueLeavesRoomForFiveSecondsOfTheUsualFlowAndEachSaleThatEndsForOneMore() {
+    for (int left = 100; left > 0; left--) {
+      net.buy("beta", net.sell("alpha", 1, 1));
+    }
+    net.run();
+    net.pass(30_000);
+    lagAlpha(600);
+    Handle first = net.sell("alpha", 1, 1);
+
+    assertThat(1 + taken("alpha", 1_000)).isEqualTo(32 + 5 * 100);
+    net.restoreTwin("alpha");
+    first.cancel();
+    assertThat(taken("alpha", 1_000)).isEqualTo(1);
+  }
+
+  @Test
+  void salesWhoseBuyersStayAwayGiveUpTheirRoom() {
+    lagAlpha(600);
+    long taken = 0;
+    for (int second = 0; second < 9; second++) {
+      taken += taken("alpha", 200);
+      net.pass(1_000);
+    }
+
+    assertThat(taken).isEqualTo(2 * 32);
+  }
+
+  @Test
+  void aSaleThatIsDatedOrHeldIsNeverPutOff() {
+    lagAlpha(600);
+    taken("alpha", 1_000);
+
+    assertThat(
+            List.of(
+                net.submit("alpha", sale(60_000).deferred(0, true)),
+                net.submit("alpha", sale(60_000).deferred(net.nowMillis + 1_000, false))))
+        .allMatch(Result.Accepted.class::isInstance);
   }
 
   @Test

@@ -35,7 +35,6 @@ import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.Peers;
 import org.tidewater.replica.wire.Route;
-import org.tidewater.replica.write.Meter;
 import org.tidewater.replica.write.Screen;
 import org.tidewater.replica.write.Submissions;
 
@@ -49,7 +48,7 @@ final class HostedReplica implements Replica {
   private final ReplicaConfig config;
   private final Member member;
   private final Submissions submissions;
-  private final Meter meter = new Meter();
+  private final Screen screen = new Screen();
   private final Reads reads;
   private final Peers peers = this::send;
   private final Uplink uplink;
@@ -275,16 +274,10 @@ final class HostedReplica implements Replica {
     } else if (loop.store().isOverrun()) {
       held.accept(new Answer.Failed<>(Failure.OVERLOADED));
     } else {
-      long nowMillis = loop.nowMillis();
-      Screen.submit(
-          submissions.isSwamped(nowMillis)
-              ? member.ledger().newSales(requests)
-              : member
-                  .ledger()
-                  .wouldPutOff(
-                      requests,
-                      loop.ports().clock().wallMillis(),
-                      pace -> meter.tryPass(pace, nowMillis)),
+      screen.submit(
+          member.ledger(),
+          loop.ports().clock().wallMillis(),
+          submissions.queuedMillis(loop.nowMillis()),
           requests,
           held,
           (rest, answered) ->

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,7 +84,7 @@ class WriteTest {
   }
 
   @Test
-  void aStandingBacklogPutsOffNewSalesButASpikeDoesNot() {
+  void aLongBacklogPutsOffSalesBeyondTheWindowButASpikeDoesNot() {
     Rig sellers =
         new Rig(1, 3, Tuning.DEFAULT, Rig.CSD, Rig.RESERVE, Rig.SELLER, Rig.BUYER).settled();
     Machine asked = Orders.funded(sellers).followers(Rig.SELLER).getFirst();
@@ -94,14 +95,17 @@ class WriteTest {
     sellers.drop = frame -> frame.touches(asked);
     asked.replica().submit(Collections.nCopies(5_001, Orders.open("a")), _ -> {});
 
-    for (long millis : new long[] {100, 700, 700, 100}) {
-      asked.replica().submit(List.of(Orders.sale(sellers, "spike" + sellers.nowMillis)), keep);
-      long untilMillis = sellers.nowMillis + millis;
-      sellers.runUntil(() -> sellers.nowMillis >= untilMillis);
-    }
+    List<Command.Request> spike =
+        IntStream.range(0, 40)
+            .<Command.Request>mapToObj(n -> Orders.sale(sellers, "spike" + n))
+            .toList();
+    long startMillis = sellers.nowMillis;
+    sellers.runUntil(() -> sellers.nowMillis >= startMillis + 300);
+    asked.replica().submit(spike, keep);
+    sellers.runUntil(() -> sellers.nowMillis >= startMillis + 400);
     asked.replica().submit(List.of(Orders.sale(sellers, "late"), earlier, Orders.open("b")), keep);
     sellers.drop = _ -> false;
-    sellers.runUntil(() -> results.size() == 7);
+    sellers.runUntil(() -> results.size() == spike.size() + 3);
 
     assertThat(results)
         .filteredOn(Result.Refused.class::isInstance)

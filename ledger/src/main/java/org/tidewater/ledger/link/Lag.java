@@ -27,6 +27,8 @@ public final class Lag {
   private final Context context;
   private final long marginMillis;
   private final List<Hop> hops;
+  private long belowMillis;
+  private long belowUntilMillis;
 
   public Lag(Context context, Links links) {
     this.context = context;
@@ -53,6 +55,19 @@ public final class Lag {
     return millis;
   }
 
+  /** The longest that a child has lately said its messages queue on their way here. */
+  public long belowMillis() {
+    return context.nowMillis() < belowUntilMillis ? belowMillis : 0;
+  }
+
+  /** The next report can take as long as this one's queue, and a growing queue's takes longer. */
+  private void hearFromBelow(long millis) {
+    if (millis >= belowMillis()) {
+      belowMillis = Math.min(millis, context.ladder().longestAttemptMillis() / 8);
+      belowUntilMillis = context.nowMillis() + 2 * (belowMillis + marginMillis);
+    }
+  }
+
   /** After each command. */
   public void pingIfDue() {
     hops.forEach(Hop::pingIfDue);
@@ -61,19 +76,26 @@ public final class Lag {
   public void receive(Link sender, Message.Probe probe) {
     Hop above = hops.stream().filter(hop -> hop.link.equals(sender)).findFirst().orElse(null);
     switch (probe) {
-      case Message.Ping _ when above == null ->
-          sender.send(new Message.Pong(Math.clamp(millis(), 0, Integer.MAX_VALUE)));
+      case Message.Ping ping when above == null -> {
+        if (!sender.neighbour().equals(context.config().otherRoot())) {
+          hearFromBelow(ping.lagMillis());
+        }
+        sender.send(new Message.Pong(Math.clamp(millis(), 0, Integer.MAX_VALUE)));
+      }
       case Message.Pong pong when above != null -> above.heard(pong);
       default -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     }
   }
 
   public void write(ByteWriter out) {
+    out.writeLong(belowMillis).writeLong(belowUntilMillis);
     hops.forEach(hop -> hop.write(out));
   }
 
   public void restore(ByteReader in) {
     if (!in.isVersionOne()) {
+      belowMillis = in.readLong();
+      belowUntilMillis = in.readLong();
       hops.forEach(hop -> hop.restore(in));
     }
   }
@@ -85,6 +107,7 @@ public final class Lag {
     private long pingedMillis = NONE;
     private long heardMillis;
     private long heardAtMillis;
+    private long queuedMillis;
 
     /** A round trip with no queue, so that a neighbour which is merely far away shows no lag. */
     private long quickestMillis = marginMillis;
@@ -94,11 +117,14 @@ public final class Lag {
     }
 
     /** A queue that is not measured again is taken to have gone. */
+    private boolean isFresh() {
+      return context.nowMillis() - heardAtMillis < 2 * marginMillis;
+    }
+
     long millis() {
-      long nowMillis = context.nowMillis();
       return Math.max(
-          nowMillis - heardAtMillis < 2 * marginMillis ? heardMillis : 0,
-          isAwaited() ? nowMillis - pingedMillis - quickestMillis : 0);
+          isFresh() ? heardMillis : 0,
+          isAwaited() ? context.nowMillis() - pingedMillis - quickestMillis : 0);
     }
 
     /** A PING is given up in the end, because a restore from a backup may lose it. */
@@ -111,9 +137,15 @@ public final class Lag {
     void pingIfDue() {
       long oftenMillis = marginMillis / 4;
       boolean queueing =
-          heardMillis >= marginMillis / 2 && context.nowMillis() - heardAtMillis >= oftenMillis;
+          heardMillis >= marginMillis / 2
+              && context.nowMillis() - heardAtMillis + queuedMillis >= oftenMillis;
       if (link.sent() - pingedPosition >= (queueing ? 1 : MESSAGES_A_PING) && !isAwaited()) {
-        link.send(new Message.Ping());
+        // An institution never speaks of its children, since its parent must not know of them.
+        long lagMillis =
+            Math.max(
+                isFresh() ? queuedMillis : 0,
+                context.config().role() == Role.BANK ? belowMillis() : 0);
+        link.send(new Message.Ping(Math.clamp(lagMillis, 0, Integer.MAX_VALUE)));
         pingedPosition = link.sent();
         pingedMillis = context.nowMillis();
       }
@@ -126,20 +158,22 @@ public final class Lag {
         // It rises by a millisecond a second, in case the neighbour has moved.
         long risenMillis = quickestMillis + nowMillis / 1_000 - heardAtMillis / 1_000;
         quickestMillis = Math.min(tripMillis, Math.min(risenMillis, marginMillis));
-        heardMillis = Math.max(tripMillis - quickestMillis, pong.lagMillis());
+        queuedMillis = tripMillis - quickestMillis;
+        heardMillis = Math.max(queuedMillis, pong.lagMillis());
         heardAtMillis = nowMillis;
         pingedMillis = NONE;
       }
     }
 
     void write(ByteWriter out) {
-      out.writeLong(pingedPosition).writeLong(pingedMillis);
+      out.writeLong(pingedPosition).writeLong(pingedMillis).writeLong(queuedMillis);
       out.writeLong(heardMillis).writeLong(heardAtMillis).writeLong(quickestMillis);
     }
 
     void restore(ByteReader in) {
       pingedPosition = in.readLong();
       pingedMillis = in.readLong();
+      queuedMillis = in.readLong();
       heardMillis = in.readLong();
       heardAtMillis = in.readLong();
       quickestMillis = in.readLong();

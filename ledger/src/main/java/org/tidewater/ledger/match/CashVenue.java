@@ -2,6 +2,7 @@ package org.tidewater.ledger.match;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.relay.FrozenRecords;
@@ -29,13 +30,15 @@ public final class CashVenue implements Venue {
   private final Context context;
   private final Relay relay;
   private final Bridge toSecurities;
+  private final LongSupplier lagBelowMillis;
   private final Matcher matcher;
   private final Hashes wanted;
   private final Bids bids;
   private final Admission admission;
   private long nextWatermarkMillis;
 
-  public CashVenue(Context context, Relay relay, Bridge toSecurities) {
+  public CashVenue(Context context, Relay relay, Bridge toSecurities, LongSupplier lagBelowMillis) {
+    this.lagBelowMillis = lagBelowMillis;
     this.context = context;
     this.relay = relay;
     this.toSecurities = toSecurities;
@@ -108,8 +111,18 @@ public final class CashVenue implements Venue {
       matcher.refundPayer(attempt);
       return;
     }
-    long refundMillis = Math.min(nowMillis + context.ladder().bidWaitMillis(), cutoffMillis);
+    long refundMillis = Math.min(nowMillis + waitMillis(lock), cutoffMillis);
     offerBid(bids.add(attempt, lock.tag(), refundMillis), matcher.offerFor(lock));
+  }
+
+  /**
+   * A seller's EXPECT may be queueing behind a busier link than the bid took. Bids that gave up on
+   * it would only add their retries to that queue. A child's word must not cost a trade its time.
+   */
+  private long waitMillis(Message.Lock bid) {
+    long leftMillis = context.ladder().expiryMillis(bid.terms().deadline()) - context.nowMillis();
+    return context.ladder().bidWaitMillis()
+        + Math.max(0, Math.min(2 * lagBelowMillis.getAsLong(), leftMillis / 4));
   }
 
   /** Rule 15: an EXPECT that READY has bound belongs to that attempt. */

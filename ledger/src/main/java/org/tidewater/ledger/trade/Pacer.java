@@ -1,6 +1,8 @@
 package org.tidewater.ledger.trade;
 
 import java.util.function.LongSupplier;
+import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.protocol.value.Kind;
@@ -8,135 +10,203 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * Keeps new work out of a network that is queueing, here, where it has cost nothing yet.
+ * Keeps a flood of sales out of a network that is queueing, here, where it has cost nothing yet.
  *
- * <p>New sales are free until the lag is half as much again as a hop's margin, and are then refused
- * beyond what a {@link Throttle} allows. Buyers are never refused: their sellers are already
- * waiting. Deferred instructions cannot be refused and fall due in crowds, so they always start
- * through a throttle, whose lower aim leaves the network quick for everyone else.
+ * <p>While there is a queue, a ledger may have a few seconds of its own sales open, and each that
+ * ends makes room for the next. So sales enter as fast as the network settles them, and there is no
+ * rate to learn or to forget. Buyers are never refused: their sellers are already waiting.
  */
-final class Pacer {
+public final class Pacer {
+  /**
+   * What is between a client and the log, which the books cannot see.
+   *
+   * @param sales how many of the requests that wait there are {@link #paces paced}
+   * @param queuedMillis how long the oldest has waited, if so many wait that they are the cause
+   */
+  public record Ahead(int sales, long queuedMillis) {
+    public static final Ahead NOTHING = new Ahead(0, 0);
+  }
+
   private static final long SECOND_MILLIS = 1_000;
 
-  /** A throttle that nobody has pressed against for this long is forgotten. */
+  /** A queue that has not been seen for this long has gone. */
   private static final long KEPT_MILLIS = 2_000;
 
-  /** Low, because every ledger's throttle may start in the same instant. */
-  private static final long FIRST_A_SECOND = 250;
+  /** Longer than a refused client rests, so the network has work until that client is back. */
+  private static final long OPEN_MILLIS = 2_000;
+
+  /** A second without a queue earns more, so that the usual flow can wait out a stall. */
+  private static final long OPEN_AFTER_CALM_MILLIS = 5_000;
+
+  /** The window follows a mean of so many seconds. Peaks would feed on its own bursts. */
+  private static final long FADING = 4;
+
+  private static final long CALM_FADING = 16;
+
+  /** Every ledger has this much besides, so light sellers lose nothing and shares even out. */
+  private static final long FEW = 32;
 
   /** A sale with less time than this would only expire on its way. */
   private static final long LAGS_A_TRADE = 8;
-
-  /** A trade makes about ten round trips, so a quarter of a margin on each is 625 ms. */
-  private static final long DEFERRED_AIMS_A_MARGIN = 4;
 
   private static final int VERSION_ONE_BYTES = 64;
 
   private final Context context;
   private final LongSupplier lagMillis;
-  private final Throttle sales;
-  private final Throttle deferred;
-  private long salesUntilMillis;
-  private long deferredUntilMillis;
   private long advancedMillis;
+  private long queueSinceMillis;
+  private long queueUntilMillis;
+  private long earned;
   private int settledThisSecond;
-  private int settledLastSecond;
+
+  /** Whether the window has been nearly full in this second. */
+  private boolean filled;
+
+  /** The open sales that came since the queue began, in this period and in the one before. */
+  private int openNewer;
+
+  private int openOlder;
 
   Pacer(Context context, LongSupplier lagMillis) {
     this.context = context;
     this.lagMillis = lagMillis;
-    long marginMillis = context.ladder().hopMillis();
-    this.sales = new Throttle(marginMillis, marginMillis);
-    this.deferred = new Throttle(marginMillis / DEFERRED_AIMS_A_MARGIN, marginMillis);
   }
 
-  /** {@code neededASecond} is the least rate at which the deferred instructions should start. */
-  void runTimers(LongSupplier neededASecond) {
+  /** Whether this is a sale that would start at once. The others wait in a {@link Crowd}. */
+  public static boolean paces(Command.Request request, long nowMillis) {
+    return Access.unsigned(request) instanceof Command.Instruct instruct
+        && instruct.order() instanceof Order.Settle order
+        && paces(order, nowMillis);
+  }
+
+  private static boolean paces(Order.Settle order, long nowMillis) {
+    return order.kind() == Kind.TRADE
+        && order.holdsSecret()
+        && !order.scope().isInternal()
+        && !order.held()
+        && order.notBeforeMillis() <= nowMillis;
+  }
+
+  void runTimers() {
     long nowMillis = context.nowMillis();
     if (nowMillis == advancedMillis) {
       return;
     }
-    long seconds = nowMillis / SECOND_MILLIS - advancedMillis / SECOND_MILLIS;
-    if (seconds > 0) {
-      settledLastSecond = seconds == 1 ? settledThisSecond : 0;
-      settledThisSecond = 0;
+    // Idleness and an outage say nothing of what the network can carry.
+    if (nowMillis / SECOND_MILLIS != advancedMillis / SECOND_MILLIS
+        && (settledThisSecond > 0 || filled)) {
+      endSecond();
+    }
+    long periods = period(nowMillis) - period(advancedMillis);
+    if (periods > 0) {
+      openOlder = periods == 1 ? openNewer : 0;
+      openNewer = 0;
     }
     advancedMillis = nowMillis;
     long lag = lagMillis.getAsLong();
-    boolean overloaded = 2 * lag >= 3 * context.ladder().hopMillis();
-    int carried = Math.max(settledThisSecond, settledLastSecond);
-    if (overloaded && nowMillis >= salesUntilMillis) {
-      // Half a second's credit, in case this is only a failover or a pause.
-      sales.restart(Math.max(carried, FIRST_A_SECOND), carried / 2, nowMillis);
-    }
-    if (overloaded || (nowMillis < salesUntilMillis && sales.isTight())) {
-      salesUntilMillis = nowMillis + KEPT_MILLIS;
-    }
-    if (nowMillis < salesUntilMillis) {
-      // While a backlog drains the lag stays high, but that is no reason to forget the capacity.
-      sales.raiseTo(carried / 2);
-      sales.advance(nowMillis, lag);
-    }
-    if (nowMillis < deferredUntilMillis) {
-      // On a network that others keep busy, a crowd that always gave way would never start.
-      deferred.raiseTo(neededASecond.getAsLong());
-      deferred.advance(nowMillis, lag);
+    // To let go of a flood whose queue has only shortened would bring all of it back at once.
+    if (isQueue(lag) || (nowMillis < queueUntilMillis && filled && !isShort(lag))) {
+      if (nowMillis >= queueUntilMillis) {
+        queueSinceMillis = nowMillis;
+        openNewer = 0;
+        openOlder = 0;
+      }
+      queueUntilMillis = nowMillis + KEPT_MILLIS;
     }
   }
 
-  /** Whether this order must keep to the pace. */
-  boolean paces(Order.Settle order, long nowMillis) {
-    return nowMillis < salesUntilMillis && isNetworkSale(order);
+  /** A queue that leaves room in the window is only a backlog, and must not shrink it. */
+  private void endSecond() {
+    long target = OPEN_MILLIS * settledThisSecond / SECOND_MILLIS;
+    if (advancedMillis >= queueUntilMillis) {
+      earned =
+          Math.max(
+              OPEN_AFTER_CALM_MILLIS * settledThisSecond / SECOND_MILLIS,
+              earned - Math.ceilDiv(earned, CALM_FADING));
+    } else if (filled || target > earned) {
+      earned += (target - earned) / FADING;
+    }
+    settledThisSecond = 0;
+    filled = false;
   }
 
-  /** Whether a sale may start, after so many others that have not yet been counted. */
-  boolean hasRoom(Order.Settle sale, int others, long nowMillis) {
+  private long window() {
+    return FEW + earned;
+  }
+
+  private boolean isQueue(long waitMillis) {
+    return 2 * waitMillis >= 3 * context.ladder().hopMillis();
+  }
+
+  private boolean isShort(long waitMillis) {
+    return 2 * waitMillis < context.ladder().hopMillis();
+  }
+
+  /** A sale that outlasts the next period is waiting for its buyer, and no longer counts. */
+  private long period(long millis) {
+    return 2 * millis / context.ladder().longestAttemptMillis();
+  }
+
+  /** Whether {@link #hasRoom} could be false. */
+  boolean isOn(Ahead ahead, long nowMillis) {
+    return nowMillis < queueUntilMillis || ahead.queuedMillis() > 0;
+  }
+
+  /** Whether a sale may start, after those that are on their way to the log. */
+  boolean hasRoom(Order.Settle sale, Ahead ahead, long nowMillis) {
+    boolean lagging = nowMillis < queueUntilMillis;
+    long waitMillis = Math.max(ahead.queuedMillis(), lagging ? lagMillis.getAsLong() : 0);
     long leftMillis = context.ladder().expiryMillis(sale.deadline()) - nowMillis;
-    long neededMillis =
-        Math.min(LAGS_A_TRADE * lagMillis.getAsLong(), context.ladder().longestAttemptMillis() / 2);
-    return leftMillis >= neededMillis && sales.allows(others, nowMillis);
-  }
-
-  long salesASecond() {
-    return sales.paceASecond();
+    if (leftMillis <= 0) {
+      // The ledger will say that it is too late, which a client that is in doubt needs to hear.
+      return true;
+    } else if (leftMillis
+        < Math.min(LAGS_A_TRADE * waitMillis, context.ladder().longestAttemptMillis() / 2)) {
+      return false;
+    }
+    long open = ahead.sales() + (lagging ? (long) openNewer + openOlder : 0);
+    if (!lagging && !isQueue(waitMillis)) {
+      return true;
+    }
+    return open < (isShort(waitMillis) ? 2 : 1) * window();
   }
 
   boolean admits(Order.Settle order) {
-    return !paces(order, context.nowMillis()) || hasRoom(order, 0, context.nowMillis());
+    long nowMillis = context.nowMillis();
+    return !isOn(Ahead.NOTHING, nowMillis)
+        || !paces(order, nowMillis)
+        || hasRoom(order, Ahead.NOTHING, nowMillis);
   }
 
-  /** A sale counts whether or not it is funded, so the pace owes nothing to what is inside. */
+  /** A sale counts whether or not it is funded. */
   void accepted(PartyRow party) {
-    if (context.nowMillis() < salesUntilMillis && party.isNetworkSale()) {
-      sales.take();
+    if (context.nowMillis() < queueUntilMillis && isPaced(party)) {
+      openNewer++;
+      filled |= openNewer + openOlder >= window() - window() / 8;
     }
   }
 
-  void settled(PartyRow party) {
-    settledThisSecond += party.isNetworkSale() ? 1 : 0;
-  }
-
-  static boolean isNetworkSale(Order.Settle order) {
-    return order.kind() == Kind.TRADE && order.holdsSecret() && !order.scope().isInternal();
-  }
-
-  boolean hasRoomForDeferred() {
-    return context.nowMillis() >= deferredUntilMillis || deferred.allows(0, context.nowMillis());
-  }
-
-  void startedDeferred() {
-    if (context.nowMillis() >= deferredUntilMillis) {
-      deferred.restart(FIRST_A_SECOND, 0, context.nowMillis());
+  void ended(PartyRow party, boolean settled) {
+    if (!isPaced(party)) {
+      return;
     }
-    deferredUntilMillis = context.nowMillis() + KEPT_MILLIS;
-    deferred.take();
+    settledThisSecond += settled ? 1 : 0;
+    long acceptedMillis = party.instructedMillis();
+    if (context.nowMillis() < queueUntilMillis && acceptedMillis >= queueSinceMillis) {
+      long age = period(context.nowMillis()) - period(acceptedMillis);
+      openNewer -= age == 0 ? 1 : 0;
+      openOlder -= age == 1 ? 1 : 0;
+    }
+  }
+
+  private static boolean isPaced(PartyRow party) {
+    return party.isNetworkSale() && !party.isDeferred();
   }
 
   void write(ByteWriter out) {
-    out.writeLong(salesUntilMillis).writeLong(deferredUntilMillis).writeLong(advancedMillis);
-    out.writeInt(settledThisSecond).writeInt(settledLastSecond);
-    sales.write(out);
-    deferred.write(out);
+    out.writeLong(advancedMillis).writeLong(queueSinceMillis).writeLong(queueUntilMillis);
+    out.writeLong(earned).writeInt(settledThisSecond).writeInt(openNewer).writeInt(openOlder);
+    out.writeBoolean(filled);
   }
 
   /** Layout 1 has an earlier kind of pace, which is dropped. */
@@ -145,12 +215,13 @@ final class Pacer {
       var _ = in.readRaw(VERSION_ONE_BYTES);
       return;
     }
-    salesUntilMillis = in.readLong();
-    deferredUntilMillis = in.readLong();
     advancedMillis = in.readLong();
+    queueSinceMillis = in.readLong();
+    queueUntilMillis = in.readLong();
+    earned = in.readLong();
     settledThisSecond = in.readInt();
-    settledLastSecond = in.readInt();
-    sales.restore(in);
-    deferred.restore(in);
+    openNewer = in.readInt();
+    openOlder = in.readInt();
+    filled = in.readBoolean();
   }
 }

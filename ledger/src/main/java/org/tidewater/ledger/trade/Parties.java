@@ -6,8 +6,6 @@ import static org.tidewater.protocol.value.Direction.OUT;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
@@ -47,9 +45,6 @@ public final class Parties {
   /** So one ledger retries at most 250 lapsed attempts a second, until they fill ten seconds. */
   private static final long STAGGER_MILLIS = 4;
 
-  /** Deferred parties start in runs, so that a crowd does not cost a commit for each. */
-  private static final long TURN_MILLIS = 20;
-
   private final Context context;
   private final Book book;
   private final Archive archive;
@@ -64,10 +59,7 @@ public final class Parties {
   private final Stranded crowdedOut;
 
   private final Pacer pacer;
-
-  /** Deferred parties that wait for the pacer, oldest first. */
-  private final NavigableSet<Long> inTurn = new TreeSet<>();
-
+  private final Crowd crowd;
   private final Timers timers = new Timers();
 
   /** A settlement date opens, and its cut-off comes, for every instruction at once. */
@@ -78,7 +70,6 @@ public final class Parties {
 
   private final ByteWriter scratch = new ByteWriter();
   private final LongConsumer advance = this::advance;
-  private final LongSupplier neededASecond = this::neededASecond;
   private long lastNumber;
   private long weight;
   private long heapBytes;
@@ -98,6 +89,9 @@ public final class Parties {
     this.views = new PartyViews(this, context);
     this.room = new WaitingRoom(context, number -> rowOf(number).order(), advance);
     this.pacer = new Pacer(context, lagMillis);
+    this.crowd =
+        new Crowd(
+            context, lagMillis, number -> context.ladder().expiryMillis(rowOf(number).deadline()));
     this.stranded = new Stranded(tree -> relay(tree).isParentCongested());
     this.crowdedOut =
         new Stranded(tree -> !relay(tree).hasRoomToExpect() || relay(tree).isParentCongested());
@@ -108,8 +102,8 @@ public final class Parties {
     row.noteInstructed(context.nowMillis());
     row.setShadowed(shadowed);
     add(row, request.reference());
-    pacer.accepted(row);
     party(row).setHold(hold);
+    pacer.accepted(row);
     return row;
   }
 
@@ -141,8 +135,9 @@ public final class Parties {
     if (ending.status() == Status.CANCELLED && !row.isShadowed()) {
       passTicketOn(row);
     }
-    if (ending.status() == Status.SETTLED) {
-      pacer.settled(row);
+    pacer.ended(row, ending.status() == Status.SETTLED);
+    if (ending.status() == Status.SETTLED && row.isDeferred()) {
+      crowd.settled();
     }
     stopWaiting(row.number());
     archive.add(row.client(), ending);
@@ -184,37 +179,21 @@ public final class Parties {
 
   /** Whether a party may begin now. Otherwise it is set aside until it may. */
   boolean takeTurn(PartyRow row) {
-    if (!row.isDeferred()) {
-      return true;
-    } else if (pacer.hasRoomForDeferred()) {
-      pacer.startedDeferred();
+    if (!row.isDeferred() || crowd.takeTurn(row.number())) {
       return true;
     }
     // Its seller is likely to be in a crowd too, and so not at the cash root in time for a bid.
     row.dropTag();
-    inTurn.add(row.number());
     return false;
   }
 
-  /** To start those in turn within half of the first one's time, but never in a rush. */
-  private long neededASecond() {
-    if (inTurn.isEmpty()) {
-      return 0;
-    }
-    long leftMillis =
-        context.ladder().expiryMillis(rowOf(inTurn.first()).deadline()) - context.nowMillis();
-    return 1_000L
-        * inTurn.size()
-        / Math.max(leftMillis / 2, 3 * context.ladder().longestAttemptMillis());
-  }
-
   boolean isStranded(long number) {
-    return stranded.contains(number) || crowdedOut.contains(number) || inTurn.contains(number);
+    return stranded.contains(number) || crowdedOut.contains(number) || crowd.contains(number);
   }
 
   /** All for which {@link #isStranded} holds. */
   long[] strandedNumbers() {
-    return Stream.of(stranded.numbers(), crowdedOut.numbers(), inTurn.stream())
+    return Stream.of(stranded.numbers(), crowdedOut.numbers(), crowd.numbers())
         .flatMap(Function.identity())
         .mapToLong(Long::longValue)
         .toArray();
@@ -254,9 +233,7 @@ public final class Parties {
     room.leave(number);
     stranded.remove(number);
     crowdedOut.remove(number);
-    if (!inTurn.isEmpty()) {
-      inTurn.remove(number);
-    }
+    crowd.remove(number);
   }
 
   void setTimer(PartyRow row, long millis) {
@@ -356,10 +333,8 @@ public final class Parties {
 
   public void runTimers() {
     long nowMillis = context.nowMillis();
-    pacer.runTimers(neededASecond);
-    while (!inTurn.isEmpty() && pacer.hasRoomForDeferred()) {
-      advance(inTurn.removeFirst());
-    }
+    pacer.runTimers();
+    crowd.runTimers(advance);
     for (int slot = turnstile.poll(nowMillis);
         slot != Rows.NONE;
         slot = turnstile.poll(nowMillis)) {
@@ -376,8 +351,8 @@ public final class Parties {
     if (stranded.canResume() || crowdedOut.canResume()) {
       return context.nowMillis();
     }
-    long turnMillis = inTurn.isEmpty() ? Timers.NEVER : context.nowMillis() + TURN_MILLIS;
-    return Math.min(turnMillis, Math.min(turnstile.nextMillis(), room.nextTimerMillis()));
+    return Math.min(
+        crowd.nextTimerMillis(), Math.min(turnstile.nextMillis(), room.nextTimerMillis()));
   }
 
   public Snapshot freeze() {
@@ -397,7 +372,7 @@ public final class Parties {
             Frozen.copyOf(pacer::write),
             Frozen.copyOf(turnstile::write),
             Frozen.copyOf(crowdedOut::write),
-            Frozen.copyOf(out -> out.writeList(inTurn, (number, to) -> to.writeLong(number))));
+            Frozen.copyOf(crowd::write));
     return new Snapshot(state, numbers);
   }
 
@@ -414,7 +389,7 @@ public final class Parties {
     turnstile.restore(in);
     if (!in.isVersionOne()) {
       crowdedOut.restore(in);
-      inTurn.addAll(in.readList(ByteReader::readLong));
+      crowd.restore(in);
     }
   }
 }

@@ -428,6 +428,10 @@ final class PartyRow extends Row {
 
   // Its milestones.
 
+  long instructedMillis() {
+    return get(INSTRUCTED);
+  }
+
   void noteInstructed(long nowMillis) {
     set(INSTRUCTED, nowMillis);
   }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.access.Warden;
@@ -111,33 +110,19 @@ public final class Reception {
   }
 
   public BitSet wouldPutOff(
-      List<? extends Command.Request> requests, long nowMillis, LongPredicate mayPass) {
+      List<? extends Command.Request> requests, long nowMillis, Pacer.Ahead ahead) {
     BitSet places = new BitSet();
-    int taken = 0;
-    for (int place = 0; place < requests.size(); place++) {
-      if (Access.unsigned(requests.get(place)) instanceof Command.Instruct request
-          && request.order() instanceof Order.Settle order
-          && parties.pacer().paces(order, nowMillis)) {
-        if (parties.pacer().hasRoom(order, taken, nowMillis)
-            && mayPass.test(parties.pacer().salesASecond())) {
-          taken++;
-        } else if (lookUp(request.client(), request.reference()) == null) {
+    for (int place = 0;
+        place < requests.size() && parties.pacer().isOn(ahead, nowMillis);
+        place++) {
+      if (Pacer.paces(requests.get(place), nowMillis)) {
+        Command.Instruct sale = (Command.Instruct) Access.unsigned(requests.get(place));
+        if (parties.pacer().hasRoom((Order.Settle) sale.order(), ahead, nowMillis)) {
+          ahead = new Pacer.Ahead(ahead.sales() + 1, ahead.queuedMillis());
+        } else if (lookUp(sale.client(), sale.reference()) == null) {
           places.set(place);
         }
       }
-    }
-    return places;
-  }
-
-  public BitSet newSales(List<? extends Command.Request> requests) {
-    BitSet places = new BitSet();
-    for (int place = 0; place < requests.size(); place++) {
-      places.set(
-          place,
-          Access.unsigned(requests.get(place)) instanceof Command.Instruct request
-              && request.order() instanceof Order.Settle order
-              && Pacer.isNetworkSale(order)
-              && lookUp(request.client(), request.reference()) == null);
     }
     return places;
   }

@@ -127,8 +127,11 @@ public sealed interface Message {
   /** Measures the queues on one link. It ends no record. */
   sealed interface Probe extends Message {}
 
-  /** From a child, or from the securities root to the cash root, among its work. */
-  record Ping() implements Probe {}
+  /**
+   * From a child, or from the securities root to the cash root, among its work. It says how long
+   * the sender's last one queued. A bank's also counts the links from its children.
+   */
+  record Ping(int lagMillis) implements Probe {}
 
   /** The answer, with the longest that messages queue at any hop further up. */
   record Pong(int lagMillis) implements Probe {}

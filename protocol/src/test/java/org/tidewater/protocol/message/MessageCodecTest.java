@@ -114,7 +114,7 @@ class MessageCodecTest {
   void aRunOfThemComesBackInAnySlice(@ForAll long seed) {
     Random random = new Random(seed);
     List<Message> messages = new ArrayList<>(oneOfEach(random));
-    messages.add(new Message.Ping());
+    messages.add(new Message.Ping(random.nextInt(1_000)));
     messages.add(new Message.Pong(random.nextInt(1_000)));
     messages.add(new Message.Allowance(Tree.CASH, random.nextInt(1_000)));
     Collections.shuffle(messages, random);

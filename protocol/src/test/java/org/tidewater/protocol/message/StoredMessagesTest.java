@@ -34,7 +34,7 @@ class StoredMessagesTest {
   static List<Message> todays() {
     List<Message> messages = new ArrayList<>(MESSAGES);
     messages.add(new Message.Allowance(Tree.CASH, 1_000));
-    messages.add(new Message.Ping());
+    messages.add(new Message.Ping(125));
     messages.add(new Message.Pong(250));
     messages.addAll(MessageCodecTest.ofABid(new Random(1)));
     return messages;

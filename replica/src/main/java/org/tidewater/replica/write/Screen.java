@@ -6,10 +6,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.replica.answer.Answer;
 
 /**
@@ -19,10 +21,34 @@ import org.tidewater.replica.answer.Answer;
 public final class Screen {
   private static final Result PUT_OFF = new Result.Refused(Refusal.OVERLOADED, Field.NONE);
 
-  private Screen() {}
+  /** The books know nothing of these, so by the books alone each batch would get the same room. */
+  private int salesAhead;
 
   /** Hands the other requests to {@code log}, and gives {@code done} every result in order. */
-  public static void submit(
+  public void submit(
+      Ledger books,
+      long wallMillis,
+      long queuedMillis,
+      List<? extends Command.Request> requests,
+      Consumer<Answer<List<Result>>> done,
+      BiConsumer<List<? extends Command.Request>, Consumer<Answer<List<Result>>>> log) {
+    split(
+        books.wouldPutOff(requests, wallMillis, new Pacer.Ahead(salesAhead, queuedMillis)),
+        requests,
+        done,
+        (rest, answered) -> {
+          int sales = (int) rest.stream().filter(one -> Pacer.paces(one, wallMillis)).count();
+          salesAhead += sales;
+          log.accept(
+              rest,
+              answer -> {
+                salesAhead -= sales;
+                answered.accept(answer);
+              });
+        });
+  }
+
+  static void split(
       BitSet putOff,
       List<? extends Command.Request> requests,
       Consumer<Answer<List<Result>>> done,

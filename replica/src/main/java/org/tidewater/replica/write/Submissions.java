@@ -19,19 +19,10 @@ import org.tidewater.replica.wire.Peers;
  */
 public final class Submissions implements Member.Listener {
   private static final int MAX_BATCH_BYTES = 2 << 20;
-  private static final long QUEUEING_MILLIS = 100;
-
-  /** Longer than a spike that the network could still carry in time. */
-  private static final long STANDING_MILLIS = 1_500;
-
-  /** A queue that is back within this time has not gone: refusing had only cut it short. */
-  private static final long LULL_MILLIS = 1_000;
 
   private final Calls<List<Result>, Submission> calls;
   private final Backlog backlog;
   private int round;
-  private long queueBeganMillis;
-  private long queueSeenMillis = Long.MIN_VALUE;
 
   public Submissions(long firstId, int maxRequests) {
     this.calls = new Calls<>(firstId);
@@ -92,19 +83,9 @@ public final class Submissions implements Member.Listener {
     }
   }
 
-  /**
-   * Whether requests come faster than the log takes them. A burst leaves many waiting, a failover
-   * leaves some waiting long, and a spike does both, but not for long. Ask as each batch comes.
-   */
-  public boolean isSwamped(long nowMillis) {
-    if (!backlog.isLong() || nowMillis - calls.oldest().addedMillis < QUEUEING_MILLIS) {
-      return false;
-    }
-    if (nowMillis - LULL_MILLIS > queueSeenMillis) {
-      queueBeganMillis = nowMillis;
-    }
-    queueSeenMillis = nowMillis;
-    return nowMillis - queueBeganMillis >= STANDING_MILLIS;
+  /** How long the oldest batch has waited, or 0 if too few wait to be the cause of that. */
+  public long queuedMillis(long nowMillis) {
+    return backlog.isLong() ? nowMillis - calls.oldest().addedMillis : 0;
   }
 
   public int backlog() {

@@ -43,7 +43,7 @@ class ScreenTest {
   private void submit(int... places) {
     BitSet putOff = new BitSet();
     IntStream.of(places).forEach(putOff::set);
-    Screen.submit(
+    Screen.split(
         putOff,
         requests,
         answers::add,

@@ -1,0 +1,186 @@
+package org.tidewater.ledger.trade;
+
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * Dated and released parties, which fall due together and cannot be refused. They wait here with
+ * nothing locked, oldest first, and each that settles makes room for the next. The number that may
+ * be open follows the lag, and its low aim leaves the network quick for everyone else.
+ */
+final class Crowd {
+  /** The window is in thousandths of a party, so that a millisecond can change a small one. */
+  private static final long PARTY = 1_000;
+
+  /** Small, because every ledger's crowd may start in the same instant. */
+  private static final long FEW = 8 * PARTY;
+
+  /** The first window. Of ten seconds' work it is 400 ms, however that is spread. */
+  private static final long FIRST_SHARE = 25;
+
+  /** A trade makes about ten round trips, so a quarter of a margin on each is 625 ms. */
+  private static final long AIMS_A_MARGIN = 4;
+
+  /** A lag that outlasts so much giving way is other people's. */
+  private static final long MARGINS_OF_PATIENCE = 8;
+
+  /** Past this lag even a crowd that is late waits, or its attempts would lapse. */
+  private static final long MOST_MARGINS_OF_LAG = 6;
+
+  /** Parties start in runs, so that a crowd does not cost a commit for each. */
+  private static final long TURN_MILLIS = 20;
+
+  /** A window that nobody has waited for in this long is forgotten. */
+  private static final long KEPT_MILLIS = 2_000;
+
+  private final Context context;
+  private final LongSupplier lagMillis;
+  private final LongUnaryOperator expiryMillis;
+  private final NavigableSet<Long> waiting = new TreeSet<>();
+  private long window = FEW;
+  private long open;
+
+  /** Starts that are due whatever the window, so that all who wait start in time. */
+  private long owed;
+
+  private long owedASecond;
+  private long quickMillis;
+
+  /** Whether the lag has yet to pass the aim. */
+  private boolean searching = true;
+
+  private long advancedMillis;
+  private long untilMillis;
+
+  /** {@code expiryMillis} gives that of the party with a number. */
+  Crowd(Context context, LongSupplier lagMillis, LongUnaryOperator expiryMillis) {
+    this.context = context;
+    this.lagMillis = lagMillis;
+    this.expiryMillis = expiryMillis;
+  }
+
+  /** Whether this party may begin now. Otherwise it waits until it may. */
+  boolean takeTurn(long number) {
+    if (!hasRoom()) {
+      waiting.add(number);
+      return false;
+    }
+    if (open >= window) {
+      owed -= PARTY;
+    }
+    open += PARTY;
+    return true;
+  }
+
+  private boolean hasRoom() {
+    return open < window || owed >= PARTY;
+  }
+
+  void settled() {
+    open = Math.max(0, open - PARTY);
+  }
+
+  void runTimers(LongConsumer advance) {
+    long nowMillis = context.nowMillis();
+    if (!waiting.isEmpty()) {
+      if (nowMillis > advancedMillis) {
+        resize(nowMillis);
+      }
+      untilMillis = nowMillis + KEPT_MILLIS;
+      while (!waiting.isEmpty() && hasRoom()) {
+        advance.accept(waiting.removeFirst());
+      }
+    } else if (nowMillis >= untilMillis) {
+      untilMillis = nowMillis + KEPT_MILLIS;
+      window = FEW;
+      open = 0;
+      owed = 0;
+      quickMillis = nowMillis;
+      searching = true;
+    }
+    advancedMillis = nowMillis;
+  }
+
+  private void resize(long nowMillis) {
+    Ladder ladder = context.ladder();
+    long marginMillis = ladder.hopMillis();
+    long aimMillis = Math.ceilDiv(marginMillis, AIMS_A_MARGIN);
+    long stepMillis = Math.min(nowMillis - advancedMillis, aimMillis);
+    long lag = lagMillis.getAsLong();
+    long roomMillis = Math.max(aimMillis - lag, -aimMillis);
+    if (roomMillis >= 0) {
+      // Whatever is still open is not queueing: it waits for the other side.
+      window = Math.max(window, open);
+      quickMillis = nowMillis;
+    }
+    if (roomMillis < 0 || open >= window) {
+      long change = window * roomMillis / aimMillis * stepMillis / marginMillis;
+      // A start makes most of its work some round trips later, so near the aim it must go gently.
+      window += roomMillis < 0 ? change / 2 : change * roomMillis / aimMillis;
+    }
+    long all = waiting.size() * PARTY;
+    searching &= roomMillis >= 0;
+    window = Math.max(window, Math.max(FEW, searching ? all / FIRST_SHARE : 0));
+
+    if (nowMillis - quickMillis < MARGINS_OF_PATIENCE * marginMillis) {
+      owedASecond = 0;
+      owed = 0;
+    } else if (lag < MOST_MARGINS_OF_LAG * marginMillis) {
+      long leftMillis = expiryMillis.applyAsLong(waiting.first()) - nowMillis;
+      // Within half of the first one's time, but never in a rush.
+      long withinMillis = Math.max(leftMillis, ladder.longestAttemptMillis()) / 2;
+      owedASecond = Math.max(owedASecond, 1_000 * all / Math.max(1, withinMillis));
+      owed = Math.min(owed, PARTY) + owedASecond * stepMillis / 1_000;
+    }
+  }
+
+  long nextTimerMillis() {
+    return waiting.isEmpty() ? Timers.NEVER : context.nowMillis() + TURN_MILLIS;
+  }
+
+  boolean contains(long number) {
+    return waiting.contains(number);
+  }
+
+  Stream<Long> numbers() {
+    return waiting.stream();
+  }
+
+  void remove(long number) {
+    if (!waiting.isEmpty()) {
+      waiting.remove(number);
+    }
+  }
+
+  void write(ByteWriter out) {
+    out.writeLong(window)
+        .writeLong(open)
+        .writeLong(owed)
+        .writeLong(owedASecond)
+        .writeLong(quickMillis)
+        .writeBoolean(searching);
+    out.writeLong(advancedMillis).writeLong(untilMillis);
+    out.writeList(waiting, (number, to) -> to.writeLong(number));
+  }
+
+  void restore(ByteReader in) {
+    window = in.readLong();
+    open = in.readLong();
+    owed = in.readLong();
+    owedASecond = in.readLong();
+    quickMillis = in.readLong();
+    searching = in.readBoolean();
+    advancedMillis = in.readLong();
+    untilMillis = in.readLong();
+    waiting.addAll(in.readList(ByteReader::readLong));
+  }
+}
