@@ -1,12 +1,17 @@
 package org.tidewater.replica;
 
+import java.util.IntSummaryStatistics;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.consensus.Handover;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.link.Courier;
@@ -63,7 +68,7 @@ final class Leadership {
     this.links = new LinkEnds(ledger, uplink.couriers());
     this.intake = new Intake(term, loop.config().tuning().backlogRequests());
     this.barriers = new Barriers(ledger, raft, links, uplink::noncesFor);
-    this.pace = new Pace(place(ledger, loop), raft::distanceMillis);
+    this.pace = new Pace(place(ledger, loop), depth(ledger.config()), raft::distanceMillis);
     this.handover = new Handover(raft);
     this.guard = new RollbackGuard(ledger, raft, member.followsOutage(), loop.nowMillis());
     uplink.couriers().keySet().forEach(this::watch);
@@ -81,6 +86,17 @@ final class Leadership {
       return Pace.Place.LEAF;
     }
     return config.role() == Role.INSTITUTION ? Pace.Place.FUND_PARENT : Pace.Place.HUB;
+  }
+
+  /** The mean over its trees, rounded up. */
+  private static int depth(LedgerConfig config) {
+    IntSummaryStatistics depths =
+        Stream.of(Tree.values())
+            .map(config::branch)
+            .filter(Objects::nonNull)
+            .mapToInt(Branch::depth)
+            .summaryStatistics();
+    return (int) Math.ceilDiv(depths.getSum(), depths.getCount());
   }
 
   void addLink(LedgerName child, Courier courier) {

@@ -140,6 +140,8 @@ public final class JvmOptions {
         "-Xmn16m",
         "-Xmx" + heapMib(process) + "m",
         "-XX:TieredStopAtLevel=1",
+        // At a few trades a second, most of a trade's code would be interpreted for minutes.
+        "-XX:CompileThresholdScaling=0.2",
         "-XX:CICompilerCount=1");
   }
 

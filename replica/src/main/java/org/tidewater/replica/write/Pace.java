@@ -21,16 +21,16 @@ public final class Pace {
    */
   public enum Place {
     ROOT(5, 5, 8, 2_048),
-    HUB(8, 8, 8, 2_048),
+    HUB(12, 12, 8, 2_048),
     /** An institution with funds, whose trades pass it five times. */
     FUND_PARENT(40, 16, 32, 1_024),
-    LEAF(125, 45, 64, 256),
+    LEAF(125, 40, 64, 256),
     /** Ledgers on one host split a turn's fixed cost, and a busy host's turns are long anyway. */
     SHARED_HOST(3, 3, 8, 2_048);
 
     private final int beatMillis;
 
-    /** The longest that work waits for an entry. */
+    /** The longest that work waits for an entry, at the least depth. */
     private final int holdMillis;
 
     /** How many unused beats are saved: more than one trade needs, or a desk's run of trades. */
@@ -59,9 +59,15 @@ public final class Pace {
   /** How many beats may be borrowed for work that was held, so that a short lull frees none. */
   private static final int OVERDRAFT = 2;
 
+  /** A deep leaf's trades wait at more hubs, and are the slowest, so it holds them for less. */
+  private static final int HOLD_MILLIS_A_LEVEL = 7;
+
+  private static final int USUAL_DEPTH = 3;
+
   private static final int MOST_IN_FLIGHT = 8;
 
   private final Place place;
+  private final int nearHoldMillis;
   private final LongSupplier distanceMillis;
 
   /** The first beat that no entry has used. It is ahead of the clock after a burst. */
@@ -74,8 +80,10 @@ public final class Pace {
   private boolean hadPlenty;
 
   /** {@code distanceMillis} gives the least time that a commit can take. */
-  public Pace(Place place, LongSupplier distanceMillis) {
+  public Pace(Place place, int depth, LongSupplier distanceMillis) {
     this.place = place;
+    int extraLevels = place == Place.LEAF ? Math.max(0, depth - USUAL_DEPTH) : 0;
+    this.nearHoldMillis = place.holdMillis - extraLevels * HOLD_MILLIS_A_LEVEL;
     this.distanceMillis = distanceMillis;
   }
 
@@ -110,7 +118,7 @@ public final class Pace {
   public void proposed(long messages, boolean full, long nowMillis) {
     int speedUp = distanceMillis.getAsLong() < DISTANT_MILLIS ? 1 : DISTANT_SPEED_UP;
     long beat = place.beatMillis / speedUp;
-    holdMillis = place.holdMillis / speedUp;
+    holdMillis = nearHoldMillis / speedUp;
     nextBeatMillis = nowMillis + beat - nowMillis % beat;
     leftSomeOut = full;
     hadPlenty = messages >= place.plenty;

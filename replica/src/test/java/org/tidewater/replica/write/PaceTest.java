@@ -3,11 +3,13 @@ package org.tidewater.replica.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PaceTest {
   @Test
   void steadyMessagesGetOneEntryABeatAfterAShortBurst() {
-    assertThat(entriesInThreeSeconds(near(), 1, false)).isEqualTo(3_000 / 8 + 7);
+    assertThat(entriesInThreeSeconds(near(), 1, false)).isEqualTo(3_000 / 12 + 7);
   }
 
   @Test
@@ -26,31 +28,32 @@ class PaceTest {
     Pace pace = near();
     pace.proposed(0, false, 3_001);
 
-    assertThat(pace.dueMillis(1, 0, 3_002)).isEqualTo(3_008);
+    assertThat(pace.dueMillis(1, 0, 3_002)).isEqualTo(3_012);
     assertThat(pace.dueMillis(8, 5_000, 3_002)).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
   void aLeaderFarFromItsFollowersWaitsLess() {
-    assertThat(entriesInThreeSeconds(new Pace(Pace.Place.HUB, () -> 20), 1, false))
-        .isEqualTo(3_000 / 2 + 7);
+    assertThat(entriesInThreeSeconds(new Pace(Pace.Place.HUB, 2, () -> 20), 1, false))
+        .isEqualTo(3_000 / 4 + 7);
   }
 
-  @Test
-  void aBusyLeafHoldsWorkFromWhenItCameAndNapsMeanwhile() {
-    Pace pace = new Pace(Pace.Place.LEAF, () -> 1);
+  @ParameterizedTest
+  @CsvSource({"2, 40", "3, 40", "4, 33", "6, 19"})
+  void aBusyLeafHoldsWorkFromWhenItCameAndNapsMeanwhile(int depth, int holdMillis) {
+    Pace pace = new Pace(Pace.Place.LEAF, depth, () -> 1);
     for (int entry = 0; entry < 70; entry++) {
       pace.proposed(1, false, 3_000);
     }
 
     assertThat(pace.napUntilMillis(Long.MAX_VALUE)).isZero();
-    assertThat(pace.dueMillis(0, 1, 3_100)).isEqualTo(3_145);
-    assertThat(pace.napUntilMillis(3_100)).isEqualTo(3_145);
+    assertThat(pace.dueMillis(0, 1, 3_100)).isEqualTo(3_100 + holdMillis);
+    assertThat(pace.napUntilMillis(3_100)).isEqualTo(3_100 + holdMillis);
   }
 
   @Test
   void aLeafWithAFewEntriesASecondNeverWaits() {
-    Pace pace = new Pace(Pace.Place.LEAF, () -> 1);
+    Pace pace = new Pace(Pace.Place.LEAF, 3, () -> 1);
     for (long nowMillis = 3_000; nowMillis < 60_000; nowMillis += 130) {
       assertThat(pace.dueMillis(0, 1, nowMillis)).isLessThanOrEqualTo(nowMillis);
       pace.proposed(1, false, nowMillis);
@@ -58,7 +61,7 @@ class PaceTest {
   }
 
   private static Pace near() {
-    return new Pace(Pace.Place.HUB, () -> 1);
+    return new Pace(Pace.Place.HUB, 2, () -> 1);
   }
 
   private static int entriesInThreeSeconds(Pace pace, int messages, boolean full) {
