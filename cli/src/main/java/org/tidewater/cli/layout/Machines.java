@@ -1,5 +1,6 @@
 package org.tidewater.cli.layout;
 
+import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
@@ -8,6 +9,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -25,6 +27,10 @@ public final class Machines {
     int nextPort;
     int processes;
     double work;
+
+    /** The part of that work whose ledgers will lead here. */
+    double ledWork;
+
     boolean reserved;
 
     Filling(Machine machine, int firstPort) {
@@ -106,6 +112,7 @@ public final class Machines {
       while (own.size() < packing.replicas()) {
         own.add(choose(operator, own));
       }
+      chooseLeader(operator, own);
       chosen.put(operator.name(), own);
       if (operator.loops().stream().flatMap(List::stream).anyMatch(traffic::isRoot)) {
         reserve(own, (operators.size() - chosen.size()) * packing.replicas());
@@ -115,6 +122,23 @@ public final class Machines {
       Filling filling = requireNonNull(chosen.get(operator.name())).get(replica);
       return Address.parse(filling.machine.name() + ":" + filling.nextPort++);
     });
+  }
+
+  /**
+   * Orders an operator's machines so that the right one leads first. Most of a trade's hops are
+   * between ledgers that have children, so those lead in one site, and the hops stay inside it.
+   * Otherwise leaders, which take about three times a follower's CPU, are spread evenly.
+   */
+  private void chooseLeader(Packing.Operator operator, List<Filling> own) {
+    boolean relays = operator.loops().stream().flatMap(List::stream).anyMatch(traffic::hasChildren);
+    String firstSite = fillings.getFirst().machine.site();
+    Filling leader =
+        Collections.min(
+            own,
+            comparing((Filling each) -> relays && !each.machine.site().equals(firstSite))
+                .thenComparingDouble(each -> each.ledWork / each.machine.cores()));
+    leader.ledWork += work(operator);
+    Collections.swap(own, own.indexOf(leader), packing.firstLeader(operator));
   }
 
   /**

@@ -9,6 +9,7 @@ import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.Address;
 
@@ -24,7 +25,15 @@ public record Packing(List<Operator> operators, int replicas) {
   private static final double FOLLOWER_CORES = 0.5;
 
   /** An operator runs one process for each replica, and each has these loops. */
-  public record Operator(String name, List<List<LedgerName>> loops) {}
+  public record Operator(String name, List<List<LedgerName>> loops) {
+    String process(int replica) {
+      return name + "-" + replica;
+    }
+
+    HostId host(int replica, int loop) {
+      return new HostId(loops.size() == 1 ? process(replica) : process(replica) + "." + loop);
+    }
+  }
 
   /** Gives out addresses, two for each loop. */
   public interface Ports {
@@ -72,19 +81,23 @@ public record Packing(List<Operator> operators, int replicas) {
     return 2 * replicas * operators.stream().mapToInt(operator -> operator.loops().size()).sum();
   }
 
+  /** The replica that will lead an operator's first loop, until it fails or hands over. */
+  int firstLeader(Operator operator) {
+    return ReplicaConfig.preferredLeader(operator.host(0, 0), replicas);
+  }
+
   public Plan plan(Ports ports) {
     List<ProcessPlan> processes = new ArrayList<>();
     for (Operator operator : operators) {
 
       for (int replica = 0; replica < replicas; replica++) {
-        String name = operator.name() + "-" + replica;
         List<LoopPlan> loops = new ArrayList<>();
         for (List<LedgerName> ledgers : operator.loops()) {
-          HostId host = new HostId(operator.loops().size() == 1 ? name : name + "." + loops.size());
+          HostId host = operator.host(replica, loops.size());
           Address peer = ports.next(operator, replica);
           loops.add(new LoopPlan(host, peer, ports.next(operator, replica), ledgers));
         }
-        processes.add(new ProcessPlan(name, operator.name(), replica, loops));
+        processes.add(new ProcessPlan(operator.process(replica), operator.name(), replica, loops));
       }
     }
     return new Plan(Plan.VERSION, processes);

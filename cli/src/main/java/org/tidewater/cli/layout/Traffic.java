@@ -3,6 +3,7 @@ package org.tidewater.cli.layout;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.network.topology.TrafficSample;
@@ -52,6 +53,10 @@ public final class Traffic {
 
   boolean isRoot(LedgerName ledger) {
     return topology.member(ledger).kind().isRoot();
+  }
+
+  boolean hasChildren(LedgerName ledger) {
+    return Stream.of(Tree.values()).anyMatch(tree -> !topology.children(ledger, tree).isEmpty());
   }
 
   /** Less than in proportion to its work, because a busy ledger fits more into each commit. */

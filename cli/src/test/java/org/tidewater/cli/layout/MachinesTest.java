@@ -21,6 +21,8 @@ import org.tidewater.network.topology.Member;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.config.ReplicaConfig;
+import org.tidewater.replica.port.HostId;
 
 class MachinesTest {
   private static final Topology FULL = Networks.full(new SplittableRandom(1));
@@ -39,6 +41,24 @@ class MachinesTest {
         .extracting(ProcessPlan::machine)
         .containsExactlyInAnyOrderElementsOf(FLEET.stream().limit(6).map(Machine::name).toList());
     assertThat(sites(plan).values()).allMatch(sites -> sites.size() == 3);
+  }
+
+  @Test
+  void ledgersWithChildrenLeadInTheFirstSiteAndTheOthersEvenly() {
+    List<ProcessPlan> leaders =
+        machines(FLEET).place().processes().stream().filter(MachinesTest::leadsFirst).toList();
+
+    assertThat(leaders)
+        .filteredOn(process -> TRAFFIC.hasChildren(process.ledgers().getFirst()))
+        .hasSizeGreaterThan(67)
+        .allMatch(process -> process.machine().startsWith(FLEET.getFirst().site()));
+    assertThat(leaders.stream().collect(groupingBy(ProcessPlan::machine)).values())
+        .allMatch(led -> led.size() <= 7);
+  }
+
+  private static boolean leadsFirst(ProcessPlan process) {
+    HostId first = new HostId(process.operator() + "-0");
+    return process.replica() == ReplicaConfig.preferredLeader(first, 3);
   }
 
   @Test

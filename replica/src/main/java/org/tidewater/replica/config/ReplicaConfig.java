@@ -38,7 +38,12 @@ public record ReplicaConfig(
    * share all their hosts lead together, so that one packet and one sync there commit for them all.
    */
   public int preferredLeader() {
-    return Math.floorMod(members.getFirst().value().hashCode(), members.size());
+    return preferredLeader(members.getFirst(), members.size());
+  }
+
+  /** The same, for whoever is still choosing the machines of a group that has this first host. */
+  public static int preferredLeader(HostId first, int replicas) {
+    return Math.floorMod(first.value().hashCode(), replicas);
   }
 
   private static void checkGroup(LedgerName name, List<HostId> hosts) {
