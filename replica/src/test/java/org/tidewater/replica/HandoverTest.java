@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.replica.answer.Answer;
@@ -27,6 +28,25 @@ class HandoverTest {
       assertThat(Orders.has(successor.replica().inspect(), "before-" + term + "-2")).isTrue();
     }
     rig.assertAgreed(Rig.CSD);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 40, 5, true", "20, 30, 0, true", "19, 0, 0, false", "50, 40, 30, false"})
+  void aRobbedLeaderYieldsOnlyToAFollowerThatIsMuchBetterOff(
+      int leaders, int firsts, int seconds, boolean yields) {
+    Rig rig = Rig.alone(3);
+    Machine leader = rig.leader(Rig.CSD);
+    int term = leader.status().term();
+    List<Machine> followers = rig.followers(Rig.CSD);
+    followers.getFirst().stolenPercent = firsts;
+    followers.getLast().stolenPercent = seconds;
+    rig.run(3_000);
+
+    leader.stolenPercent = leaders;
+    rig.run(20_000);
+
+    assertThat(rig.leader(Rig.CSD)).isSameAs(yields ? followers.getLast() : leader);
+    assertThat(leader.status().term()).isEqualTo(yields ? term + 1 : term);
   }
 
   @Test

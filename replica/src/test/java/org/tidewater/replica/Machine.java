@@ -23,6 +23,7 @@ final class Machine implements Clock, Observer {
   Host host;
   Exception haltedBy;
   long clockErrorMillis;
+  int stolenPercent;
   boolean paused;
   boolean backgroundHeld;
 
@@ -116,6 +117,11 @@ final class Machine implements Clock, Observer {
   @Override
   public long wallMillis() {
     return rig.wallMillis() + clockErrorMillis;
+  }
+
+  @Override
+  public int stolenPercent() {
+    return stolenPercent;
   }
 
   @Override

@@ -31,7 +31,7 @@ public final class Handover {
     return successor != Vote.NOBODY;
   }
 
-  /** Begins one unasked if this leader's disk is slow. Returns when it is next due. */
+  /** Begins one unasked if a follower would do better. Returns when it is next due. */
   public long step(long nowMillis) {
     int quicker = raft.relief().successor();
     if (quicker != Vote.NOBODY) {

@@ -71,7 +71,7 @@ public final class RaftGroup {
       case PeerMessage.Appended reply -> {
         if (current && leading != null) {
           logClock.report(from, reply.wallMillis());
-          relief.report(from, reply.quickDisk());
+          relief.report(from, reply.quickDisk(), reply.stolenPercent());
           leading.receive(from, reply, now);
           committed = leading.committed();
         }
@@ -123,11 +123,18 @@ public final class RaftGroup {
     if (append.wantsReply()) {
       long wallMillis = seat.clock().wallMillis();
       boolean quick = seat.store().health().isQuick();
+      int stolen = seat.clock().stolenPercent();
       seat.peers()
           .send(
               leader,
               new PeerMessage.Appended(
-                  term(), run.last().index(), append.echo(), wallMillis, quick, hasClient()));
+                  term(),
+                  run.last().index(),
+                  append.echo(),
+                  wallMillis,
+                  quick,
+                  hasClient(),
+                  stolen));
     }
   }
 

@@ -9,42 +9,63 @@ import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.store.DiskHealth;
 
 /**
- * Finds a successor for a leader whose disk is slow. Such a leader still sends heartbeats, so
- * nobody would depose it, yet every commit waits for its syncs. Unless a majority's disks are
- * quick, any leader would wait, and it stays.
+ * Finds a successor for a leader whose disk is slow, or whose virtual machine is being robbed of
+ * its processors. Such a leader still sends heartbeats, so nobody would depose it, yet every commit
+ * waits for it.
  */
 final class Relief {
   /** A live follower answers more often than this. */
   private static final int FRESH_MILLIS = 500;
 
+  /** About one rented machine in ten loses this much at a time, and mostly for minutes. */
+  private static final int ROBBED_PERCENT = 20;
+
+  /** A successor must lose this many times less, so that replicas which all suffer stay put. */
+  private static final int LESS_ROBBED = 3;
+
   private final Clock clock;
   private final DiskHealth disk;
   private final long[] quickUntilMillis;
+  private final int[] stolenPercent;
 
   Relief(Seat seat) {
     this.clock = seat.clock();
     this.disk = seat.store().health();
     this.quickUntilMillis = new long[seat.size()];
+    this.stolenPercent = new int[seat.size()];
     Arrays.fill(quickUntilMillis, Long.MIN_VALUE);
   }
 
-  void report(int follower, boolean quickDisk) {
+  void report(int follower, boolean quickDisk, int itsStolenPercent) {
     quickUntilMillis[follower] =
         quickDisk ? clock.monotonicMillis() + FRESH_MILLIS : Long.MIN_VALUE;
+    stolenPercent[follower] = itsStolenPercent;
   }
 
-  /** The follower that last reported a quick disk, or {@link Vote#NOBODY} if this leader stays. */
+  /** A follower that would do better, or {@link Vote#NOBODY} if this leader stays. */
   int successor() {
-    if (!disk.isSlow()) {
+    if (disk.isSlow()) {
+      // Unless a majority's disks are quick, any leader would wait.
+      List<Integer> quick = withQuickDisks();
+      return quick.size() > quickUntilMillis.length / 2 ? quick.getLast() : Vote.NOBODY;
+    }
+    int own = clock.stolenPercent();
+    if (own < ROBBED_PERCENT) {
       return Vote.NOBODY;
     }
+    return withQuickDisks().stream()
+        .filter(follower -> LESS_ROBBED * stolenPercent[follower] <= own)
+        .min(Comparator.comparingInt(follower -> stolenPercent[follower]))
+        .orElse(Vote.NOBODY);
+  }
+
+  /** The one that reported last comes last. */
+  private List<Integer> withQuickDisks() {
     long nowMillis = clock.monotonicMillis();
-    List<Integer> quick =
-        IntStream.range(0, quickUntilMillis.length)
-            .filter(follower -> quickUntilMillis[follower] > nowMillis)
-            .boxed()
-            .sorted(Comparator.comparingLong(follower -> quickUntilMillis[follower]))
-            .toList();
-    return quick.size() > quickUntilMillis.length / 2 ? quick.getLast() : Vote.NOBODY;
+    return IntStream.range(0, quickUntilMillis.length)
+        .filter(follower -> quickUntilMillis[follower] > nowMillis)
+        .boxed()
+        .sorted(Comparator.comparingLong(follower -> quickUntilMillis[follower]))
+        .toList();
   }
 }

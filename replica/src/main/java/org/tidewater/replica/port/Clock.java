@@ -7,4 +7,9 @@ public interface Clock {
 
   /** Since the Unix epoch. It may be wrong, and may jump either way. */
   long wallMillis();
+
+  /** How much of the processor time that a virtual machine wanted lately went to other tenants. */
+  default int stolenPercent() {
+    return 0;
+  }
 }

@@ -83,7 +83,8 @@ final class PeerCodec {
       case PeerMessage.Appended m -> {
         write(m.echo(), out.writeByte(2).writeInt(m.term()).writeLong(m.index()));
         out.writeLong(m.wallMillis())
-            .writeByte((m.quickDisk() ? QUICK_DISK : 0) | (m.hasClient() ? HAS_CLIENT : 0));
+            .writeByte((m.quickDisk() ? QUICK_DISK : 0) | (m.hasClient() ? HAS_CLIENT : 0))
+            .writeByte(m.stolenPercent());
       }
       case PeerMessage.Mismatch m -> {
         out.writeByte(3).writeInt(m.term()).writeLong(m.refused()).writeLong(m.hint());
@@ -168,7 +169,13 @@ final class PeerCodec {
       throw new MalformedException("no such flags: " + flags);
     }
     return new PeerMessage.Appended(
-        term, index, echo, wallMillis, (flags & QUICK_DISK) != 0, (flags & HAS_CLIENT) != 0);
+        term,
+        index,
+        echo,
+        wallMillis,
+        (flags & QUICK_DISK) != 0,
+        (flags & HAS_CLIENT) != 0,
+        in.readByte());
   }
 
   private static Set<Tree> readTrees(ByteReader in) {

@@ -64,9 +64,16 @@ public sealed interface PeerMessage {
    *
    * @param quickDisk none of its recent syncs was slow
    * @param hasClient someone may be waiting on its books, if only for events
+   * @param stolenPercent the processor time that its machine has lately lost to other tenants
    */
   record Appended(
-      int term, long index, Echo echo, long wallMillis, boolean quickDisk, boolean hasClient)
+      int term,
+      long index,
+      Echo echo,
+      long wallMillis,
+      boolean quickDisk,
+      boolean hasClient,
+      int stolenPercent)
       implements Raft {}
 
   /** The follower lacks the entry before {@code refused}; the one at {@code hint} may match. */

@@ -108,6 +108,6 @@ class SpareTest {
   private void answer(Replication leader, int peer, long sentMillis, long atMillis) {
     PeerMessage.Echo echo = new PeerMessage.Echo(0, sentMillis);
     leader.receive(
-        peer, new PeerMessage.Appended(1, log.lastIndex(), echo, 0, false, hasClient), atMillis);
+        peer, new PeerMessage.Appended(1, log.lastIndex(), echo, 0, false, hasClient, 0), atMillis);
   }
 }

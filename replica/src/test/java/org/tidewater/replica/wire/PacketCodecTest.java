@@ -38,7 +38,7 @@ class PacketCodecTest {
         Stream.of(
                 new PeerMessage.Append(
                     1, run, 2, 1, echo, new PeerMessage.Pulse(5, 6, true), true, false),
-                new PeerMessage.Appended(1, 2, echo, 5, true, false),
+                new PeerMessage.Appended(1, 2, echo, 5, true, false, 7),
                 new PeerMessage.Mismatch(1, 2, 5, echo, 6),
                 new PeerMessage.Doubt(2),
                 new PeerMessage.Invitation(3),

@@ -1,10 +1,12 @@
 package org.tidewater.server.loop;
 
+import java.nio.file.Path;
 import org.tidewater.replica.port.Clock;
 
 /** The machine's clocks. The monotonic one starts at zero. */
 public final class SystemClock implements Clock {
   private final long originNanos = System.nanoTime();
+  private final StolenTime stolen = new StolenTime(Path.of("/proc/stat"));
 
   @Override
   public long monotonicMillis() {
@@ -14,5 +16,11 @@ public final class SystemClock implements Clock {
   @Override
   public long wallMillis() {
     return System.currentTimeMillis();
+  }
+
+  /** Only for the thread of the host that has this clock. */
+  @Override
+  public int stolenPercent() {
+    return stolen.percent(monotonicMillis());
   }
 }
