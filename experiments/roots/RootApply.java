@@ -1,6 +1,6 @@
 import java.util.*;
 import java.util.stream.*;
-import org.tidewater.harness.generate.Instruments;
+import org.tidewater.network.holding.Instruments;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.*;
 import org.tidewater.ledger.config.*;
