@@ -19,11 +19,13 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.port.Clock;
 import org.tidewater.server.config.Address;
 
@@ -41,7 +43,11 @@ public final class EventLoop implements AutoCloseable {
 
   private static final int KEEP_ALIVE_TRIES = 3;
 
+  /** Another thread can post tasks without end, and the turn must still come. */
+  private static final long TASKS_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private final Clock clock;
+  private final EventLoop wire;
   private final Thread thread;
   private final ManualIoEventLoop netty;
   private LongSupplier turn = () -> Long.MAX_VALUE;
@@ -49,7 +55,18 @@ public final class EventLoop implements AutoCloseable {
 
   /** Starts the thread. An exception that ends it goes to {@code onFailure}. */
   public EventLoop(String name, Clock clock, Consumer<Throwable> onFailure) {
+    this(name, clock, onFailure, null);
+  }
+
+  /** The same, with a second thread as its {@link #wire}. */
+  public static EventLoop withWire(String name, Clock clock, Consumer<Throwable> onFailure) {
+    return new EventLoop(name, clock, onFailure, new EventLoop("wire-" + name, clock, onFailure));
+  }
+
+  private EventLoop(
+      String name, Clock clock, Consumer<Throwable> onFailure, @Nullable EventLoop wire) {
     this.clock = clock;
+    this.wire = wire == null ? this : wire;
     thread = new FastThreadLocalThread(this::run, name);
     thread.setUncaughtExceptionHandler((_, error) -> onFailure.accept(error));
     netty =
@@ -77,6 +94,24 @@ public final class EventLoop implements AutoCloseable {
 
   public EventExecutor executor() {
     return netty;
+  }
+
+  /** The loop that carries its peers' connections, which is itself unless it has a second. */
+  public EventLoop wire() {
+    return wire;
+  }
+
+  /** Runs a task on this loop: at once if that is the caller, and never once it has closed. */
+  public void post(Runnable task) {
+    if (netty.inEventLoop()) {
+      task.run();
+      return;
+    }
+    try {
+      netty.execute(task);
+    } catch (RejectedExecutionException _) {
+      // Its wire closes after it, and nobody is left to hear of that.
+    }
   }
 
   /** Listens until the loop closes. It blocks, so call it from another thread. */
@@ -126,6 +161,9 @@ public final class EventLoop implements AutoCloseable {
   @Override
   public void close() {
     netty.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    if (wire != this) {
+      wire.close();
+    }
   }
 
   private void run() {
@@ -142,20 +180,23 @@ public final class EventLoop implements AutoCloseable {
   }
 
   private void awaitInput(long waitMillis) {
-    int taken =
-        netty.run(waitMillis <= 0 ? DO_NOT_WAIT : TimeUnit.MILLISECONDS.toNanos(waitMillis));
+    int taken = take(waitMillis <= 0 ? DO_NOT_WAIT : TimeUnit.MILLISECONDS.toNanos(waitMillis));
     // Followers' replies tend to land while that input is handled, and would just miss the turn.
     if (taken > 0) {
-      netty.run(DO_NOT_WAIT);
+      take(DO_NOT_WAIT);
     }
   }
 
   /** The turn may have left replies to flush, so it sleeps only once there is nothing to do. */
   private void nap(long millis) {
-    if (netty.run(DO_NOT_WAIT) == 0) {
+    if (take(DO_NOT_WAIT) == 0) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
-      netty.run(DO_NOT_WAIT);
+      take(DO_NOT_WAIT);
     }
+  }
+
+  private int take(long waitNanos) {
+    return netty.run(waitNanos, TASKS_NANOS);
   }
 
   private static ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {

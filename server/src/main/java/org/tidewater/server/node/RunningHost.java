@@ -6,6 +6,7 @@ import io.netty.util.concurrent.Future;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +18,9 @@ import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.server.config.CredentialList;
+import org.tidewater.server.config.LedgerEntry;
 import org.tidewater.server.config.LoopConfig;
+import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.http.HttpApi;
 import org.tidewater.server.loop.BackgroundThreads;
 import org.tidewater.server.loop.EventLoop;
@@ -51,7 +54,10 @@ final class RunningHost implements AutoCloseable {
     hostConfig = files.config().hostConfig(config);
     Disk disk = files.data().disk(id);
     dataFolder = files.data().file(id.value()).toFile();
-    loop = new EventLoop(id.value(), clock, onHalt);
+    loop =
+        isLoneRoot(files.config())
+            ? EventLoop.withWire(id.value(), clock, onHalt)
+            : new EventLoop(id.value(), clock, onHalt);
     try {
       connections = new Connections(files, config, loop, onHalt);
     } catch (IOException e) {
@@ -68,6 +74,13 @@ final class RunningHost implements AutoCloseable {
             background,
             new Log(onHalt));
     recovery = loop.executor().submit(() -> Host.open(hostConfig, ports));
+  }
+
+  /** Every trade passes a root's loop, and such a root has the cores to take TLS off it. */
+  private static boolean isLoneRoot(NodeConfig node) {
+    List<LedgerEntry> ledgers =
+        node.loops().stream().flatMap(each -> each.ledgers().stream()).toList();
+    return ledgers.size() == 1 && ledgers.getFirst().role().isRoot();
   }
 
   Connections connections() {

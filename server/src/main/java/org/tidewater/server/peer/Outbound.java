@@ -167,10 +167,12 @@ final class Outbound {
       return;
     }
     ChannelFuture connecting =
-        loop.dialler(channel ->
+        loop.wire()
+            .dialler(channel ->
                 channel
                     .pipeline()
-                    .addLast(tls.dialling().newHandler(channel.alloc()), new Connection()))
+                    .addLast(tls.dialling().newHandler(channel.alloc()))
+                    .addLast(OnLoop.of(loop, channel, new Connection())))
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .option(
                 ChannelOption.WRITE_BUFFER_WATER_MARK,
@@ -179,7 +181,7 @@ final class Outbound {
     var _ =
         connecting.addListener(_ -> {
           if (!connecting.isSuccess()) {
-            down("no connection");
+            loop.post(() -> down("no connection"));
           }
         });
   }

@@ -34,7 +34,8 @@ import tools.jackson.core.JacksonException;
 
 /**
  * One host's connections. Each carries length-framed cards and packets one way, from the host that
- * dialled, and receipts the other way. Apart from {@link #listen}, it is used only on its loop.
+ * dialled, and receipts the other way. Apart from {@link #listen}, it is used only on its loop,
+ * though the loop's {@linkplain EventLoop#wire wire} carries the connections.
  *
  * <p>A host shows its cards before any packet that it sends after learning them. So whoever counts
  * its vote or its answer already shuts out all that it shuts out.
@@ -79,7 +80,7 @@ public final class PeerNetwork implements Network {
   /** Hands each packet to {@code receiver}, with the host that its connection proved to be. */
   public void listen(Address address, BiConsumer<HostId, byte[]> receiver) throws IOException {
     loop.executor().submit(this::reachAll).syncUninterruptibly();
-    loop.listen(address, channel -> accept(channel, receiver));
+    loop.wire().listen(address, channel -> accept(channel, receiver));
   }
 
   @Override
@@ -188,17 +189,25 @@ public final class PeerNetwork implements Network {
   }
 
   private void accept(Channel channel, BiConsumer<HostId, byte[]> receiver) {
+    loop.post(() -> awaitGreeting(channel));
+    channel
+        .pipeline()
+        .addLast(tls.accepting().newHandler(channel.alloc()))
+        .addLast(new Framer())
+        .addLast(OnLoop.of(loop, channel, new Inbound(this, receiver)));
+  }
+
+  private void awaitGreeting(Channel channel) {
     // The oldest goes, so that idle strangers cannot keep a neighbour out.
     if (unidentified.size() == MAX_UNIDENTIFIED) {
       var _ = unidentified.removeFirst().close();
     }
     unidentified.add(channel);
-    var _ = channel.closeFuture().addListener(_ -> unidentified.remove(channel));
-    channel
-        .pipeline()
-        .addLast(tls.accepting().newHandler(channel.alloc()))
-        .addLast(new Framer())
-        .addLast(new Inbound(this, receiver));
+    whenClosed(channel, () -> unidentified.remove(channel));
+  }
+
+  private void whenClosed(Channel channel, Runnable task) {
+    var _ = channel.closeFuture().addListener(_ -> loop.post(task));
   }
 
   /** Why a connection that greets like this must be refused, or null if it need not be. */
@@ -222,14 +231,13 @@ public final class PeerNetwork implements Network {
     if (earlier != null) {
       var _ = earlier.close();
     }
-    var _ =
-        channel
-            .closeFuture()
-            .addListener(_ -> {
-              if (isCurrent(hello.from(), channel)) {
-                lost.accept(hello.from());
-              }
-            });
+    whenClosed(
+        channel,
+        () -> {
+          if (isCurrent(hello.from(), channel)) {
+            lost.accept(hello.from());
+          }
+        });
     Outbound back = outbound.get(hello.from());
     if (back != null) {
       back.peerIsBack();

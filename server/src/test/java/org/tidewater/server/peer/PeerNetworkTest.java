@@ -26,6 +26,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -320,8 +321,12 @@ class PeerNetworkTest {
   }
 
   private EventLoop newLoop() {
-    loops.add(new EventLoop("test", new SystemClock(), error -> received.add(error.toString())));
+    loops.add(startLoop(error -> received.add(error.toString())));
     return loops.getLast();
+  }
+
+  EventLoop startLoop(Consumer<Throwable> onFailure) {
+    return new EventLoop("test", new SystemClock(), onFailure);
   }
 
   private void assertRefused(Identity identity, String from, String to) throws Exception {
