@@ -54,13 +54,14 @@ class LinkTest {
     Orders.trade(rig, "alone");
     assertThat(napsWithin(rig, buyer, 500)).isFalse();
 
-    for (int i = 0; i < 20; i++) {
+    for (int i = 0; i < 80; i++) {
       Orders.trade(rig, "busy" + i);
     }
     assertThat(napsWithin(rig, buyer, 80)).isTrue();
 
     buyer.replica().readFresh(Set.of(), _ -> 0, _ -> {});
-    assertThat(napsWithin(rig, buyer, 500)).isFalse();
+    buyer.replica().submit(List.of(Orders.open("held")), _ -> {});
+    assertThat(napsWithin(rig, buyer, 240)).isFalse();
   }
 
   private static boolean napsWithin(Rig rig, Machine machine, int millis) {
