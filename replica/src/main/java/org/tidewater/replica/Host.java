@@ -32,9 +32,9 @@ import org.tidewater.replica.wire.PacketCodec;
  * the same outputs.
  *
  * <p>Its driver, on one thread, feeds it packets, client calls and background completions, and then
- * calls {@link #turn}. A turn writes one batch to the shared log, syncs once, and only then lets
- * out answers and the messages that rest on that batch. Followers apply last, so that no commit
- * waits for them.
+ * calls {@link #turn}. A turn begins at most one sync of the shared log, and the messages that rest
+ * on its batch leave only once that is done. Followers apply last, so that no commit waits for
+ * them.
  */
 public final class Host implements AutoCloseable {
   /**
@@ -58,7 +58,7 @@ public final class Host implements AutoCloseable {
   /** When the next turn became wanted: by a packet, or else by a timer. */
   private long wantedMillis = Long.MAX_VALUE;
 
-  private long totalSyncMillis;
+  private long notedSyncMillis;
   private long turns;
   private long refusedFrames;
 
@@ -167,6 +167,7 @@ public final class Host implements AutoCloseable {
     }
     try {
       turns++;
+      long startMillis = loop.nowMillis();
       loop.store().collect();
       while (!packetsToSelf.isEmpty()) {
         dispatch(loop.config().id(), packetsToSelf.remove());
@@ -174,15 +175,19 @@ public final class Host implements AutoCloseable {
       long now = loop.nowMillis();
       loop.agenda().visit(now, number -> step(replicas.get(number), now));
       loop.outgoing().releaseEarly(this::send);
-      long syncMillis = loop.store().sync();
-      loop.outgoing().release(this::send);
+      if (loop.store().isIdle()) {
+        loop.outgoing().hold();
+        loop.store().afterSync(() -> loop.outgoing().releaseHeld(this::send));
+        loop.store().sync();
+      }
       runCallbacks();
       applyAtFollowers();
       long upkeepStart = loop.nowMillis();
       loop.store().maintain();
-      noteTimes(now, syncMillis, upkeepStart);
+      noteTimes(startMillis, upkeepStart);
       long due =
           packetsToSelf.isEmpty() && unapplied.isEmpty() ? loop.agenda().nextDueMillis(now) : now;
+      due = Math.min(due, Math.max(now, loop.store().dueMillis()));
       wantedMillis = Math.max(due, loop.nowMillis());
       return due;
     } catch (IOException | RuntimeException e) {
@@ -196,7 +201,7 @@ public final class Host implements AutoCloseable {
    * unread until then, and take it all at one waking. The next turn may be due sooner.
    */
   public long napUntilMillis() {
-    return replicas.size() == 1 ? replicas.getFirst().napUntilMillis() : 0;
+    return replicas.size() == 1 && loop.store().isIdle() ? replicas.getFirst().napUntilMillis() : 0;
   }
 
   private long step(HostedReplica replica, long nowMillis) {
@@ -218,10 +223,11 @@ public final class Host implements AutoCloseable {
     runCallbacks();
   }
 
-  private void noteTimes(long startMillis, long syncMillis, long upkeepStartMillis) {
+  private void noteTimes(long startMillis, long upkeepStartMillis) {
     long end = loop.nowMillis();
-    loop.stalls().note(end - Math.min(wantedMillis, startMillis), end);
-    totalSyncMillis += syncMillis;
+    long syncMillis = loop.store().syncMillis() - notedSyncMillis;
+    notedSyncMillis += syncMillis;
+    loop.stalls().note(Math.max(syncMillis, end - Math.min(wantedMillis, startMillis)), end);
     longestSync.note(syncMillis, end);
     longestTurn.note(end - startMillis, end);
     if (end - startMillis >= SLOW_TURN_MILLIS) {
@@ -269,7 +275,7 @@ public final class Host implements AutoCloseable {
         store.snapshots(),
         loop.outgoing().frames(),
         refusedFrames,
-        totalSyncMillis,
+        store.syncMillis(),
         longestSync.atLeast(0, loop.nowMillis()),
         longestTurn.atLeast(0, loop.nowMillis()));
   }

@@ -24,6 +24,7 @@ import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.link.Courier;
 import org.tidewater.replica.link.Path;
 import org.tidewater.replica.link.Uplink;
+import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Requests;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.member.Member;
@@ -54,6 +55,7 @@ final class HostedReplica implements Replica {
   private final Uplink uplink;
   private final List<Runnable> eventListeners = new ArrayList<>();
   private @Nullable Leadership leadership;
+  private Position awaitedOnDisk = Position.START;
   private long notifiedOutcomes;
   private long awakeUntilMillis;
 
@@ -226,7 +228,22 @@ final class HostedReplica implements Replica {
       due = Math.min(due, leading.step(nowMillis));
     }
     tellClients();
+    countOwnDiskAfterSync();
     return Math.min(due, member.endTurn(nowMillis));
+  }
+
+  private void countOwnDiskAfterSync() {
+    RaftGroup raft = member.raft();
+    Position last = raft.last();
+    if (raft.leader() == member.self() && !last.equals(awaitedOnDisk)) {
+      awaitedOnDisk = last;
+      loop.store()
+          .afterSync(() -> {
+            if (member.synced(last)) {
+              wake();
+            }
+          });
+    }
   }
 
   boolean hasUnapplied() {
@@ -245,7 +262,7 @@ final class HostedReplica implements Replica {
     reads.finishThrough(member.appliedIndex());
     if (member.isCaughtUp() && member.ledger().outcomeCount() != notifiedOutcomes) {
       notifiedOutcomes = member.ledger().outcomeCount();
-      eventListeners.forEach(loop.afterSync());
+      eventListeners.forEach(loop.later());
     }
   }
 
@@ -266,8 +283,7 @@ final class HostedReplica implements Replica {
     }
     wake();
     member.noteClient();
-    Consumer<Answer<List<Result>>> held =
-        answer -> loop.afterSync().accept(() -> done.accept(answer));
+    Consumer<Answer<List<Result>>> held = answer -> loop.later().accept(() -> done.accept(answer));
     Failure failure = whyNotServing();
     if (failure != null) {
       held.accept(new Answer.Failed<>(failure));
@@ -290,7 +306,7 @@ final class HostedReplica implements Replica {
     wake();
     member.noteClient();
     Consumer<Answer<Long>> held =
-        barrier -> loop.afterSync().accept(() -> runAfter(barrier, query, done));
+        barrier -> loop.later().accept(() -> runAfter(barrier, query, done));
     Failure failure = whyNotServing();
     if (failure == null) {
       reads.add(trees, loop.nowMillis() + TIMEOUT_MILLIS, held);

@@ -12,7 +12,7 @@ import org.tidewater.replica.wire.Outgoing;
  * What a host's replicas share.
  *
  * @param entryBody scratch space, for one entry at a time
- * @param afterSync holds a client's callback until this turn's sync is done
+ * @param later holds a client's callback until the replicas have had their turn
  */
 record Loop(
     HostConfig config,
@@ -22,7 +22,7 @@ record Loop(
     Agenda agenda,
     Stalls stalls,
     EntryBody entryBody,
-    Consumer<Runnable> afterSync) {
+    Consumer<Runnable> later) {
   long nowMillis() {
     return ports.clock().monotonicMillis();
   }

@@ -17,8 +17,8 @@ import org.tidewater.replica.wire.PeerMessage;
  * One replica's Raft node. It orders entries and nothing more: the caller applies them, and
  * snapshots and copies are made elsewhere.
  *
- * <p>It has no thread or I/O. What it saves is durable when the host's turn ends, and of what it
- * sends, only a leader's appends leave before that.
+ * <p>It has no thread or I/O. Of what it sends, only a leader's appends leave before all that it
+ * has saved is durable.
  */
 public final class RaftGroup {
   /** The time between heartbeats in a group that has nothing to do. */
@@ -225,6 +225,17 @@ public final class RaftGroup {
     if (leading != null && leading.follower(peer).match == 0) {
       leading.follower(peer).probeFrom(leading.follower(peer).next);
     }
+  }
+
+  /** Hears that this disk holds a leader's log this far. Returns whether that committed any. */
+  public boolean synced(Position position) {
+    if (leading == null || position.term() != term()) {
+      return false;
+    }
+    long before = committed;
+    leading.synced(position.index());
+    committed = leading.committed();
+    return committed > before;
   }
 
   /** Only for a leader. */

@@ -61,6 +61,10 @@ final class Replication {
 
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
   private long committed;
+
+  /** How much of the log the leader's own disk holds. */
+  private long synced;
+
   private long round;
   private boolean watchful = true;
 
@@ -136,17 +140,23 @@ final class Replication {
     count();
   }
 
-  /**
-   * The leader's own disk counts: whatever a follower can have answered was sent in an earlier
-   * turn, which ended with a sync.
-   */
-  private void count() {
-    long held = reachedByMajority(follower -> follower.match);
+  void synced(long index) {
+    synced = index;
+    commitWhatIsHeld();
+  }
+
+  /** A follower may answer before the leader's own sync is done. */
+  private void commitWhatIsHeld() {
+    long held = Math.min(synced, reachedByMajority(follower -> follower.match));
     // An earlier term's entry could still be overwritten, until one of this term commits after it.
     if (held > committed && log.position(held).term() == term) {
       committed = held;
       waitingSinceMillis = NEVER;
     }
+  }
+
+  private void count() {
+    commitWhatIsHeld();
     long confirmedRound = reachedByMajority(follower -> follower.confirmedRound);
     while (!confirmations.isEmpty() && confirmations.element().round() <= confirmedRound) {
       confirmations.remove().confirmed().run();

@@ -186,6 +186,15 @@ public final class Member {
     raft.noteClient();
   }
 
+  /** Hears that this disk holds a leader's log this far. Returns whether that committed any. */
+  public boolean synced(Position position) {
+    boolean committed = stage == Stage.RUNNING && raft.synced(position);
+    if (committed) {
+      applyCommitted();
+    }
+    return committed;
+  }
+
   public void receive(int peer, PeerMessage.CopyRequest request) {
     copySource.receive(peer, request, now());
   }

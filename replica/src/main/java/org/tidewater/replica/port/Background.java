@@ -8,4 +8,32 @@ public interface Background {
    * visible to the completion.
    */
   void execute(Runnable work, Runnable completion);
+
+  /**
+   * Like {@link #execute}, but behind no other work, and followed only by a turn. One such job runs
+   * at a time. A driver with no thread to spare does it on the loop.
+   */
+  default Job beginAtOnce(Runnable work) {
+    work.run();
+    return Job.DONE;
+  }
+
+  /** Work that has been begun. */
+  interface Job {
+    Job DONE =
+        new Job() {
+          @Override
+          public boolean isDone() {
+            return true;
+          }
+
+          @Override
+          public void await() {}
+        };
+
+    boolean isDone();
+
+    /** Blocks until the work is done, and makes its effects visible. */
+    void await();
+  }
 }

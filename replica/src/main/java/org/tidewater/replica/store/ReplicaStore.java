@@ -18,7 +18,7 @@ import org.tidewater.replica.log.Run;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.port.Disk;
 
-/** One replica's share of the {@link Store}. What it is given is durable when the turn ends. */
+/** One replica's share of the {@link Store}. What it is given joins the next batch. */
 public final class ReplicaStore {
   private static final int VOTE = 1;
   private static final int ENTRIES = 2;

@@ -15,13 +15,15 @@ final class Snapshots {
 
   private final Disk disk;
   private final Chores chores;
+  private final Syncs syncs;
 
   /** The first has been started. */
   private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
 
   private long written;
 
-  Snapshots(Disk disk, Chores chores) {
+  Snapshots(Disk disk, Chores chores, Syncs syncs) {
+    this.syncs = syncs;
     this.disk = disk;
     this.chores = chores;
   }
@@ -68,10 +70,11 @@ final class Snapshots {
             _ -> startNext()));
   }
 
+  /** None runs ahead of the log, or a restart could find entries that it does not continue. */
   private void enqueue(Runnable start) {
-    queue.add(start);
+    queue.add(() -> syncs.afterSync(start));
     if (queue.size() == 1) {
-      start.run();
+      queue.element().run();
     }
   }
 

@@ -16,13 +16,15 @@ final class Spares {
 
   private final Disk disk;
   private final Chores chores;
+  private final Syncs syncs;
   private final int segmentBytes;
   private final ArrayDeque<String> ready = new ArrayDeque<>();
   private long nextNumber;
   private boolean preparing;
   private boolean retiring;
 
-  Spares(Disk disk, Chores chores, int segmentBytes) throws IOException {
+  Spares(Disk disk, Chores chores, Syncs syncs, int segmentBytes) throws IOException {
+    this.syncs = syncs;
     this.disk = disk;
     this.chores = chores;
     this.segmentBytes = segmentBytes;
@@ -53,9 +55,15 @@ final class Spares {
     return ready.remove();
   }
 
-  /** Keeps a used segment as a spare, or deletes it. It happens in the background. */
+  /**
+   * Keeps a used segment as a spare, or deletes it, once the records that replace it are durable.
+   */
   void retire(String file, boolean keep) {
     retiring = true;
+    syncs.afterSync(() -> renameOrDelete(file, keep));
+  }
+
+  private void renameOrDelete(String file, boolean keep) {
     String name = nextName();
     chores.run(
         () -> {

@@ -35,7 +35,14 @@ public final class Store implements Closeable {
   /** A longer log takes more disk, and longer to replay. */
   private static final int MOST_STRETCH = 4;
 
+  /** From a batch this large, a host of one replica has better to do than wait for its sync. */
+  private static final int BUSY_BATCH_BYTES = 16 << 10;
+
+  /** Small segments make that common too. */
+  private static final int SEGMENT_PER_BUSY_BATCH = 32;
+
   private final Tuning tuning;
+  private final Syncs syncs;
   private final Chores chores;
   private final Snapshots snapshots;
   private final WriteAheadLog wal;
@@ -55,9 +62,12 @@ public final class Store implements Closeable {
   public Store(HostConfig config, Ports ports) throws IOException {
     tuning = config.tuning();
     chores = new Chores(ports.background());
-    snapshots = new Snapshots(ports.disk(), chores);
+    int busyBytes = Math.min(BUSY_BATCH_BYTES, tuning.segmentBytes() / SEGMENT_PER_BUSY_BATCH);
+    syncs =
+        new Syncs(ports.background(), ports.clock(), config.replicas().size() > 1 ? 0 : busyBytes);
+    snapshots = new Snapshots(ports.disk(), chores, syncs);
     syncFound(ports.disk());
-    wal = new WriteAheadLog(ports, chores, tuning.segmentBytes());
+    wal = new WriteAheadLog(ports, chores, syncs, tuning.segmentBytes());
     budgetShare = ports.randomness().stream("compaction").nextDouble(0.75, 1);
     budgetBytes = tuning.logBytes();
     try {
@@ -91,7 +101,7 @@ public final class Store implements Closeable {
         ports.observer().warn(name + ": part of the log is lost, and must come from peers");
       }
     });
-    roll();
+    roll(false);
   }
 
   /**
@@ -157,22 +167,39 @@ public final class Store implements Closeable {
 
   /** Follows up finished background work. It opens a turn. */
   public void collect() throws IOException {
+    syncs.collect();
     reviewDue |= chores.collect();
   }
 
-  /** Makes everything that was saved durable, and returns how many milliseconds that took. */
-  public long sync() throws IOException {
-    return wal.sync();
+  /** Whether no sync is under way. */
+  public boolean isIdle() {
+    return syncs.isIdle();
   }
 
-  /**
-   * Takes one step of upkeep. It must follow {@link #sync} with nothing saved in between, because
-   * it may drop records that only those just synced replace.
-   */
-  public void maintain() throws IOException {
-    if (wal.shouldRoll()) {
-      roll();
+  /** Runs once all that has been saved so far is durable, which may be at once. */
+  public void afterSync(Runnable next) {
+    syncs.afterSync(next);
+  }
+
+  /** Begins to make all that was saved durable. Only while {@link #isIdle}. */
+  public void sync() throws IOException {
+    if (wal.batch().size() == 0) {
+      return;
     }
+    if (wal.shouldRoll()) {
+      roll(true);
+    } else {
+      wal.sync();
+    }
+  }
+
+  /** When it next needs a turn, unless background work ends first. */
+  public long dueMillis() {
+    return syncs.dueMillis();
+  }
+
+  /** Takes one step of upkeep. */
+  public void maintain() {
     if (reviewDue) {
       reviewDue = false;
       compact();
@@ -200,9 +227,9 @@ public final class Store implements Closeable {
   }
 
   /** Every segment starts with every vote, so no segment is kept for a vote's sake. */
-  private void roll() throws IOException {
+  private void roll(boolean mayOverlap) throws IOException {
     replicas.values().forEach(ReplicaStore::saveStanding);
-    wal.roll();
+    wal.roll(mayOverlap);
     reviewDue = true;
   }
 
@@ -256,7 +283,11 @@ public final class Store implements Closeable {
   }
 
   public long syncs() {
-    return wal.syncs();
+    return syncs.count();
+  }
+
+  public long syncMillis() {
+    return syncs.totalMillis();
   }
 
   public long loggedBytes() {

@@ -2,35 +2,30 @@ package org.tidewater.replica.store;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.Disk;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.port.Ports;
 
-/** A series of segments, to which each turn adds at most one batch with one sync. */
+/** A series of segments, to which batches are added one at a time, each with one sync. */
 final class WriteAheadLog implements Closeable {
   static final String PREFIX = "wal-";
 
   private final Disk disk;
-  private final Clock clock;
-  private final DiskHealth health;
   private final Observer observer;
   private final RandomGenerator salts;
   private final int segmentBytes;
   private final Spares spares;
-  private final ByteWriter batch = new ByteWriter();
+  private final Syncs syncs;
+  private final SegmentWriter writer;
 
   /** The size of each segment but the current one, by number. */
   private final NavigableMap<Long, Long> earlier = new TreeMap<>();
@@ -38,24 +33,20 @@ final class WriteAheadLog implements Closeable {
   /** Earlier segments that hold a page which a later use would take for damage. */
   private final Set<Long> unfit = new HashSet<>();
 
-  private byte[] pages = new byte[0];
   private long earlierBytes;
-  private Disk.@Nullable File file;
   private long number;
-  private long salt;
   private long length;
   private long firstLength;
-  private long syncs;
   private long writtenBytes;
 
-  WriteAheadLog(Ports ports, Chores chores, int segmentBytes) throws IOException {
+  WriteAheadLog(Ports ports, Chores chores, Syncs syncs, int segmentBytes) throws IOException {
     this.disk = ports.disk();
-    this.clock = ports.clock();
-    this.health = new DiskHealth(clock);
+    this.syncs = syncs;
+    this.writer = new SegmentWriter(disk);
     this.observer = ports.observer();
     this.salts = ports.randomness().stream("wal");
     this.segmentBytes = segmentBytes;
-    this.spares = new Spares(disk, chores, segmentBytes);
+    this.spares = new Spares(disk, chores, syncs, segmentBytes);
   }
 
   /**
@@ -100,89 +91,52 @@ final class WriteAheadLog implements Closeable {
 
   /** Where records for the next {@link #sync} go. */
   ByteWriter batch() {
-    return batch;
+    return syncs.batch();
   }
 
-  /** The number of the segment that the batch will be in. */
+  /** The batch will be in this segment, or the next. */
   long segment() {
     return number;
   }
 
-  /** Returns how many milliseconds it took, which is none for an empty batch. */
-  long sync() throws IOException {
-    if (batch.size() == 0) {
-      return 0;
-    }
-    Disk.File current = Objects.requireNonNull(file);
-    long startMillis = clock.monotonicMillis();
-    int bytes = writeBatch(current);
-    syncOrDisown(current);
-    long tookMillis = clock.monotonicMillis() - startMillis;
-    health.synced(startMillis, tookMillis);
-    syncs++;
-    writtenBytes += bytes;
-    length += bytes;
+  /** Begins to make the batch durable. */
+  void sync() throws IOException {
+    long offset = length;
+    count(offset);
+    syncs.begin(batch -> writer.add(offset, batch), true);
     if (length >= segmentBytes / 2) {
       spares.prepare();
     }
-    return tookMillis;
-  }
-
-  /** Returns how many bytes that took. */
-  private int writeBatch(Disk.File segment) throws IOException {
-    int bytes = LogPage.countFor(batch.size()) * Disk.PAGE_BYTES;
-    if (pages.length < bytes) {
-      pages = new byte[bytes];
-    }
-    segment.write(length, Segment.seal(batch, salt, length, pages));
-    batch.clear();
-    return bytes;
   }
 
   /**
-   * Linux reports a failed write-back once, and then serves the lost bytes from its cache as if
-   * they were durable. So that a restart does not count on this batch, its first page is blanked.
-   */
-  private void syncOrDisown(Disk.File current) throws IOException {
-    try {
-      current.sync();
-    } catch (IOException failure) {
-      try {
-        current.write(length, ByteBuffer.wrap(LogPage.blanks(1)));
-      } catch (IOException again) {
-        failure.addSuppressed(again);
-      }
-      throw failure;
-    }
-  }
-
-  /**
-   * A full segment goes on growing until a spare is ready. A roll is a second sync in its turn, so
+   * A full segment goes on growing until a spare is ready. Naming the next takes a second sync, so
    * it also waits a while for a slow disk to recover.
    */
   boolean shouldRoll() {
-    return length >= (health.isQuick() ? segmentBytes : 2L * segmentBytes)
+    return length >= (syncs.health().isQuick() ? segmentBytes : 2L * segmentBytes)
         && length > firstLength
         && spares.count() > 0;
   }
 
-  /** Begins a segment with the batch so far. It gets its name only once both are durable. */
-  void roll() throws IOException {
-    close();
+  /** Like {@link #sync}, but the batch begins a new segment. */
+  void roll(boolean mayOverlap) throws IOException {
     if (number > 0) {
       retireCurrent();
     }
     String spare = spares.take();
-    salt = salts.nextLong();
-    try (Disk.File next = disk.open(spare)) {
-      next.write(0, Segment.header(salt, length, next.size()));
-      length = Disk.PAGE_BYTES;
-      firstLength = length + writeBatch(next);
-      next.sync();
-    }
-    length = firstLength;
-    disk.rename(spare, name(++number));
-    file = disk.open(name(number));
+    String name = name(++number);
+    long salt = salts.nextLong();
+    long previousLength = length;
+    count(Disk.PAGE_BYTES);
+    firstLength = length;
+    syncs.begin(batch -> writer.begin(spare, name, salt, previousLength, batch), mayOverlap);
+  }
+
+  private void count(long offset) {
+    int bytes = SegmentWriter.bytesFor(batch());
+    writtenBytes += bytes;
+    length = offset + bytes;
   }
 
   private void retireCurrent() {
@@ -217,11 +171,7 @@ final class WriteAheadLog implements Closeable {
   }
 
   DiskHealth health() {
-    return health;
-  }
-
-  long syncs() {
-    return syncs;
+    return syncs.health();
   }
 
   long writtenBytes() {
@@ -234,10 +184,8 @@ final class WriteAheadLog implements Closeable {
 
   @Override
   public void close() throws IOException {
-    if (file != null) {
-      file.close();
-      file = null;
-    }
+    syncs.awaitWrite();
+    writer.close();
   }
 
   static boolean isOn(Disk disk) throws IOException {

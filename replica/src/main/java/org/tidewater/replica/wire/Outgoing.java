@@ -2,25 +2,34 @@ package org.tidewater.replica.wire;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Network;
 
 /**
- * Holds a turn's frames, packed for each destination. Most wait until the turn's sync is done.
+ * Holds frames, packed for each destination. Most wait until all that was saved before is synced.
  * Those that claim nothing about this disk leave before it, so that the two overlap.
  */
 public final class Outgoing {
   /** A packet this large is closed. Its last frame must not take it past the network's limit. */
   private static final int FULL_BYTES = 1 << 20;
 
-  private record Packet(HostId to, ByteWriter bytes) {}
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Packet(HostId to, byte[] bytes) {}
 
   private final Lane early = new Lane();
   private final Lane synced = new Lane();
+  private final List<Packet> held = new ArrayList<>();
+
+  /** The hosts that have a greeting waiting: for the next sync, and for the one under way. */
+  private final Set<HostId> greetedNext = new HashSet<>();
+
+  private final Set<HostId> greetedHeld = new HashSet<>();
   private long frames;
 
   /** The route from replica {@code replica} of {@code from} to the given hosts of {@code to}. */
@@ -39,8 +48,11 @@ public final class Outgoing {
         frames++;
         Lane.Destination late = syncedTargets.get(target);
         // An append that overtook a greeting would reach a peer that cannot yet answer it.
-        boolean waits = !mayLeaveEarly(frame) || (late.greeted && frame instanceof Frame.Peer);
-        late.greeted |= frame instanceof Frame.Hello;
+        boolean waits =
+            !mayLeaveEarly(frame) || (frame instanceof Frame.Peer && isGreeted(late.host));
+        if (frame instanceof Frame.Hello) {
+          greetedNext.add(late.host);
+        }
         ByteWriter packet = (waits ? late : earlyTargets.get(target)).open();
         PacketCodec.write(frame, packet.writeRaw(address, 0, address.length));
       }
@@ -49,22 +61,32 @@ public final class Outgoing {
 
   /**
    * A link carries only what is committed. A leader's append is safe too: its term was synced
-   * before it asked for votes, and it reads no reply, so commits nothing, until this sync is done.
+   * before it asked for votes, and it commits nothing that its own disk lacks.
    */
   private static boolean mayLeaveEarly(Frame frame) {
     return frame instanceof LinkFrame || frame instanceof Frame.Peer(_, PeerMessage.Append _);
   }
 
-  /**
-   * Lets go what need not wait for the sync. The network must not send on these routes meanwhile.
-   */
+  private boolean isGreeted(HostId host) {
+    return greetedNext.contains(host) || greetedHeld.contains(host);
+  }
+
+  /** Lets go what need not wait for a sync. The network must not send on these routes meanwhile. */
   public void releaseEarly(Network network) {
     early.release(network);
   }
 
-  /** Lets the rest go, likewise. */
-  public void release(Network network) {
-    synced.release(network);
+  /** Sets the rest aside for the sync that is about to begin. Later frames wait for the next. */
+  public void hold() {
+    synced.release((to, bytes) -> held.add(new Packet(to, bytes)));
+    greetedHeld.addAll(greetedNext);
+    greetedNext.clear();
+  }
+
+  public void releaseHeld(Network network) {
+    held.forEach(packet -> network.send(packet.to(), packet.bytes()));
+    held.clear();
+    greetedHeld.clear();
   }
 
   public long frames() {
@@ -82,12 +104,11 @@ public final class Outgoing {
     }
 
     void release(Network network) {
-      full.forEach(packet -> network.send(packet.to(), packet.bytes().toArray()));
+      full.forEach(packet -> network.send(packet.to(), packet.bytes()));
       full.clear();
       for (Destination destination : used) {
         network.send(destination.host, destination.packet.toArray());
         destination.packet.clear();
-        destination.greeted = false;
       }
       used.clear();
     }
@@ -95,7 +116,6 @@ public final class Outgoing {
     private final class Destination {
       private final HostId host;
       private ByteWriter packet = new ByteWriter();
-      private boolean greeted;
 
       Destination(HostId host) {
         this.host = host;
@@ -106,7 +126,7 @@ public final class Outgoing {
           used.add(this);
           PacketCodec.begin(packet);
         } else if (packet.size() >= FULL_BYTES) {
-          full.add(new Packet(host, packet));
+          full.add(new Packet(host, packet.toArray()));
           packet = new ByteWriter();
           PacketCodec.begin(packet);
         }

@@ -103,6 +103,7 @@ class SpareTest {
     log.add(new Entry(1, log.lastIndex() + 1, new byte[] {0}));
     sentEntries.clear();
     leader.flush(atMillis);
+    leader.synced(log.lastIndex());
   }
 
   private void answer(Replication leader, int peer, long sentMillis, long atMillis) {

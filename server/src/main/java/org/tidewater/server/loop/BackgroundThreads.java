@@ -1,8 +1,10 @@
 package org.tidewater.server.loop;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.tidewater.replica.port.Background;
 
@@ -13,6 +15,7 @@ public final class BackgroundThreads implements Background, AutoCloseable {
 
   private final Executor loop;
   private final ExecutorService threads;
+  private final ExecutorService urgent;
   private final Consumer<Throwable> onFailure;
 
   public BackgroundThreads(String name, Executor loop, Consumer<Throwable> onFailure) {
@@ -20,6 +23,9 @@ public final class BackgroundThreads implements Background, AutoCloseable {
     this.onFailure = onFailure;
     threads =
         Executors.newFixedThreadPool(THREADS, Thread.ofPlatform().daemon().name(name).factory());
+    urgent =
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name(name + "-log").factory());
   }
 
   @Override
@@ -27,15 +33,44 @@ public final class BackgroundThreads implements Background, AutoCloseable {
     threads.execute(
         guarded(() -> {
           work.run();
-          if (!threads.isShutdown()) {
-            loop.execute(guarded(completion));
-          }
+          onLoop(guarded(completion));
         }));
+  }
+
+  @Override
+  public Job beginAtOnce(Runnable work) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    urgent.execute(
+        guarded(() -> {
+          work.run();
+          done.complete(null);
+          onLoop(() -> {});
+        }));
+    return new Job() {
+      @Override
+      public boolean isDone() {
+        return done.isDone();
+      }
+
+      @Override
+      public void await() {
+        done.join();
+      }
+    };
+  }
+
+  private void onLoop(Runnable task) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException e) {
+      // The loop closes first, and then wants no completions.
+    }
   }
 
   /** Waits for the work that has been handed over, and drops its completions. */
   @Override
   public void close() {
+    urgent.close();
     threads.close();
   }
 

@@ -3,6 +3,7 @@ package org.tidewater.simulator.world;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.port.Background;
@@ -26,6 +27,7 @@ final class HostProcess implements Clock, Network, Background, Observer {
   private final long monotonicOffsetMillis;
   private final Queue<Runnable> inputs = new ArrayDeque<>();
   private @Nullable Host host;
+  private @Nullable Job syncUnderWay;
   private boolean alive = true;
   private boolean haltExpected;
   private boolean inTurn;
@@ -153,6 +155,32 @@ final class HostProcess implements Clock, Network, Background, Observer {
     // Both go through the loop's queue, so that a pause stops them too.
     timeline.at(workMicros, () -> input(work));
     timeline.at(completionMicros, () -> input(completion));
+  }
+
+  /** The disk gets the batch only at the end, so a crash meanwhile loses all of it. */
+  @Override
+  public Job beginAtOnce(Runnable work) {
+    FutureTask<?> task = new FutureTask<>(work, null);
+    long tookMicros = machine.syncMicros() + backgroundDice.anyScale(1, 10_000);
+    timeline.at(timeline.micros() + tookMicros, () -> input(task));
+    syncUnderWay =
+        new Job() {
+          @Override
+          public boolean isDone() {
+            return task.isDone();
+          }
+
+          @Override
+          public void await() {
+            task.run();
+            syncUnderWay = null;
+          }
+        };
+    return syncUnderWay;
+  }
+
+  @Nullable Job syncUnderWay() {
+    return syncUnderWay;
   }
 
   @Override

@@ -9,6 +9,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.port.Background;
 import org.tidewater.replica.port.Disk;
 import org.tidewater.replica.port.HostId;
 
@@ -194,6 +195,11 @@ public final class Machine {
     if (counts && operationsLeft > 0 && --operationsLeft == 0) {
       doom.run();
     }
+  }
+
+  /** The sync that the host has begun beside its loop, and has not yet seen end. */
+  public Optional<Background.Job> syncUnderWay() {
+    return Optional.ofNullable(process).map(HostProcess::syncUnderWay);
   }
 
   void turned(Host host) {
