@@ -13,6 +13,10 @@
   <dependencies>
     <dependency>
       <groupId>org.tidewater</groupId>
+      <artifactId>tidewater-ledger</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tidewater</groupId>
       <artifactId>tidewater-api</artifactId>
     </dependency>
     <dependency>

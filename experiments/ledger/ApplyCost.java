@@ -132,18 +132,9 @@ public final class ApplyCost {
   private ApplyCost(Topology topology, int stepMillis) {
     this.topology = topology;
     this.stepMillis = stepMillis;
-    for (var member : topology.members()) {
-      Role role = Role.valueOf(member.kind().name());
-      LedgerName name = member.name();
-      LedgerName otherRoot =
-          !role.isRoot() ? null : topology.root(role.isIn(Tree.CASH) ? Tree.SECURITIES : Tree.CASH);
-      Function<Tree, Branch> branch =
-          tree ->
-              role.isIn(tree)
-                  ? new Branch(member.parent(tree), topology.depth(name, tree), topology.children(name, tree))
-                  : null;
-      nodes.put(name, new Node(new LedgerConfig(
-          name, role, branch.apply(Tree.SECURITIES), branch.apply(Tree.CASH), otherRoot, Ladder.DEFAULT, Limits.DEFAULT)));
+    var configs = new LedgerConfigs(topology);
+    for (LedgerName name : topology.names()) {
+      nodes.put(name, new Node(configs.of(name)));
       nodes.get(name).request(new Command.Open(ISSUER), _ -> {});
     }
   }

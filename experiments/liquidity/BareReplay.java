@@ -123,27 +123,9 @@ public final class BareReplay {
     topology = workload.topology();
     answers = new FinalAnswers(workload.trades().size());
     workload.trades().forEach(t -> centsPerUnit.put(t.isin(), 1.0 * t.amount() / t.quantity()));
-    for (var member : topology.members()) {
-      Role role = Role.valueOf(member.kind().name());
-      LedgerName name = member.name();
-      LedgerName otherRoot =
-          !role.isRoot() ? null : topology.root(role.isIn(Tree.CASH) ? Tree.SECURITIES : Tree.CASH);
-      Function<Tree, Branch> branch =
-          tree ->
-              role.isIn(tree)
-                  ? new Branch(
-                      member.parent(tree), topology.depth(name, tree), topology.children(name, tree))
-                  : null;
-      var config =
-          new LedgerConfig(
-              name,
-              role,
-              branch.apply(Tree.SECURITIES),
-              branch.apply(Tree.CASH),
-              otherRoot,
-              Ladder.DEFAULT,
-              Limits.DEFAULT);
-      nodes.put(name, new Node(config));
+    var configs = new LedgerConfigs(topology);
+    for (LedgerName name : topology.names()) {
+      nodes.put(name, new Node(configs.of(name)));
       nodes.get(name).apply(new Command.Open(ISSUER));
     }
   }

@@ -20,6 +20,7 @@ import com.tngtech.archunit.lang.ArchRule;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.tidewater.network.topology.LedgerConfigs;
 import org.tidewater.protocol.message.Message;
 
 /** The lines that docs/architecture.md draws. */
@@ -122,6 +123,8 @@ class ArchitectureTest {
             "org.tidewater.network..",
             "org.tidewater.api..",
             "org.tidewater.files..")
+        .and()
+        .doNotBelongToAnyOf(LedgerConfigs.class)
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(LEDGER, REPLICA)

@@ -11,12 +11,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.config.Branch;
-import org.tidewater.ledger.config.Role;
-import org.tidewater.network.topology.Member;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.network.topology.LedgerConfigs;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.config.LedgerEntry;
@@ -26,29 +24,29 @@ import org.tidewater.server.config.OperatorConfig;
 
 /** Cuts each process's configuration out of the whole plan, leaving in only its neighbours. */
 final class NodeConfigs {
-  record Seat(ProcessPlan process, LoopPlan loop) {}
+  record Place(ProcessPlan process, LoopPlan loop) {}
 
-  private final Topology topology;
+  private final LedgerConfigs configs;
   private final Settings settings;
   private final @Nullable String listenHost;
-  private final Map<LedgerName, List<Seat>> seats = new HashMap<>();
+  private final Map<LedgerName, List<Place>> places = new HashMap<>();
 
   NodeConfigs(Topology topology, Plan plan, Settings settings, @Nullable String listenHost) {
-    this.topology = topology;
+    configs = new LedgerConfigs(topology);
     this.settings = settings;
     this.listenHost = listenHost;
     for (ProcessPlan process : plan.processes()) {
       for (LoopPlan loop : process.loops()) {
         for (LedgerName ledger : loop.ledgers()) {
-          seats.computeIfAbsent(ledger, _ -> new ArrayList<>()).add(new Seat(process, loop));
+          places.computeIfAbsent(ledger, _ -> new ArrayList<>()).add(new Place(process, loop));
         }
       }
     }
   }
 
   /** In the order of the ledger's replicas. */
-  List<Seat> seats(LedgerName ledger) {
-    return Objects.requireNonNull(seats.get(ledger));
+  List<Place> places(LedgerName ledger) {
+    return Objects.requireNonNull(places.get(ledger));
   }
 
   NodeConfig of(ProcessPlan process) throws IOException {
@@ -70,13 +68,13 @@ final class NodeConfigs {
       throws IOException {
     Map<String, Map<HostId, Address>> hosts = new TreeMap<>();
     for (LedgerName ledger : known) {
-      for (Seat seat : seats(ledger)) {
+      for (Place place : places(ledger)) {
         Map<HostId, Address> addresses =
-            hosts.computeIfAbsent(seat.process().operator(), _ -> new LinkedHashMap<>());
-        if (!addresses.containsKey(seat.loop().host())) {
+            hosts.computeIfAbsent(place.process().operator(), _ -> new LinkedHashMap<>());
+        if (!addresses.containsKey(place.loop().host())) {
           Routing routing =
-              seat.process().name().equals(from.name()) ? Routing.DIRECT : settings.routing();
-          addresses.put(seat.loop().host(), routing.dial(from, seat.process(), seat.loop()));
+              place.process().name().equals(from.name()) ? Routing.DIRECT : settings.routing();
+          addresses.put(place.loop().host(), routing.dial(from, place.process(), place.loop()));
         }
       }
     }
@@ -86,37 +84,20 @@ final class NodeConfigs {
   }
 
   private LedgerEntry entry(LedgerName ledger) {
-    Member member = topology.member(ledger);
+    LedgerConfig config = configs.of(ledger);
     Map<LedgerName, List<HostId>> neighbours = new TreeMap<>();
-    LedgerName otherRoot = null;
-    for (Tree tree : Tree.values()) {
-      topology.children(ledger, tree).forEach(child -> neighbours.put(child, hosts(child)));
-      LedgerName parent = member.parent(tree);
-      if (parent != null) {
-        neighbours.put(parent, hosts(parent));
-      } else if (ledger.equals(topology.root(tree))) {
-        otherRoot = topology.root(tree.other());
-        neighbours.put(otherRoot, hosts(otherRoot));
-      }
-    }
+    config.neighbours().forEach(neighbour -> neighbours.put(neighbour, hosts(neighbour)));
     return new LedgerEntry(
         ledger,
-        Role.valueOf(member.kind().name()),
-        branch(member, Tree.SECURITIES),
-        branch(member, Tree.CASH),
-        otherRoot,
+        config.role(),
+        config.securities(),
+        config.cash(),
+        config.otherRoot(),
         hosts(ledger),
         neighbours);
   }
 
-  private @Nullable Branch branch(Member member, Tree tree) {
-    LedgerName name = member.name();
-    return member.kind().isIn(tree)
-        ? new Branch(member.parent(tree), topology.depth(name, tree), topology.children(name, tree))
-        : null;
-  }
-
   private List<HostId> hosts(LedgerName ledger) {
-    return seats(ledger).stream().map(seat -> seat.loop().host()).toList();
+    return places(ledger).stream().map(place -> place.loop().host()).toList();
   }
 }

@@ -78,7 +78,7 @@ public final class Provisioner {
     folder.writeAuthority(operator, authority);
     for (LedgerName ledger : ledgers) {
       List<String> addresses =
-          configs.seats(ledger).stream().map(seat -> seat.loop().api().toString()).toList();
+          configs.places(ledger).stream().map(place -> place.loop().api().toString()).toList();
       credentials.put(ledger, folder.writeProfile(operator, ledger, addresses));
     }
   }

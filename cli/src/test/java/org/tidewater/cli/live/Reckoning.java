@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.harness.audit.BookChecks;
 import org.tidewater.harness.audit.Books;
+import org.tidewater.harness.audit.Check;
 import org.tidewater.network.holding.AssetPosition;
 import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.network.topology.Topology;
@@ -52,19 +54,7 @@ final class Reckoning {
 
   /** Each ledger's totals are its parents' figures for it, and nothing is still locked. */
   static void checkOmnibuses(Topology topology, List<Books> books) {
-    Map<AssetPosition, Long> balances = balances(books);
-    for (Books own : books) {
-      assertThat(own.lines()).filteredOn(line -> line.locked() != 0).as("locks").isEmpty();
-      own.totals()
-          .forEach((asset, total) -> {
-            LedgerName parent = topology.member(own.ledger()).parent(asset.tree());
-            if (parent != null) {
-              AssetPosition omnibus =
-                  new AssetPosition(new LedgerAccount(parent, "@" + own.ledger()), asset);
-              assertThat(balances.getOrDefault(omnibus, 0L)).as("%s", omnibus).isEqualTo(total);
-            }
-          });
-    }
+    assertThat(BookChecks.all(topology, books)).allMatch(Check::holds);
   }
 
   private static AssetPosition trader(LedgerName ledger, Asset asset) {

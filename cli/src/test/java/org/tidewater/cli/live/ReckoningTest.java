@@ -43,7 +43,7 @@ class ReckoningTest {
   @Test
   void aTotalThatItsParentDoesNotHoldIsFound() {
     assertThatThrownBy(() -> Reckoning.checkOmnibuses(LiveNetwork.SHAPE, BOOKS))
-        .hasMessageContaining("@alder");
+        .hasMessageContaining("alder's " + SHARES);
   }
 
   private static List<Trading.Deal> deal(InstructionStatus sold, InstructionStatus bought) {

@@ -10,7 +10,6 @@ import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.harness.replay.FinalAnswer;
 import org.tidewater.harness.replay.FinalAnswers;
 import org.tidewater.harness.replay.TradeSide;
@@ -21,15 +20,12 @@ import org.tidewater.network.holding.AssetPosition;
 import org.tidewater.network.holding.Catalogue;
 import org.tidewater.network.holding.Holding;
 import org.tidewater.network.holding.Holdings;
-import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 
 /** Holds what the parties were told, and what the ledgers say, against the workload. */
 public final class Audit {
   private static final int[] NONE = {};
-
-  private record Omnibus(@Nullable LedgerName parent, LedgerName child, Asset asset) {}
 
   private final Workload workload;
   private final FinalAnswers answers;
@@ -49,8 +45,9 @@ public final class Audit {
             audit::toldByTheDeadline,
             audit::balancesFollowFromTrades,
             audit::conservation,
-            audit::omnibusAccounts,
-            audit::nothingLocked)
+            () -> BookChecks.totalsAddUp(books),
+            () -> BookChecks.omnibusAccounts(workload.topology(), books),
+            () -> BookChecks.nothingLocked(books))
         .parallel()
         .map(Supplier::get)
         .toList();
@@ -144,47 +141,11 @@ public final class Audit {
     check.compare(issued, held, asset -> asset + " in all accounts");
     Map<Asset, Long> atRoots = new HashMap<>();
     for (Books ledger : books) {
-      check.compare(ledger.sums(), ledger.totals(), a -> ledger.ledger() + "'s total of " + a);
       if (workload.topology().member(ledger.ledger()).kind().isRoot()) {
         atRoots.putAll(ledger.totals());
       }
     }
     check.compare(issued, atRoots, asset -> asset + " at its root");
-    return check;
-  }
-
-  private Check omnibusAccounts() {
-    Topology topology = workload.topology();
-    Map<Omnibus, Long> childSums = new HashMap<>();
-    Map<Omnibus, Long> parentFigures = new HashMap<>();
-    for (Books ledger : books) {
-      LedgerName name = ledger.ledger();
-      if (!topology.member(name).kind().isRoot()) {
-        ledger
-            .sums()
-            .forEach((asset, sum) ->
-                childSums.put(
-                    new Omnibus(topology.member(name).parent(asset.tree()), name, asset), sum));
-      }
-      for (Books.Line line : ledger.lines()) {
-        if (line.isOmnibus()) {
-          parentFigures.put(
-              new Omnibus(name, line.child(), line.position().asset()), line.balance());
-        }
-      }
-    }
-    Check check = new Check("every omnibus equals the sum of its child's accounts");
-    check.compare(
-        childSums, parentFigures, at -> at.child() + "'s " + at.asset() + " at " + at.parent());
-    return check;
-  }
-
-  private Check nothingLocked() {
-    Check check = new Check("nothing is left locked");
-    books.stream()
-        .flatMap(ledger -> ledger.lines().stream())
-        .filter(line -> line.locked() != 0)
-        .forEach(line -> check.fail(line.position() + " has " + line.locked() + " locked"));
     return check;
   }
 

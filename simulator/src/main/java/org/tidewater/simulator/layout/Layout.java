@@ -8,13 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.config.Newcomer;
-import org.tidewater.ledger.config.Role;
-import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.network.topology.LedgerConfigs;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.LedgerName;
@@ -96,16 +93,7 @@ public record Layout(
   }
 
   private LedgerConfig config(LedgerName ledger, List<LedgerName> without) {
-    LedgerKind kind = topology.member(ledger).kind();
-    Tree otherTree = kind.isIn(Tree.CASH) ? Tree.SECURITIES : Tree.CASH;
-    return new LedgerConfig(
-        ledger,
-        Role.valueOf(kind.name()),
-        branch(ledger, Tree.SECURITIES, without),
-        branch(ledger, Tree.CASH, without),
-        kind.isRoot() ? topology.root(otherTree) : null,
-        ladder,
-        limits);
+    return new LedgerConfigs(topology, ladder, limits, without).of(ledger);
   }
 
   List<HostConfig> hostConfigs() {
@@ -122,12 +110,5 @@ public record Layout(
     return replicas.entrySet().stream()
         .map(host -> new HostConfig(host.getKey(), host.getValue(), tuning))
         .toList();
-  }
-
-  private @Nullable Branch branch(LedgerName ledger, Tree tree, List<LedgerName> without) {
-    List<LedgerName> children =
-        topology.children(ledger, tree).stream().filter(child -> !without.contains(child)).toList();
-    int depth = topology.depth(ledger, tree);
-    return depth == 0 ? null : new Branch(topology.member(ledger).parent(tree), depth, children);
   }
 }

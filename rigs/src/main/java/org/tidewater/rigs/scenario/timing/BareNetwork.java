@@ -9,16 +9,14 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.config.Branch;
-import org.tidewater.ledger.config.LedgerConfig;
-import org.tidewater.ledger.config.Limits;
-import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.link.Link;
-import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.network.topology.LedgerConfigs;
+import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.network.topology.Member;
+import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 
@@ -32,6 +30,16 @@ final class BareNetwork {
   static final LedgerName BANK = new LedgerName("bank");
   static final LedgerName FIRM = new LedgerName("firm");
   static final LedgerName MARKET = new LedgerName("market");
+
+  private static final Topology TOPOLOGY =
+      new Topology(
+          List.of(
+              new Member(DEPOSITORY, LedgerKind.DEPOSITORY, null, null),
+              new Member(CENTRAL_BANK, LedgerKind.CENTRAL_BANK, null, null),
+              new Member(CUSTODIAN, LedgerKind.CUSTODIAN, DEPOSITORY, null),
+              new Member(BANK, LedgerKind.BANK, null, CENTRAL_BANK),
+              new Member(FIRM, LedgerKind.INSTITUTION, CUSTODIAN, BANK),
+              new Member(MARKET, LedgerKind.INSTITUTION, CUSTODIAN, BANK)));
 
   private static final int LEAST_HOP_MILLIS = 2;
   private static final int MOST_HOP_MILLIS = 12;
@@ -59,26 +67,8 @@ final class BareNetwork {
   BareNetwork(RandomGenerator random, Tap tap) {
     this.random = random;
     this.tap = tap;
-    List<LedgerName> clients = List.of(FIRM, MARKET);
-    add(DEPOSITORY, Role.DEPOSITORY, new Branch(null, 1, List.of(CUSTODIAN)), null, CENTRAL_BANK);
-    add(CENTRAL_BANK, Role.CENTRAL_BANK, null, new Branch(null, 1, List.of(BANK)), DEPOSITORY);
-    add(CUSTODIAN, Role.CUSTODIAN, new Branch(DEPOSITORY, 2, clients), null, null);
-    add(BANK, Role.BANK, null, new Branch(CENTRAL_BANK, 2, clients), null);
-    for (LedgerName client : clients) {
-      Branch securities = new Branch(CUSTODIAN, 3, List.of());
-      add(client, Role.INSTITUTION, securities, new Branch(BANK, 3, List.of()), null);
-    }
-  }
-
-  private void add(
-      LedgerName name,
-      Role role,
-      @Nullable Branch securities,
-      @Nullable Branch cash,
-      @Nullable LedgerName otherRoot) {
-    LedgerConfig config =
-        new LedgerConfig(name, role, securities, cash, otherRoot, Ladder.DEFAULT, Limits.DEFAULT);
-    nodes.put(name, new Node(new Ledger(config)));
+    LedgerConfigs configs = new LedgerConfigs(TOPOLOGY);
+    TOPOLOGY.names().forEach(name -> nodes.put(name, new Node(new Ledger(configs.of(name)))));
   }
 
   long nowMillis() {

@@ -1,0 +1,115 @@
+package org.tidewater.cli.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.cli.live.LiveNetwork.ALDER;
+import static org.tidewater.cli.live.LiveNetwork.CASH;
+import static org.tidewater.cli.live.LiveNetwork.SHARES;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
+import org.tidewater.api.client.ClientProfile;
+import org.tidewater.api.client.Connector;
+import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.CredentialRole;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.json.MoveRequest;
+import org.tidewater.api.text.Tokens;
+import org.tidewater.cli.live.LiveNetwork;
+import org.tidewater.protocol.value.LedgerName;
+
+/** A real browser, on real replicas. Each test has a group of accounts to itself. */
+abstract class ConsoleFixture {
+  private static final Map<String, LedgerClient> ORDER_SYSTEMS = new HashMap<>();
+  @AutoClose private static Connector connector;
+
+  @TempDir static Path folder;
+  @AutoClose static Browser browser;
+  @AutoClose static LiveNetwork live;
+
+  @BeforeAll
+  static void start() throws IOException, InterruptedException {
+    ORDER_SYSTEMS.clear();
+    connector = new Connector(1);
+    browser = new Browser(folder);
+    live = LiveNetwork.start(folder.resolve("network"));
+  }
+
+  @AfterEach
+  void noScriptFailedAndNothingBrokeThePolicy() {
+    assertThat(browser.complaints()).isEmpty();
+  }
+
+  /** Gives it 1,000 shares and USD 10,000. */
+  static void fund(LedgerName ledger, String account) {
+    live.client(ledger).open(account).join();
+    String source = LiveNetwork.ACCOUNT;
+    live.client(ledger)
+        .move(
+            List.of(
+                MoveRequest.of(account + " shares", source, account, SHARES, 1_000),
+                MoveRequest.of(account + " cash", source, account, CASH, 10_000_00)))
+        .join();
+  }
+
+  /** A new credential for a group of accounts, whose client is named after the group. */
+  static String token(LedgerName ledger, CredentialRole role, String group) {
+    String token = Tokens.draw();
+    issue(ledger, role, group, token);
+    return token;
+  }
+
+  static void issue(LedgerName ledger, CredentialRole role, String group, String token) {
+    live.client(ledger)
+        .credentials()
+        .issue(group + "-" + Json.name(role), group, role, group, token)
+        .join();
+  }
+
+  static void visit(LedgerName ledger) {
+    visit(ledger, live.network().profile(ledger).addresses().getFirst());
+  }
+
+  static void visit(LedgerName ledger, String address) {
+    browser.driver.get("https://" + address + "/?ledger=" + ledger);
+  }
+
+  static void signIn(LedgerName ledger, String token) {
+    visit(ledger);
+    browser.press(token, Keys.ENTER);
+    browser.sees("header", ledger.value());
+  }
+
+  /** Instructs a sale that nobody will buy, as the order system of the account's group. */
+  static void sell(String reference, String account, long shares) {
+    String group = account.substring(0, account.indexOf('/'));
+    ORDER_SYSTEMS
+        .computeIfAbsent(group, ConsoleFixture::orderSystem)
+        .instruct(sale(reference, account, shares))
+        .join();
+  }
+
+  static InstructionRequest sale(String reference, String account, long shares) {
+    return InstructionRequest.deliver(reference, Instant.now().plusSeconds(3_600))
+        .leg(SHARES, shares, account)
+        .leg(CASH, 25_00 * shares, account)
+        .build();
+  }
+
+  static LedgerClient orderSystem(String group) {
+    String token = Tokens.draw();
+    live.client(ALDER).credentials().issue(group, null, CredentialRole.TRADER, group, token).join();
+    ClientProfile alder = live.network().profile(ALDER);
+    return connector.client(
+        new ClientProfile(alder.ledger(), alder.addresses(), alder.caFile(), token));
+  }
+}
