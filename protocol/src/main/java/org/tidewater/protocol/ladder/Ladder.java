@@ -45,15 +45,10 @@ public record Ladder(
 
   /**
    * Leader failovers and clock skew, allowed once for a whole descent. It covers two of the slowest
-   * failovers, or a {@linkplain #quickFailoverMillis quick} one at every ledger in turn.
+   * failovers, or a quick one at every ledger in turn.
    */
   public long allowanceMillis() {
     return 2 * failoverMillis + skewMillis;
-  }
-
-  /** How long each failover may take if the cash root and a whole route all have one in turn. */
-  public long quickFailoverMillis() {
-    return 2 * failoverMillis / (MAX_ROUTE + 1);
   }
 
   /** The time from T to D: the allowance, and a margin for six hops and the roots' link. */

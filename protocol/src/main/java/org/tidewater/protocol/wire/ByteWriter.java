@@ -7,7 +7,6 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -101,11 +100,6 @@ public final class ByteWriter {
       encoder.accept(value, this);
     }
     return this;
-  }
-
-  /** Overwrites four bytes written earlier, for a length or checksum that was not yet known. */
-  public void setInt(int offset, int value) {
-    INT.set(bytes, Objects.checkFromIndexSize(offset, Integer.BYTES, size), value);
   }
 
   public int size() {

@@ -56,11 +56,6 @@ public final class SeedRun {
     return simulation;
   }
 
-  /** Whether every ledger keeps a working majority throughout. */
-  public boolean isMinorityOnly() {
-    return minorityOnly;
-  }
-
   /** Where anything may fail, strikes every ledger's recoveries, and not just a few. */
   public void relapseEverywhere() {
     relapsePercent = 100;
