@@ -1,13 +1,20 @@
 package org.tidewater.server.http.caller;
 
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
-import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Rights;
 
-/** Bounds one replica's downloads, each of which has a thread. It is used on the loop. */
+/**
+ * Bounds one replica's downloads, each of which has a thread. It is used on the loop.
+ *
+ * <p>One that reads a frozen ledger keeps the old version of whatever changes meanwhile, and with a
+ * slow reader that may be everything. The heap has room for one more ledger at its memory limit, so
+ * the downloads share that.
+ */
 public final class DownloadRoom {
   private static final int MOST = 8;
   private static final int MOST_OF_A_DESK = 2;
@@ -15,22 +22,78 @@ public final class DownloadRoom {
   /** Desks together cannot keep the operator from a backup or an export. */
   private static final int MOST_WITH_A_DESK = 6;
 
-  private final List<ClientId> clients = new ArrayList<>();
+  /** After this, a download that is not an operator's gives up its memory to any other. */
+  private static final long TENURE_NANOS = Duration.ofMinutes(5).toNanos();
 
-  public void enter(Caller caller) {
+  /** One download's share of the room. */
+  public static final class Place {
+    private final Caller caller;
+    private final long sinceNanos;
+    private final Runnable breakOff;
+    private long frozenBytes;
+
+    private Place(Caller caller, long sinceNanos, long frozenBytes, Runnable breakOff) {
+      this.caller = caller;
+      this.sinceNanos = sinceNanos;
+      this.frozenBytes = frozenBytes;
+      this.breakOff = breakOff;
+    }
+
+    private boolean yieldsTo(Place newcomer) {
+      return frozenBytes > 0
+          && !caller.rights().include(Rights.OPERATOR)
+          && (newcomer.caller.rights().include(Rights.OPERATOR)
+              || newcomer.sinceNanos - sinceNanos > TENURE_NANOS);
+    }
+  }
+
+  private final LongSupplier limitBytes;
+  private final LongSupplier nanoTime;
+
+  /** Oldest first. */
+  private final List<Place> places = new ArrayList<>();
+
+  DownloadRoom(LongSupplier limitBytes, LongSupplier nanoTime) {
+    this.limitBytes = limitBytes;
+    this.nanoTime = nanoTime;
+  }
+
+  /**
+   * Throws if there is no room.
+   *
+   * @param frozenBytes the size of the frozen ledger that it reads, or 0
+   * @param breakOff ends it early
+   */
+  public Place enter(Caller caller, long frozenBytes, Runnable breakOff) {
+    long own = places.stream().filter(it -> it.caller.client().equals(caller.client())).count();
     boolean full =
         caller.subtree().isWhole()
-            ? clients.size() >= MOST
-            : clients.size() >= MOST_WITH_A_DESK
-                || Collections.frequency(clients, caller.client()) >= MOST_OF_A_DESK;
-    if (full) {
+            ? places.size() >= MOST
+            : places.size() >= MOST_WITH_A_DESK || own >= MOST_OF_A_DESK;
+    Place place = new Place(caller, nanoTime.getAsLong(), frozenBytes, breakOff);
+    if (full || !fits(place, places.stream().filter(it -> !it.yieldsTo(place)).toList())) {
       throw new ApiException(
           ErrorCode.OVERLOADED, null, "too many downloads are in progress here; try again shortly");
     }
-    clients.add(caller.client());
+    for (Place other : List.copyOf(places)) {
+      if (other.yieldsTo(place) && !fits(place, places)) {
+        other.frozenBytes = 0;
+        other.breakOff.run();
+      }
+    }
+    places.add(place);
+    return place;
   }
 
-  public void leave(Caller caller) {
-    clients.remove(caller.client());
+  /** One always fits, so that a ledger that is over its limit can still be backed up. */
+  private boolean fits(Place newcomer, List<Place> others) {
+    long taken = others.stream().mapToLong(place -> place.frozenBytes).sum();
+    return newcomer.frozenBytes == 0
+        || taken == 0
+        || taken + newcomer.frozenBytes <= limitBytes.getAsLong();
+  }
+
+  public void leave(Place place) {
+    places.remove(place);
   }
 }

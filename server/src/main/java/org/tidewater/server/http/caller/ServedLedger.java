@@ -21,7 +21,7 @@ public final class ServedLedger {
   private final Replica replica;
   private final ReadTurns turns;
   private final Authenticator authenticator;
-  private final DownloadRoom downloads = new DownloadRoom();
+  private final DownloadRoom downloads;
   private final ListingRoom listings = new ListingRoom();
   private final StreamRoom streams = new StreamRoom();
 
@@ -29,6 +29,7 @@ public final class ServedLedger {
   public ServedLedger(Replica replica, List<Credential> credentials, ReadTurns turns) {
     this.turns = turns;
     this.replica = replica;
+    this.downloads = new DownloadRoom(() -> replica.inspect().limits().memoryBytes(), System::nanoTime);
     this.authenticator = new Authenticator(this, credentials);
     replica.onEvents(streams::announceEvents);
   }

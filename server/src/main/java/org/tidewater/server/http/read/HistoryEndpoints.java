@@ -73,7 +73,7 @@ public final class HistoryEndpoints {
                   reply,
                   asCsv ? CSV : JSON,
                   "statement-" + ledger + (asCsv ? ".csv" : ".json"))
-              .send(out ->
+              .sendFromDisk(out ->
                   views.write(
                       heading,
                       new StatementReader(look.postings(), query),

@@ -123,14 +123,15 @@ public final class ReadEndpoints {
     }
     Snapshot state = ledger.freeze();
     DownloadRoom room = caller.ledger().downloads();
-    room.enter(caller);
+    // No reader can slow it, so it ends before much has changed.
+    DownloadRoom.Place place = room.enter(caller, 0, () -> {});
     var _ =
         new SideJob(caller, reply)
             .start(() -> {
               LedgerStatus hashed = LedgerViews.status(status, health, lastEvent, state.hash());
               return () -> reply.ok(hashed);
             })
-            .thenRunAsync(() -> room.leave(caller), reply.loop());
+            .thenRunAsync(() -> room.leave(place), reply.loop());
   }
 
   public static void health(Request request, Reply reply) {

@@ -62,11 +62,20 @@ public final class DownloadReply implements OpenEndedBody {
     this.fileName = fileName;
   }
 
-  /** Throws if the replica or the caller has too many downloads already. */
+  /** Sends from a frozen ledger. Throws if the replica or the caller has too many downloads already. */
   public void send(Source source) {
+    send(caller.replica().inspect().usedBytes(), source);
+  }
+
+  /** The same for a source that reads only the disk, and so keeps nothing in memory. */
+  public void sendFromDisk(Source source) {
+    send(0, source);
+  }
+
+  private void send(long frozenBytes, Source source) {
     reply.requireChunks();
     DownloadRoom room = caller.ledger().downloads();
-    room.enter(caller);
+    DownloadRoom.Place place = room.enter(caller, frozenBytes, channel::close);
     Thread writer =
         Thread.ofPlatform()
             .daemon()
@@ -77,7 +86,7 @@ public final class DownloadReply implements OpenEndedBody {
                 write(source);
               } finally {
                 SideWork.DOWNLOADS.decrementAndGet();
-                onLoop(() -> room.leave(caller));
+                onLoop(() -> room.leave(place));
               }
             });
     // A search that finds nothing to send would not notice that its client has gone.

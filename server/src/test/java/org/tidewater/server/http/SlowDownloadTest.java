@@ -1,0 +1,58 @@
+package org.tidewater.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.Socket;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Leg;
+
+@Timeout(120)
+class SlowDownloadTest {
+  private static final AccountPath MAIN = new AccountPath("main");
+
+  @Test
+  void aLedgerOverHalfFullIsFrozenForOneDownloadAtATime(@TempDir Path folder) throws Exception {
+    try (ApiRig rig = new ApiRig(folder, Limits.DEFAULT.withMemoryAtLeast(2))) {
+      fillWithMoreHistoryThanASocketHolds(rig);
+      try (Socket unread =
+          rig.open(
+              "GET /v1/ledgers/csd/audit HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n"
+                  .formatted(ApiRig.OPERATOR))) {
+        assertThat(new String(unread.getInputStream().readNBytes(12), UTF_8)).endsWith("200");
+
+        assertThat(status(rig, "audit")).isEqualTo(429);
+        assertThat(status(rig, "statement?asset=GB0002634946")).isEqualTo(200);
+      }
+      while (status(rig, "audit") != 200) {
+        Thread.sleep(10);
+      }
+    }
+  }
+
+  private static void fillWithMoreHistoryThanASocketHolds(ApiRig rig) {
+    Order issue = new Order.Issue(MAIN, new Leg(Asset.of(ApiRig.ISIN), new Amount(1)));
+    synchronized (rig.csd) {
+      rig.csd.apply(0, new Command.Open(MAIN));
+      for (int i = 0; i < 140_000; i++) {
+        Reference reference = new Reference("r".repeat(120) + i);
+        rig.csd.apply(0, new Command.Instruct(new ClientId("desk"), reference, issue, null));
+      }
+    }
+  }
+
+  private static int status(ApiRig rig, String path) throws Exception {
+    return rig.send(ApiRig.OPERATOR, "GET", path, "").statusCode();
+  }
+}

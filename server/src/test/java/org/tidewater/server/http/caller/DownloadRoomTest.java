@@ -1,0 +1,63 @@
+package org.tidewater.server.http.caller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Rights;
+
+class DownloadRoomTest {
+  private final List<String> broken = new ArrayList<>();
+  private long nanos;
+  private final DownloadRoom room = new DownloadRoom(() -> 100, () -> nanos);
+
+  @Test
+  void frozenLedgersShareOneMemoryLimit() {
+    DownloadRoom.Place first = enter("a", Rights.READER, 50);
+    enter("b", Rights.READER, 50);
+    assertRefused("c", Rights.READER, 50);
+    enter("statement", Rights.READER, 0);
+
+    room.leave(first);
+    enter("c", Rights.READER, 50);
+    assertThat(broken).isEmpty();
+  }
+
+  @Test
+  void anOperatorBreaksOffNoMoreThanItMustAndIsNeverBrokenOff() {
+    enter("statement", Rights.READER, 0);
+    enter("a", Rights.TRADER, 40);
+    enter("b", Rights.READER, 40);
+    enter("backup", Rights.OPERATOR, 60);
+    assertThat(broken).containsExactly("a");
+
+    nanos += Duration.ofDays(1).toNanos();
+    assertRefused("export", Rights.OPERATOR, 60);
+    assertThat(broken).containsExactly("a");
+  }
+
+  @Test
+  void aSlowReaderKeepsOthersOutForFiveMinutesAtMost() {
+    enter("slow", Rights.READER, 101);
+    nanos += Duration.ofMinutes(5).toNanos();
+    assertRefused("next", Rights.READER, 101);
+
+    nanos++;
+    enter("next", Rights.READER, 101);
+    assertThat(broken).containsExactly("slow");
+  }
+
+  private void assertRefused(String client, Rights rights, long bytes) {
+    assertThatThrownBy(() -> enter(client, rights, bytes)).isInstanceOf(ApiException.class);
+  }
+
+  private DownloadRoom.Place enter(String client, Rights rights, long bytes) {
+    Caller caller = new Caller(null, new ClientId(client), rights, null, new Quota());
+    return room.enter(caller, bytes, () -> broken.add(client));
+  }
+}
