@@ -11,16 +11,23 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.disk.Sync;
 import org.tidewater.replica.port.Disk;
 
 /** One host's folder. A name is durable only once its folder is synced, so each change syncs it. */
 final class FileDisk implements Disk {
+  /** Only a snapshot grows past this. */
+  private static final long LARGE_BYTES = 32 << 20;
+
+  private static final long FREED_AT_ONCE_BYTES = 8 << 20;
+
   private final Path folder;
 
   FileDisk(Path folder) {
@@ -49,9 +56,33 @@ final class FileDisk implements Disk {
 
   @Override
   public void rename(String from, String to) throws IOException {
-    during(
-        () -> Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE));
-    syncNames();
+    Path target = folder.resolve(to);
+    during(() -> {
+      try (FileChannel replaced = openIfLargeAndUnshared(target)) {
+        Files.move(folder.resolve(from), target, StandardCopyOption.ATOMIC_MOVE);
+        Sync.one(folder);
+        if (replaced != null) {
+          freeGradually(replaced);
+        }
+      }
+    });
+  }
+
+  /** A file that has another name, such as in an operator's copy, must keep its contents. */
+  private static @Nullable FileChannel openIfLargeAndUnshared(Path file) throws IOException {
+    return Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)
+            && Files.size(file) > LARGE_BYTES
+            && Files.getAttribute(file, "unix:nlink").equals(1)
+        ? FileChannel.open(file, WRITE)
+        : null;
+  }
+
+  /** The disk may discard freed blocks at once, and every log's sync waits behind that. */
+  private static void freeGradually(FileChannel nameless) throws IOException {
+    for (long size = nameless.size(); size > 0; ) {
+      size = Math.max(0, size - FREED_AT_ONCE_BYTES);
+      nameless.truncate(size).force(true);
+    }
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,35 @@ class FileDiskTest {
         .map(sync -> Path.of(sync.getString("path")).normalize())
         .contains(folder, data, settings)
         .doesNotContain(data.resolve(".lock"));
+  }
+
+  @Test
+  void aLargeFileThatIsReplacedIsFreedInStepsUnlessItHasAnotherName() throws IOException {
+    int bytes = 40 << 20;
+    try (DataDirectory data = DataDirectory.lock(folder.resolve("data"));
+        Recording recording = new Recording()) {
+      Disk disk = data.disk(new HostId("h"));
+      for (String name : List.of("linked", "alone")) {
+        try (Disk.File large = disk.open(name)) {
+          large.write(bytes - 1, ByteBuffer.allocate(1));
+        }
+      }
+      Path link = Files.createLink(folder.resolve("copy"), folder.resolve("data/h/linked"));
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      for (String name : List.of("linked", "alone")) {
+        disk.open("draft").close();
+        disk.rename("draft", name);
+      }
+      recording.dump(folder.resolve("syncs"));
+      assertThat(link).hasSize(bytes);
+    }
+
+    assertThat(RecordingFile.readAllEvents(folder.resolve("syncs")))
+        .map(sync -> Path.of(sync.getString("path")).getFileName().toString())
+        .containsSubsequence("h", "h", "alone")
+        .filteredOn("alone"::equals)
+        .hasSize(5);
   }
 
   @Test

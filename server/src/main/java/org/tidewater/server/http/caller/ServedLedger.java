@@ -29,7 +29,8 @@ public final class ServedLedger {
   public ServedLedger(Replica replica, List<Credential> credentials, ReadTurns turns) {
     this.turns = turns;
     this.replica = replica;
-    this.downloads = new DownloadRoom(() -> replica.inspect().limits().memoryBytes(), System::nanoTime);
+    this.downloads =
+        new DownloadRoom(() -> replica.inspect().limits().memoryBytes(), System::nanoTime);
     this.authenticator = new Authenticator(this, credentials);
     replica.onEvents(streams::announceEvents);
   }

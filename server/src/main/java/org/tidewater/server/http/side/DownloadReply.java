@@ -62,7 +62,9 @@ public final class DownloadReply implements OpenEndedBody {
     this.fileName = fileName;
   }
 
-  /** Sends from a frozen ledger. Throws if the replica or the caller has too many downloads already. */
+  /**
+   * Sends from a frozen ledger. Throws if the replica or the caller has too many downloads already.
+   */
   public void send(Source source) {
     send(caller.replica().inspect().usedBytes(), source);
   }
@@ -75,7 +77,7 @@ public final class DownloadReply implements OpenEndedBody {
   private void send(long frozenBytes, Source source) {
     reply.requireChunks();
     DownloadRoom room = caller.ledger().downloads();
-    DownloadRoom.Place place = room.enter(caller, frozenBytes, channel::close);
+    DownloadRoom.Place place = room.enter(caller, frozenBytes, this::breakOff);
     Thread writer =
         Thread.ofPlatform()
             .daemon()
@@ -93,6 +95,10 @@ public final class DownloadReply implements OpenEndedBody {
     var _ = channel.closeFuture().addListener(_ -> writer.interrupt());
   }
 
+  private void breakOff() {
+    var _ = channel.close();
+  }
+
   private void write(Source source) {
     try {
       OutputStream out = new BufferedOutputStream(new Chunks(), PIECE_BYTES);
@@ -101,7 +107,7 @@ public final class DownloadReply implements OpenEndedBody {
       pass(LastHttpContent.EMPTY_LAST_CONTENT);
       var _ = channel.close();
     } catch (IOException _) {
-      var _ = channel.close(); // The client has gone, stalled, or lost its credential.
+      breakOff(); // The client has gone, stalled, or lost its credential.
     } catch (RuntimeException e) {
       if (channel.isActive()) {
         onLoop(() -> fail(e));
