@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Side;
@@ -47,6 +49,48 @@ class AdmissionTest {
     net.restoreTwin("C");
     net.release();
     assertThat(buyers).allMatch(buyer -> buyer.status() == SETTLED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNeighbourThatFillsTheWindowDoesNotDelayAnother(boolean bids) {
+    jam(25, 60_000);
+    net.bids = bids;
+    net.restoreTwin("C");
+
+    Handle seller = net.sell("beta", 1, 1);
+    net.run();
+    Handle other = net.buy("gamma", seller);
+    net.run();
+
+    assertThat(other.status()).isEqualTo(SETTLED);
+    assertThat(attempts().queued()).isEqualTo(15);
+  }
+
+  @Test
+  void aNeighbourThatJoinsInGetsNoMoreThanItsShare() {
+    jam(25, 60_000);
+    net.hold(hop -> hop.message() instanceof Message.Claim);
+    Stream.generate(() -> net.buy("gamma", net.sell("beta", 1, 1))).limit(25).forEach(_ -> {});
+    net.run();
+
+    assertThat(net.locked("beta", SHARE)).as("half of the places").isEqualTo(WINDOW / 2 / 2);
+  }
+
+  @Test
+  void idleAttemptsGiveUpTheirPlacesLongBeforeTheirCutoff() {
+    jam(WINDOW, 60_000);
+    Handle sameLane = net.buy("beta", net.sell("gamma", 1, 1));
+    net.pass(4_000);
+    assertThat(sameLane.status()).isNotEqualTo(SETTLED);
+    net.restoreTwin("C");
+
+    net.pass(1_200);
+
+    assertThat(sameLane.status()).isEqualTo(SETTLED);
+    assertThat(attempts().lapsed()).isZero();
+    net.pass(5_000);
+    assertThat(attempts().lapsed()).isEqualTo(WINDOW);
   }
 
   @Test

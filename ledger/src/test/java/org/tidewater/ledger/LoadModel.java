@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,6 +34,7 @@ import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Scope;
 
@@ -95,6 +98,8 @@ final class LoadModel {
   private final Map<String, List<Trade>> unsent = new LinkedHashMap<>();
   private long nextBeatMillis;
   private final List<Runnable> shuffled = new ArrayList<>();
+  private final Map<Attempt, Long> openedMillis = new HashMap<>();
+  private final SortedMap<Long, Long> slowestClaims = new TreeMap<>();
   private final int capacity;
   private Set<String> stalled = Set.of();
 
@@ -367,6 +372,26 @@ final class LoadModel {
       nextBeatMillis = beatMillis + Math.max(0, -left) * beatMillis / inputsABeat;
     }
     running.forEach(this::hearOutcomes);
+    for (Link link : net.ledgers.get("C").links().all()) {
+      long from = visible.get(link);
+      link.after(from, (int) (link.sent() - from)).forEach(this::timeClaim);
+    }
+  }
+
+  /** Of a message to or from the cash root, which opens an attempt with READY or a bid's LOCKED. */
+  private void timeClaim(Message message) {
+    switch (message) {
+      case Message.Ready ready -> openedMillis.put(ready.attempt(), now());
+      case Message.Locked locked -> openedMillis.putIfAbsent(locked.attempt(), now());
+      case Message.Claim claim ->
+          slowestClaims.merge(now(), now() - openedMillis.remove(claim.attempt()), Math::max);
+      default -> {}
+    }
+  }
+
+  /** The longest that the cash root has waited for a claim, of those that came from this time. */
+  long slowestClaimMillis(long fromMillis) {
+    return Collections.max(slowestClaims.tailMap(fromMillis).values());
   }
 
   /** Takes a few inputs, from each link in turn, or else from clients. */
@@ -379,6 +404,9 @@ final class LoadModel {
       int count = (int) Math.min(CHUNK, visible.get(far) - near.received());
       if (count > 0 && !stalled.contains(near.neighbour().value())) {
         List<Message> messages = far.after(near.received(), count);
+        if (name.equals("C")) {
+          messages.forEach(this::timeClaim);
+        }
         apply(
             name,
             new Command.Deliver(near.neighbour(), near.received() + 1, messages, far.received()));

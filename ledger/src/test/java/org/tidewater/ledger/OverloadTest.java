@@ -37,10 +37,33 @@ class OverloadTest {
 
     assertThat(model.settledASecond(6_000, 16_000)).isGreaterThan(CAPACITY * 9 / 10);
     assertThat(model.net.health("C").attempts().lapsed()).isZero();
+    assertThat(model.slowestClaimMillis(10_000)).isLessThan(2_500);
     assertThat(share(model, "i5")).isGreaterThan(share(model, "i0"));
     assertThat(model.openInstructions())
         .as("both sides of three seconds' work")
         .isLessThan(6 * CAPACITY);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFloodIsNoticedWithinTwoSeconds(Bottleneck bottleneck) {
+    LoadModel model = model(bottleneck);
+    model.offer(3 * CAPACITY, 1_900);
+
+    assertThat(model.putOffs()).isPositive();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theBacklogOfAFailoverIsNotAFlood(Bottleneck bottleneck) {
+    LoadModel model = model(bottleneck);
+    model.offer(CAPACITY / 2, 2_000);
+    model.stall("C", CAPACITY / 2, 1_000);
+    model.offer(CAPACITY / 2, 3_000);
+    model.offer(0, 1_000);
+
+    assertThat(model.putOffs()).isZero();
+    assertThat(model.trades).allMatch(Trade::isSettled);
   }
 
   @Test
@@ -52,6 +75,7 @@ class OverloadTest {
     model.offer(CAPACITY / 2, 12_000);
     model.offer(0, 1_000);
 
+    assertThat(model.putOffs()).isZero();
     assertThat(model.lastSlowMillis()).isLessThan(endMillis + 5_000);
     assertThat(model.trades).allMatch(Trade::isSettled);
   }
@@ -91,7 +115,7 @@ class OverloadTest {
     List<Trade> dated = model.addDate(2 * CAPACITY, 1, 4_000);
     model.offer(2 * CAPACITY, 19_000);
 
-    assertThat(dated).allMatch(Trade::isSettled);
+    assertThat(dated.stream().filter(Trade::isSettled).count()).isEqualTo(dated.size());
   }
 
   private static double share(LoadModel model, String seller) {

@@ -252,6 +252,52 @@ class PacingTest {
   }
 
   @Test
+  void anUrgentInstructionGoesAheadOfACrowdThatHasTime() {
+    long dateMillis = net.nowMillis + 1_000;
+    Stream.generate(() -> net.instruct("alpha", sale(60_000).deferred(dateMillis, false)))
+        .limit(3_000)
+        .forEach(_ -> {});
+    Handle urgent = net.buy("beta", net.instruct("alpha", sale(12_000).deferred(dateMillis + 100, false)));
+
+    net.pass(1_200);
+
+    assertThat(urgent.status()).isEqualTo(SETTLED);
+    assertThat(net.health("alpha").expects()).isLessThan(1_000);
+  }
+
+  @Test
+  void aBidWaitsForASellerWhoseLinkIsQueueing() {
+    net.bids = true;
+    lagAlpha(600);
+    taken("alpha", 1);
+    net.release();
+    trade(64);
+    net.run();
+    net.restoreTwin("C");
+    net.hold(hop -> hop.from().equals("alpha"));
+    Handle buyer = net.buy("beta", net.sell("alpha", 1, 1));
+    net.pass(1_000);
+    net.release();
+
+    assertThat(buyer.status()).isEqualTo(SETTLED);
+    assertThat(net.health("C").refundedLocks()).isZero();
+  }
+
+  @Test
+  void aChildThatLiesAboutItsQueueHoldsABidForAQuarterOfItsTimeAtMost() {
+    net.bids = true;
+    net.forge("bank1", "C", new Message.Ping(Integer.MAX_VALUE));
+    net.run();
+    Handle seller = net.instruct("alpha", sale(10_750).deferred(0, true));
+    net.buy("beta", seller);
+
+    net.pass(1_200);
+    assertThat(net.locked("beta", EURO)).isEqualTo(1);
+    net.pass(100);
+    assertThat(net.locked("beta", EURO)).isZero();
+  }
+
+  @Test
   void aChildCannotReportLagToItsParent() {
     net.forge("beta", "cust2", new Message.Pong(60_000));
     net.run();

@@ -44,7 +44,7 @@ public final class CashVenue implements Venue {
     this.toSecurities = toSecurities;
     this.bids = new Bids(context.salt());
     this.wanted = new Hashes(context.salt());
-    this.admission = new Admission(context, relay.records());
+    this.admission = new Admission(context, relay);
     this.matcher = new Matcher(context, Tree.CASH, relay, admission);
     this.nextWatermarkMillis = toSecurities.isRemote() ? 0 : Timers.NEVER;
   }
@@ -127,16 +127,16 @@ public final class CashVenue implements Venue {
 
   /** Rule 15: an EXPECT that READY has bound belongs to that attempt. */
   private void offerBid(Bid bid, @Nullable OpenRecord offer) {
-    if (offer != null && offer.atVenue() == AtVenue.OFFERED && mayOpen() && !admission.hasQueue()) {
+    if (offer != null && offer.atVenue() == AtVenue.OFFERED && mayOpen(offer)) {
       bids.move(bid, Bid.Stage.TAKEN);
-      admission.opened();
+      admission.opening(offer, attemptsCounted());
       matcher.pair(bid.attempt(), offer);
     }
   }
 
   private void bothPresent(@Nullable OpenRecord offer) {
     if (offer != null && offer.kind() == Kind.TRADE && offer.atVenue() == AtVenue.OFFERED) {
-      if (mayOpen() && !admission.hasQueue()) {
+      if (mayOpen(offer)) {
         open(offer);
       } else {
         admission.enqueue(offer);
@@ -145,15 +145,23 @@ public final class CashVenue implements Venue {
   }
 
   private void openAttempts() {
-    while (admission.hasQueue() && mayOpen()) {
-      open(admission.next());
+    while (admission.hasQueue() && !toSecurities.isCongested()) {
+      OpenRecord offer = admission.next(attemptsCounted());
+      if (offer == null) {
+        return;
+      }
+      open(offer);
     }
   }
 
-  private boolean mayOpen() {
-    return !toSecurities.isRemote()
-        || (!toSecurities.isCongested()
-            && matcher.openAttempts() < context.limits().openAttempts());
+  /** Whoever is queueing has no room, so a trade that has some passes nobody of its own lane. */
+  private boolean mayOpen(OpenRecord offer) {
+    return !toSecurities.isCongested() && admission.hasRoom(offer, attemptsCounted());
+  }
+
+  /** The limit is the root's: an institution's own venue has none. */
+  private int attemptsCounted() {
+    return toSecurities.isRemote() ? matcher.openAttempts() : Integer.MIN_VALUE;
   }
 
   /** Near its deadline a trade's attempts would share one T, so each takes 1 ms less. */
@@ -164,8 +172,8 @@ public final class CashVenue implements Venue {
     for (long millis = latestMillis; matcher.isLive(offer) && millis > earliestMillis; millis--) {
       Attempt attempt = new Attempt(offer.hash(), new Cutoff(millis));
       if (matcher.use(attempt)) {
+        admission.opening(offer, attemptsCounted());
         matcher.bind(offer, attempt.cutoff());
-        admission.opened();
         relay.fromVenue(new Message.Ready(attempt), offer);
         return;
       }
@@ -262,6 +270,7 @@ public final class CashVenue implements Venue {
     endBids();
     matcher.closeUpTo(nowMillis);
     matcher.expireOffers();
+    admission.runTimers();
     admission.lapsed(openBefore - matcher.openAttempts());
     if (nowMillis >= nextWatermarkMillis) {
       nextWatermarkMillis = nowMillis + context.ladder().watermarkMillis();

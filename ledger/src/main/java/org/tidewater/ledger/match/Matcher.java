@@ -35,6 +35,9 @@ final class Matcher {
   interface Listener {
     /** Its EXPECT has ended, with a match or without. */
     void offerEnded(OpenRecord record);
+
+    /** Its attempt has ended, if it had one. */
+    default void attemptEnded(OpenRecord record) {}
   }
 
   private final Context context;
@@ -93,6 +96,7 @@ final class Matcher {
   void withdraw(@Nullable OpenRecord offer) {
     if (offer != null) {
       endOffer(offer);
+      listener.attemptEnded(offer);
       relay.fromVenue(new Message.Gone(tree, offer.hash()), offer);
     }
   }
@@ -182,6 +186,7 @@ final class Matcher {
     cutoffs.clear(match.slot());
     openRecords--;
     openAttempts -= match.kind() == Kind.TRADE ? 1 : 0;
+    listener.attemptEnded(match);
     return match.attempt();
   }
 

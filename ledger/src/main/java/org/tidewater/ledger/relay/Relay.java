@@ -315,6 +315,13 @@ public final class Relay {
     return name == null ? null : children.on(links.find(name));
   }
 
+  /** The child that holds this record, or this ledger if the record is its own. */
+  public LedgerName senderOf(OpenRecord record) {
+    return record.isOwn()
+        ? context.config().name()
+        : children.at(record.holderSlot()).link.neighbour();
+  }
+
   /** What a record that is not this ledger's own locks in its child's omnibus. */
   public Stake stakeOfChild(OpenRecord record) {
     return children.at(record.holderSlot()).stake(record.leg());

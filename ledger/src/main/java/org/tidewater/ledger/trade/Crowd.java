@@ -1,5 +1,8 @@
 package org.tidewater.ledger.trade;
 
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
@@ -14,7 +17,7 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Dated and released parties, which fall due together and cannot be refused. They wait here with
- * nothing locked, oldest first, and each that settles makes room for the next. The number that may
+ * nothing locked, nearest deadline first, and each that settles makes room for the next. The number that may
  * be open follows the lag, and its low aim leaves the network quick for everyone else.
  */
 final class Crowd {
@@ -42,10 +45,14 @@ final class Crowd {
   /** A window that nobody has waited for in this long is forgotten. */
   private static final long KEPT_MILLIS = 2_000;
 
+  private record Place(long expiryMillis, long number) {}
+
   private final Context context;
   private final LongSupplier lagMillis;
   private final LongUnaryOperator expiryMillis;
-  private final NavigableSet<Long> waiting = new TreeSet<>();
+  private final NavigableSet<Place> waiting =
+ new TreeSet<>(Comparator.comparingLong(Place::expiryMillis).thenComparingLong(Place::number));
+  private final Map<Long, Place> byNumber = new LinkedHashMap<>();
   private long window = FEW;
   private long open;
 
@@ -71,7 +78,7 @@ final class Crowd {
   /** Whether this party may begin now. Otherwise it waits until it may. */
   boolean takeTurn(long number) {
     if (!hasRoom()) {
-      waiting.add(number);
+      add(number);
       return false;
     }
     if (open >= window) {
@@ -79,6 +86,12 @@ final class Crowd {
     }
     open += PARTY;
     return true;
+  }
+
+  private void add(long number) {
+    Place place = new Place(expiryMillis.applyAsLong(number), number);
+    waiting.add(place);
+    byNumber.put(number, place);
   }
 
   private boolean hasRoom() {
@@ -97,7 +110,9 @@ final class Crowd {
       }
       untilMillis = nowMillis + KEPT_MILLIS;
       while (!waiting.isEmpty() && hasRoom()) {
-        advance.accept(waiting.removeFirst());
+        long number = waiting.first().number();
+        remove(number);
+        advance.accept(number);
       }
     } else if (nowMillis >= untilMillis) {
       untilMillis = nowMillis + KEPT_MILLIS;
@@ -135,7 +150,7 @@ final class Crowd {
       owedASecond = 0;
       owed = 0;
     } else if (lag < MOST_MARGINS_OF_LAG * marginMillis) {
-      long leftMillis = expiryMillis.applyAsLong(waiting.first()) - nowMillis;
+      long leftMillis = waiting.first().expiryMillis() - nowMillis;
       // Within half of the first one's time, but never in a rush.
       long withinMillis = Math.max(leftMillis, ladder.longestAttemptMillis()) / 2;
       owedASecond = Math.max(owedASecond, 1_000 * all / Math.max(1, withinMillis));
@@ -148,16 +163,16 @@ final class Crowd {
   }
 
   boolean contains(long number) {
-    return waiting.contains(number);
+    return !waiting.isEmpty() && byNumber.containsKey(number);
   }
 
   Stream<Long> numbers() {
-    return waiting.stream();
+    return waiting.stream().map(Place::number);
   }
 
   void remove(long number) {
-    if (!waiting.isEmpty()) {
-      waiting.remove(number);
+    if (contains(number)) {
+      waiting.remove(byNumber.remove(number));
     }
   }
 
@@ -169,7 +184,7 @@ final class Crowd {
         .writeLong(quickMillis)
         .writeBoolean(searching);
     out.writeLong(advancedMillis).writeLong(untilMillis);
-    out.writeList(waiting, (number, to) -> to.writeLong(number));
+    out.writeList(waiting, (place, to) -> to.writeLong(place.number()));
   }
 
   void restore(ByteReader in) {
@@ -181,6 +196,6 @@ final class Crowd {
     searching = in.readBoolean();
     advancedMillis = in.readLong();
     untilMillis = in.readLong();
-    waiting.addAll(in.readList(ByteReader::readLong));
+    in.readList(ByteReader::readLong).forEach(this::add);
   }
 }
