@@ -257,7 +257,8 @@ class PacingTest {
     Stream.generate(() -> net.instruct("alpha", sale(60_000).deferred(dateMillis, false)))
         .limit(3_000)
         .forEach(_ -> {});
-    Handle urgent = net.buy("beta", net.instruct("alpha", sale(12_000).deferred(dateMillis + 100, false)));
+    Handle urgent =
+        net.buy("beta", net.instruct("alpha", sale(12_000).deferred(dateMillis + 100, false)));
 
     net.pass(1_200);
 

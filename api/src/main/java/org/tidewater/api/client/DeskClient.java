@@ -66,6 +66,14 @@ public final class DeskClient {
     return changeHold(reference, "/release");
   }
 
+  /** The same with no look-up, given the hold's revision: 1 if it was instructed on hold. */
+  public CompletableFuture<InstructionState> release(String reference, long holdRevision) {
+    return ledger.post(
+        query(reference, "/release").with("hold_revision", holdRevision).toString(),
+        Map.of(),
+        STATE);
+  }
+
   public CompletableFuture<InstructionState> prioritise(String reference, int priority) {
     return control(
         reference,

@@ -14,6 +14,9 @@ public final class Waits {
   /** The wait of a trade that did not settle. */
   public static final long FOR_EVER = Long.MAX_VALUE;
 
+  /** The p99 that the network is to keep, at its capacity and through faults. */
+  public static final long BOUND_MILLIS = 1_000;
+
   private final long[] sortedMillis;
 
   /** Of the trades whose indexes are chosen. */

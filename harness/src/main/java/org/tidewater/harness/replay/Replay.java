@@ -87,6 +87,7 @@ public final class Replay implements PreparedReplay {
   private int mostOpen = Integer.MAX_VALUE;
   private int datedTrades;
   private long dateMillis;
+  private int heldTrades;
   private long lastStartMillis = Long.MAX_VALUE;
   private volatile long startNanos;
   private long startEpochMillis;
@@ -137,6 +138,20 @@ public final class Replay implements PreparedReplay {
     this.datedTrades = trades;
     this.dateMillis = dateMillis;
     return this;
+  }
+
+  /** Has the sellers of so many trades, at the front of the list, instruct on hold. */
+  public Replay holdingFirst(int trades) {
+    this.heldTrades = trades;
+    return this;
+  }
+
+  /** Of a seller that has instructed on hold. Any thread may call it. */
+  public CompletableFuture<?> release(int trade) {
+    return clients
+        .of(trades.get(trade).seller().ledger())
+        .desk()
+        .release(job.reference(TradeSide.SELLER.instruction(trade)), 1);
   }
 
   @Override
@@ -288,6 +303,7 @@ public final class Replay implements PreparedReplay {
         TradeSide.of(instruction) == TradeSide.SELLER
             ? InstructionRequest.deliver(reference, deadline)
             : InstructionRequest.receive(reference, deadline).ticket(ticket);
+    builder.hold(trade < heldTrades && TradeSide.of(instruction) == TradeSide.SELLER);
     if (trade < datedTrades) {
       builder.settlementDate(Instant.ofEpochMilli(startEpochMillis + dateMillis).toString());
     }
@@ -319,8 +335,15 @@ public final class Replay implements PreparedReplay {
           sendQueue.ledger + " refused a batch: " + failure.getMessage());
     }
     for (int instruction : batch) {
-      resends.add(new Resend(instruction, atMillis + RESEND_MILLIS));
+      resend(sendQueue, instruction, error, atMillis);
     }
+  }
+
+  private void resend(SendQueue sendQueue, int instruction, ApiError error, long atMillis) {
+    if (error.code() == ErrorCode.UNKNOWN_OUTCOME) {
+      sendQueue.doubt(instruction);
+    }
+    resends.add(new Resend(instruction, atMillis + RESEND_MILLIS));
   }
 
   private void onResult(
@@ -338,7 +361,7 @@ public final class Replay implements PreparedReplay {
       sendQueue.putOff(
           instruction, trades.get(trade).deadlineMillis() - LAST_CALL_MILLIS, atMillis);
     } else if (error.retry()) {
-      resends.add(new Resend(instruction, atMillis + RESEND_MILLIS));
+      resend(sendQueue, instruction, error, atMillis);
     } else {
       refuse(trade, party, error.code().name().toLowerCase(Locale.ROOT), atMillis);
     }

@@ -3,8 +3,10 @@ package org.tidewater.harness.replay;
 import static java.util.Comparator.comparingLong;
 
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.NavigableSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import org.tidewater.api.json.Wire;
@@ -36,6 +38,7 @@ final class SendQueue {
   private final Queue<Integer> sellers = new ArrayDeque<>();
   private final NavigableSet<PutOff> putOff =
       new TreeSet<>(comparingLong(PutOff::expiryMillis).thenComparingInt(PutOff::seller));
+  private final Set<Integer> inDoubt = new HashSet<>();
   private int inFlight;
   private int nextReturn;
   private long restUntilMillis;
@@ -55,6 +58,11 @@ final class SendQueue {
     restUntilMillis = nowMillis + 1_000L * Wire.RETRY_AFTER_SECONDS;
   }
 
+  /** A copy that went unanswered may have been taken, so only its ledger can say it was not. */
+  void doubt(int instruction) {
+    inDoubt.add(instruction);
+  }
+
   boolean hasPutOff() {
     return !putOff.isEmpty();
   }
@@ -62,7 +70,12 @@ final class SendQueue {
   /** Gives up the sellers that no ledger would take any more, and brings back some others. */
   void review(long nowMillis, IntConsumer giveUp) {
     while (hasPutOff() && putOff.first().expiryMillis() <= nowMillis) {
-      giveUp.accept(putOff.removeFirst().seller());
+      int seller = putOff.removeFirst().seller();
+      if (inDoubt.contains(seller)) {
+        sellers.add(seller);
+      } else {
+        giveUp.accept(seller);
+      }
     }
     // A busy ledger always has a few new sellers waiting, and they must not shut the others out.
     if (nowMillis >= restUntilMillis

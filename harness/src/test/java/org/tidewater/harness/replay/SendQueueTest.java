@@ -46,6 +46,17 @@ class SendQueueTest {
   }
 
   @Test
+  void aSellerThatMayHaveBeenTakenIsAskedAboutAndNotGivenUp() {
+    sendQueue.doubt(SELLER.instruction(0));
+    sendQueue.putOff(SELLER.instruction(0), 500, 0);
+
+    sendQueue.review(500, givenUp::add);
+
+    assertThat(givenUp).isEmpty();
+    assertThat(sendQueue.takeBatch()).containsExactly(SELLER.instruction(0));
+  }
+
+  @Test
   void aSellerThatWasPutOffReturnsAfterTheHintUnlessItIsTooLate() {
     sendQueue.putOff(SELLER.instruction(0), 1_000, 0);
     sendQueue.putOff(SELLER.instruction(1), 5_000, 0);

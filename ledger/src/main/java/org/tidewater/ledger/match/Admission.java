@@ -25,7 +25,8 @@ import org.tidewater.protocol.wire.ByteReader;
  * root takes no work.
  *
  * <p>Half of the limit is open to all, and costs no bookkeeping. The other half is in places: a
- * child with less than an equal share of them always gets one, and an idle attempt gives its own up.
+ * child with less than an equal share of them always gets one, and an idle attempt gives its own
+ * up.
  */
 final class Admission implements Matcher.Listener {
   private static final int VERSION_ONE_WINDOW_BYTES = 64;

@@ -17,8 +17,8 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Dated and released parties, which fall due together and cannot be refused. They wait here with
- * nothing locked, nearest deadline first, and each that settles makes room for the next. The number that may
- * be open follows the lag, and its low aim leaves the network quick for everyone else.
+ * nothing locked, nearest deadline first, and each that settles makes room for the next. The number
+ * that may be open follows the lag, and its low aim leaves the network quick for everyone else.
  */
 final class Crowd {
   /** The window is in thousandths of a party, so that a millisecond can change a small one. */
@@ -51,7 +51,7 @@ final class Crowd {
   private final LongSupplier lagMillis;
   private final LongUnaryOperator expiryMillis;
   private final NavigableSet<Place> waiting =
- new TreeSet<>(Comparator.comparingLong(Place::expiryMillis).thenComparingLong(Place::number));
+      new TreeSet<>(Comparator.comparingLong(Place::expiryMillis).thenComparingLong(Place::number));
   private final Map<Long, Place> byNumber = new LinkedHashMap<>();
   private long window = FEW;
   private long open;

@@ -34,7 +34,6 @@ final class BriefStall implements Callable<Integer> {
   private static final long RECOVERY_MILLIS = 10_000;
   private static final long LOAD_MILLIS = 30_000;
   private static final long TERM_MILLIS = 20_000;
-  private static final long WAIT_MILLIS = 1_000;
 
   @Mixin ScenarioRun scenario;
 
@@ -75,7 +74,7 @@ final class BriefStall implements Callable<Integer> {
         IntStream.range(0, trades.size())
             .filter(n ->
                 !answers.isSettled(n)
-                    || answers.finalMillis(n) - trades.get(n).buyerAtMillis() > WAIT_MILLIS)
+                    || answers.finalMillis(n) - trades.get(n).buyerAtMillis() > Waits.BOUND_MILLIS)
             .mapToLong(n -> trades.get(n).buyerAtMillis())
             .reduce(RESUME_MILLIS, Math::max);
     scenario.say(
@@ -88,7 +87,7 @@ final class BriefStall implements Callable<Integer> {
         new Waits(
             trades, answers, n -> trades.get(n).buyerAtMillis() >= RESUME_MILLIS + RECOVERY_MILLIS);
     scenario.check(
-        later.percentileMillis(99) <= WAIT_MILLIS,
+        later.percentileMillis(99) <= Waits.BOUND_MILLIS,
         "from ten seconds after the stall, p99 is within 1 s: " + later);
     scenario.check(
         answers.settledTrades() == trades.size(),

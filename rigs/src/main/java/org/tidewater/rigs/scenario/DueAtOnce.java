@@ -1,24 +1,32 @@
 package org.tidewater.rigs.scenario;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Locale;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tidewater.harness.audit.Waits;
 import org.tidewater.harness.generate.Flood;
 import org.tidewater.harness.replay.FinalAnswers;
+import org.tidewater.harness.replay.Replay;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.protocol.value.LedgerName;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/** Opens one settlement date for a crowd of funded trades, and watches other people's. */
+/**
+ * Opens one settlement date for a crowd of funded trades, or releases it, and watches other
+ * people's.
+ */
 @Command(
     name = "due-at-once",
-    description = "Opens one settlement date for up to 199,000 trades while other trades flow.")
+    description =
+        "Opens a date for up to 199,000 trades, or releases them, while other trades flow.")
 @SuppressWarnings("NullAway.Init")
 final class DueAtOnce implements Callable<Integer> {
   /** Nearly all that one ledger may have open. */
@@ -33,7 +41,17 @@ final class DueAtOnce implements Callable<Integer> {
   private static final long END_MILLIS = DATE_MILLIS + 14_000;
   private static final int OTHERS_A_SECOND = 200;
   private static final double LEAST_SHARE_OF_CAPACITY = 0.8;
-  private static final long WAIT_MILLIS = 1_000;
+
+  /** A held seller's buyer bids for it in vain, so instructing such a crowd is more work. */
+  private static final int MOST_SECONDS_RELEASED = 5;
+
+  private static final int RELEASES_IN_FLIGHT = 4_000;
+
+  /** What keeps a crowd from settling until its time. */
+  private enum Gate {
+    DATE,
+    HOLD
+  }
 
   @Mixin ScenarioRun scenario;
 
@@ -48,21 +66,25 @@ final class DueAtOnce implements Callable<Integer> {
         List.of(),
         day -> {
           scenario.say("A crowd among all the institutions");
-          open(day, flood, _ -> true);
+          open(day, flood, Gate.DATE, _ -> true);
           scenario.say("A crowd that " + seller + " sells to " + buyer);
           open(
               day,
               flood,
+              Gate.DATE,
               one -> one.seller().ledger().equals(seller) && one.buyer().ledger().equals(buyer));
+          scenario.say("A crowd among all the institutions, whose sellers release it");
+          open(day, flood, Gate.HOLD, _ -> true);
         });
     return scenario.verdict();
   }
 
-  private void open(TradingDay day, Flood flood, Predicate<Trade> route)
+  private void open(TradingDay day, Flood flood, Gate gate, Predicate<Trade> route)
       throws IOException, InterruptedException {
     TradingDay.Capacity capacity = day.capacity(route);
     scenario.say("  " + capacity);
-    int crowd = (int) Math.min(MOST_TRADES, MOST_SECONDS_OF_WORK * capacity.rate());
+    int seconds = gate == Gate.DATE ? MOST_SECONDS_OF_WORK : MOST_SECONDS_RELEASED;
+    int crowd = (int) Math.min(MOST_TRADES, seconds * capacity.rate());
     List<Trade> trades =
         Stream.concat(
                 flood.trades(route, crowd, INSTRUCTING_MILLIS, 0).stream()
@@ -72,7 +94,44 @@ final class DueAtOnce implements Callable<Integer> {
                     .stream())
             .toList();
     TradingDay.Round round =
-        day.play(trades, replay -> replay.datingFirst(crowd, DATE_MILLIS), () -> {});
+        gate == Gate.DATE
+            ? day.play(trades, replay -> replay.datingFirst(crowd, DATE_MILLIS), () -> {})
+            : playReleasing(day, trades, crowd);
+    judge(round, crowd, capacity);
+  }
+
+  private TradingDay.Round playReleasing(TradingDay day, List<Trade> trades, int crowd)
+      throws IOException, InterruptedException {
+    CompletableFuture<Replay> playing = new CompletableFuture<>();
+    return day.play(
+        trades,
+        replay -> {
+          playing.complete(replay);
+          return replay.holdingFirst(crowd);
+        },
+        () -> release(playing.join(), crowd));
+  }
+
+  private void release(Replay replay, int crowd) throws InterruptedException {
+    Thread.sleep(INSTRUCTING_MILLIS);
+    Thread.sleep(Math.max(0, DATE_MILLIS - replay.now()));
+    Queue<CompletableFuture<?>> inFlight = new ArrayDeque<>();
+    for (int trade = 0; trade < crowd; trade++) {
+      if (inFlight.size() == RELEASES_IN_FLIGHT) {
+        inFlight.remove().join();
+      }
+      inFlight.add(replay.release(trade));
+    }
+    inFlight.forEach(CompletableFuture::join);
+    scenario.say(
+        String.format(
+            Locale.ROOT,
+            "  the releases, one request each, took %.1f s",
+            (replay.now() - DATE_MILLIS) / 1_000.0));
+  }
+
+  private void judge(TradingDay.Round round, int crowd, TradingDay.Capacity capacity) {
+    List<Trade> trades = round.trades();
     FinalAnswers answers = round.answers();
     scenario.say(round.profile(DATE_MILLIS, END_MILLIS, capacity.rate()));
 
@@ -100,7 +159,7 @@ final class DueAtOnce implements Callable<Integer> {
         IntStream.range(crowd, trades.size()).allMatch(answers::isSettled),
         "every other trade settled");
     scenario.check(
-        others.percentileMillis(99) <= WAIT_MILLIS,
+        others.percentileMillis(99) <= Waits.BOUND_MILLIS,
         "while the crowd settled, their p99 was within 1 s: " + others);
   }
 }

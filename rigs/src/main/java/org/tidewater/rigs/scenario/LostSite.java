@@ -10,6 +10,7 @@ import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.NodeProcess;
+import org.tidewater.harness.audit.Waits;
 import org.tidewater.rigs.proxy.Proxies;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,7 +22,6 @@ import picocli.CommandLine.Option;
     description = "Spreads each ledger over three distant sites, and loses one under load.")
 @SuppressWarnings("NullAway.Init")
 final class LostSite extends Subcommand {
-  private static final long CALM_P99_MILLIS = 1_000;
   private static final long OUTAGE_P99_MILLIS = 3_000;
   private static final int LONGEST_ROUND_TRIP_MILLIS = 1_000;
 
@@ -41,7 +41,7 @@ final class LostSite extends Subcommand {
               Settings.DEFAULT.withRouting(wires),
               (network, leader) -> part(network, wires, site(leader)));
       scenario.check(
-          result.before().percentileMillis(99) <= CALM_P99_MILLIS,
+          result.before().percentileMillis(99) <= Waits.BOUND_MILLIS,
           "p99 was within 1 s with three sites");
       scenario.check(
           result.during().percentileMillis(99) <= OUTAGE_P99_MILLIS,

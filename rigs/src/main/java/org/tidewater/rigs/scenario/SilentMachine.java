@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.Settings;
+import org.tidewater.harness.audit.Waits;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -13,7 +14,6 @@ import picocli.CommandLine.Mixin;
     description = "Pauses the cash root's leader under load, and measures the next ten seconds.")
 @SuppressWarnings("NullAway.Init")
 final class SilentMachine extends Subcommand {
-  private static final long P99_MILLIS = 1_000;
 
   @Mixin ScenarioRun scenario;
   @Mixin Outage outage;
@@ -22,7 +22,8 @@ final class SilentMachine extends Subcommand {
   public Integer call() throws IOException, InterruptedException {
     Outage.Result result = outage.play(scenario, Settings.DEFAULT, (_, leader) -> List.of(leader));
     scenario.check(
-        result.during().percentileMillis(99) <= P99_MILLIS, "p99 was within 1 s during the outage");
+        result.during().percentileMillis(99) <= Waits.BOUND_MILLIS,
+        "p99 was within 1 s during the outage");
     return scenario.verdict();
   }
 }

@@ -52,7 +52,6 @@ final class StalledCustodian extends Subcommand {
   private static final int MIN_LOCKS = 100;
   private static final int MAX_LOCKS = 200_000;
   private static final int PAGE_ROWS = 1_000;
-  private static final long P99_MILLIS = 1_000;
   private static final double LEAST_SHARE_OF_RATE = 0.95;
 
   /**
@@ -67,7 +66,8 @@ final class StalledCustodian extends Subcommand {
   /** What became of the other trades in one part of the run, in trades a second. */
   private record Phase(String name, double offered, double settled, Waits waits) {
     boolean isUnharmed() {
-      return settled >= LEAST_SHARE_OF_RATE * offered && waits.percentileMillis(99) <= P99_MILLIS;
+      return settled >= LEAST_SHARE_OF_RATE * offered
+          && waits.percentileMillis(99) <= Waits.BOUND_MILLIS;
     }
 
     @Override

@@ -19,7 +19,6 @@ import picocli.CommandLine.Option;
     description = "Leaves many sales with no buyer and one deadline while other trades flow.")
 @SuppressWarnings("NullAway.Init")
 final class Unmatched extends Subcommand {
-  private static final long P99_MILLIS = 1_000;
 
   @Mixin ScenarioRun scenario;
 
@@ -42,7 +41,8 @@ final class Unmatched extends Subcommand {
     Summary summary = scenario.run(workload, workload.topology().names(), Scenario.CALM);
     Waits waits = new Waits(trades, summary.answers(), index -> trades.get(index).hasBuyer());
     scenario.check(summary.answers().settledTrades() == waits.count(), "every other trade settled");
-    scenario.check(waits.percentileMillis(99) <= P99_MILLIS, "their p99 is within 1 s: " + waits);
+    scenario.check(
+        waits.percentileMillis(99) <= Waits.BOUND_MILLIS, "their p99 is within 1 s: " + waits);
     return scenario.verdict();
   }
 }
