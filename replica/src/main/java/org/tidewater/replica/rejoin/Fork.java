@@ -1,5 +1,6 @@
 package org.tidewater.replica.rejoin;
 
+import org.tidewater.replica.log.Entry;
 import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Run;
@@ -17,8 +18,12 @@ public final class Fork {
 
   /** The run must be from a leader of the replica's term or a later one. */
   public static boolean isShownBy(Run leaders, Position applied) {
-    return clash(leaders.previous(), applied)
-        || leaders.entries().stream().anyMatch(entry -> clash(entry.position(), applied));
+    for (Entry entry : leaders.entries()) {
+      if (clash(entry.position(), applied)) {
+        return true;
+      }
+    }
+    return clash(leaders.previous(), applied);
   }
 
   /** Judges by what another replica has applied, and where its terms ended. */

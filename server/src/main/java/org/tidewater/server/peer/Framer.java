@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.TooLongFrameException;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.port.Network;
 
@@ -18,6 +19,36 @@ final class Framer extends LengthFieldBasedFrameDecoder {
 
   Framer() {
     super(Integer.BYTES + 1 + Network.MAX_PACKET_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+  }
+
+  /**
+   * Besides Netty's buffers it takes a lent {@link ByteBuffer}, and passes each whole packet at the
+   * start of that on as a {@code byte[]}.
+   */
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object read) throws Exception {
+    if (!(read instanceof ByteBuffer lent)) {
+      super.channelRead(context, read);
+      return;
+    }
+    while (greeted && actualReadableBytes() == 0 && startsWithPacket(lent)) {
+      byte[] packet = new byte[lent.getInt() - 1];
+      lent.position(lent.position() + 1).get(packet);
+      context.fireChannelRead(packet);
+    }
+    if (lent.hasRemaining()) {
+      super.channelRead(context, context.alloc().ioBuffer(lent.remaining()).writeBytes(lent));
+    }
+  }
+
+  private static boolean startsWithPacket(ByteBuffer in) {
+    if (in.remaining() <= Integer.BYTES) {
+      return false;
+    }
+    int length = in.getInt(in.position());
+    return length > 0
+        && length <= in.remaining() - Integer.BYTES
+        && in.get(in.position() + Integer.BYTES) == FrameKind.PACKET;
   }
 
   @Override

@@ -29,6 +29,16 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   @Override
+  public void channelRead(ChannelHandlerContext context, Object frame) throws Exception {
+    if (!(frame instanceof byte[] packet)) {
+      super.channelRead(context, frame);
+    } else if (!refused && from != null && network.isCurrent(from, context.channel())) {
+      receiver.accept(from, packet);
+      acknowledge(context);
+    }
+  }
+
+  @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
     if (refused) {
       return;
@@ -45,6 +55,10 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
         refuse(context, "an unknown kind of frame; is it another release?");
       }
     }
+    acknowledge(context);
+  }
+
+  private void acknowledge(ChannelHandlerContext context) {
     if (!refused && network.nowMillis() >= nextReceiptMillis && context.channel().isWritable()) {
       nextReceiptMillis = network.nowMillis() + Receipts.GAP_MILLIS;
       var _ = context.writeAndFlush(context.alloc().buffer(1).writeByte(0));

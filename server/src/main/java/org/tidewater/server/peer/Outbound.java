@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -54,7 +55,7 @@ final class Outbound {
 
   private int waitingBytes;
   private Set<Card> cards = Set.of();
-  private @Nullable Channel up;
+  private @Nullable FrameWriter up;
   private @Nullable Future<?> backoff;
   private boolean dialling;
   private boolean redialling;
@@ -71,12 +72,12 @@ final class Outbound {
 
   void send(byte[] packet) {
     if (up != null && receipts.isOverdue(loop.nowMillis())) {
-      hangUp(up);
+      hangUp(up.channel());
     }
     if (up != null) {
       receipts.sent(loop.nowMillis());
-      if (up.isWritable()) {
-        write(up, FrameKind.PACKET, packet);
+      if (up.channel().isWritable()) {
+        up.write(FrameKind.PACKET, packet);
       }
       return;
     }
@@ -122,9 +123,8 @@ final class Outbound {
 
   /** Hangs up if the other end no longer speaks for the peer. */
   void review() {
-    Channel channel = up;
-    if (channel != null && !tls.speaksFor(channel, hello.to())) {
-      hangUp(channel);
+    if (up != null && !tls.speaksFor(up.channel(), hello.to())) {
+      hangUp(up.channel());
     }
   }
 
@@ -186,16 +186,15 @@ final class Outbound {
         });
   }
 
-  private void established(Channel channel) {
-    NodeTls.closeAtExpiry(channel);
-    up = channel;
+  private void established(FrameWriter writer) {
+    NodeTls.closeAtExpiry(writer.channel());
+    up = writer;
     receipts = new Receipts();
     receipts.sent(loop.nowMillis());
-    byte[] greeting = hello.encode();
-    var _ = channel.writeAndFlush(frame(channel, greeting.length).writeBytes(greeting));
-    cards.forEach(card -> write(channel, card));
+    writer.greet(hello);
+    cards.forEach(card -> write(writer, card));
     for (byte[] packet = waiting.poll(); packet != null; packet = waiting.poll()) {
-      write(channel, FrameKind.PACKET, packet);
+      writer.write(FrameKind.PACKET, packet);
     }
     waitingBytes = 0;
   }
@@ -218,17 +217,8 @@ final class Outbound {
     open();
   }
 
-  private static void write(Channel channel, Card card) {
-    write(channel, FrameKind.CARD, Json.MAPPER.writeValueAsBytes(card));
-  }
-
-  private static void write(Channel channel, byte kind, byte[] body) {
-    ByteBuf frame = frame(channel, 1 + body.length);
-    var _ = channel.writeAndFlush(frame.writeByte(kind).writeBytes(body));
-  }
-
-  private static ByteBuf frame(Channel channel, int length) {
-    return channel.alloc().directBuffer(Integer.BYTES + length).writeInt(length);
+  private static void write(FrameWriter writer, Card card) {
+    writer.write(FrameKind.CARD, Json.MAPPER.writeValueAsBytes(card));
   }
 
   private final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
@@ -237,8 +227,9 @@ final class Outbound {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event instanceof SslHandshakeCompletionEvent handshake) {
-        if (handshake.isSuccess() && tls.speaksFor(context.channel(), hello.to())) {
-          established(context.channel());
+        ChannelHandlerContext below = context.pipeline().context(SslHandler.class);
+        if (handshake.isSuccess() && below != null && tls.speaksFor(context.channel(), hello.to())) {
+          established(new FrameWriter(below));
         } else {
           failure = "no TLS handshake with a current certificate of its operator";
           var _ = context.close();
@@ -250,6 +241,9 @@ final class Outbound {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf receipt) {
       receipts.received(loop.nowMillis());
+      if (up != null && up.channel().equals(context.channel())) {
+        up.accepted();
+      }
       backoffMillis = 0;
       if (reportedDown) {
         reportedDown = false;

@@ -192,7 +192,7 @@ public final class PeerNetwork implements Network {
     loop.post(() -> awaitGreeting(channel));
     channel
         .pipeline()
-        .addLast(tls.accepting().newHandler(channel.alloc()))
+        .addLast(ShortReads.of(channel, tls.accepting()))
         .addLast(new Framer())
         .addLast(OnLoop.of(loop, channel, new Inbound(this, receiver)));
   }

@@ -20,7 +20,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -263,6 +265,42 @@ class PeerNetworkTest {
       Thread.sleep(50);
     }
     assertThat(received).isEmpty();
+  }
+
+  @Test
+  void shortAndLongPacketsArriveWholeAndInOrderThroughAFullSocket() throws Exception {
+    loops.removeFirst().close();
+    BlockingQueue<byte[]> packets = new LinkedBlockingQueue<>();
+    EventLoop receiver = newLoop();
+    network("harbor-0", receiver, new HostId("harbor-0"))
+        .listen(port, (_, packet) -> packets.add(packet));
+    Sender sender = new Sender("harbor-0");
+    sender.send(1);
+    assertThat(packets.take()).hasSize(1);
+    while (!sender.loop.executor().submit(() -> sender.network.reaches(sender.to)).get()) {
+      Thread.sleep(10);
+    }
+    Random random = new Random(1);
+    List<byte[]> sent = new ArrayList<>();
+    for (int i = 0; i < 2_600; i++) {
+      // The socket fills during a short packet. Long ones follow, and then a trickle of both.
+      sent.add(new byte[random.nextInt(i > 2_000 && i % 20 == 0 ? 40_000 : 8_000)]);
+      random.nextBytes(sent.getLast());
+    }
+
+    Semaphore sentAll = new Semaphore(0);
+    receiver.wire().executor().execute(sentAll::acquireUninterruptibly);
+    sender.loop.executor().execute(() -> {
+      sent.subList(0, 2_300).forEach(packet -> sender.network.send(sender.to, packet));
+      sentAll.release();
+    });
+    for (int i = 0; i < sent.size(); i++) {
+      byte[] packet = sent.get(i);
+      if (i >= 2_300) {
+        sender.loop.executor().execute(() -> sender.network.send(sender.to, packet));
+      }
+      assertThat(packets.take()).isEqualTo(packet);
+    }
   }
 
   private final class Sender {
