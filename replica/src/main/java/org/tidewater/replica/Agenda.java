@@ -2,18 +2,14 @@ package org.tidewater.replica;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
-/** Which replicas a turn must visit, so that idle ones cost it nothing. Replicas go by number. */
+/**
+ * Which replicas a turn must visit, so that idle ones cost it next to nothing. Replicas go by
+ * number. A host has a few hundred at most, and scanning their alarms is cheaper than sorting them.
+ */
 final class Agenda {
-  private record Alarm(long dueMillis, int replica) {}
-
-  private final NavigableSet<Alarm> alarms =
-      new TreeSet<>(Comparator.comparingLong(Alarm::dueMillis).thenComparingInt(Alarm::replica));
   private final long[] alarmMillis;
   private final boolean[] isWoken;
   private final ArrayDeque<Integer> woken = new ArrayDeque<>();
@@ -34,20 +30,15 @@ final class Agenda {
 
   /** Visits each replica that is woken or due. A visit returns when the next one is due. */
   void visit(long nowMillis, IntToLongFunction visitor) {
-    while (!alarms.isEmpty() && alarms.first().dueMillis() <= nowMillis) {
-      int replica = alarms.removeFirst().replica();
-      alarmMillis[replica] = Long.MAX_VALUE;
-      wake(replica);
+    for (int replica = 0; replica < alarmMillis.length; replica++) {
+      if (alarmMillis[replica] <= nowMillis) {
+        wake(replica);
+      }
     }
     for (int left = woken.size(); left > 0; left--) {
       int replica = woken.remove();
       isWoken[replica] = false;
-      long due = visitor.applyAsLong(replica);
-      if (due != alarmMillis[replica]) {
-        alarms.remove(new Alarm(alarmMillis[replica], replica));
-        alarmMillis[replica] = due;
-        alarms.add(new Alarm(due, replica));
-      }
+      alarmMillis[replica] = visitor.applyAsLong(replica);
     }
   }
 
@@ -55,6 +46,10 @@ final class Agenda {
     if (!woken.isEmpty()) {
       return nowMillis;
     }
-    return alarms.isEmpty() ? Long.MAX_VALUE : alarms.first().dueMillis();
+    long due = Long.MAX_VALUE;
+    for (long alarm : alarmMillis) {
+      due = Math.min(due, alarm);
+    }
+    return due;
   }
 }

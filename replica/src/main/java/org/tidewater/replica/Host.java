@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.value.LedgerName;
@@ -21,6 +22,7 @@ import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.consensus.Stalls;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.port.HostId;
+import org.tidewater.replica.port.Network;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.store.Store;
 import org.tidewater.replica.wire.Envelope;
@@ -53,6 +55,13 @@ public final class Host implements AutoCloseable {
   private final ArrayDeque<byte[]> packetsToSelf = new ArrayDeque<>();
   private final RecentPeak longestSync = new RecentPeak();
   private final RecentPeak longestTurn = new RecentPeak();
+
+  // Made once, since under the quick compiler each new lambda is a call into the JVM.
+  private final Network outlet = this::send;
+  private final IntToLongFunction stepper = this::step;
+  private final Runnable releaseHeld = this::releaseHeld;
+
+  private long turnMillis;
   private boolean stopped;
 
   /** When the next turn became wanted: by a packet, or else by a timer. */
@@ -173,11 +182,12 @@ public final class Host implements AutoCloseable {
         dispatch(loop.config().id(), packetsToSelf.remove());
       }
       long now = loop.nowMillis();
-      loop.agenda().visit(now, number -> step(replicas.get(number), now));
-      loop.outgoing().releaseEarly(this::send);
+      turnMillis = now;
+      loop.agenda().visit(now, stepper);
+      loop.outgoing().releaseEarly(outlet);
       if (loop.store().isIdle()) {
         loop.outgoing().hold();
-        loop.store().afterSync(() -> loop.outgoing().releaseHeld(this::send));
+        loop.store().afterSync(releaseHeld);
         loop.store().sync();
       }
       runCallbacks();
@@ -204,8 +214,13 @@ public final class Host implements AutoCloseable {
     return replicas.size() == 1 && loop.store().isIdle() ? replicas.getFirst().napUntilMillis() : 0;
   }
 
-  private long step(HostedReplica replica, long nowMillis) {
-    long due = replica.step(nowMillis);
+  private void releaseHeld() {
+    loop.outgoing().releaseHeld(outlet);
+  }
+
+  private long step(int number) {
+    HostedReplica replica = replicas.get(number);
+    long due = replica.step(turnMillis);
     if (replica.hasUnapplied()) {
       unapplied.add(replica);
     }

@@ -88,7 +88,9 @@ public final class CrossCheck {
   }
 
   void step(long nowMillis, int leader) {
-    witnesses.forEach(this::judge);
+    for (Witness witness : witnesses) {
+      judge(witness);
+    }
     if (news) {
       news = false;
       countVotes();

@@ -6,4 +6,15 @@ public record HostId(String value) {
   public String toString() {
     return value;
   }
+
+  /** Each packet looks a host up, and a record's own methods are slow under the quick compiler. */
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof HostId that && value.equals(that.value);
+  }
+
+  @Override
+  public int hashCode() {
+    return value.hashCode();
+  }
 }

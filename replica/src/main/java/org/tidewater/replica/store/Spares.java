@@ -39,7 +39,7 @@ final class Spares {
       nextNumber = number + 1;
     }
     if (ready.isEmpty()) {
-      ready.add(fill(nextName()));
+      ready.add(fill(nextName(), Disk.PAGE_BYTES));
     }
   }
 
@@ -85,13 +85,18 @@ final class Spares {
     return retiring;
   }
 
-  /** Makes one in the background, unless one is ready or on its way. */
-  void prepare() {
+  /**
+   * Makes one in the background, unless one is ready or on its way. It is written in pieces of
+   * about a batch's size: Linux caches a file in the pieces that wrote it, and a sync walks a whole
+   * piece.
+   */
+  void prepare(long batchBytes) {
     if (ready.isEmpty() && !preparing) {
       preparing = true;
+      int blockBytes = Integer.highestOneBit(Math.clamp(batchBytes, Disk.PAGE_BYTES, BLOCK_BYTES));
       String name = nextName();
       chores.run(
-          () -> fill(name),
+          () -> fill(name, blockBytes),
           filled -> {
             preparing = false;
             ready.add(filled);
@@ -103,9 +108,9 @@ final class Spares {
     return FileNames.numbered(PREFIX, nextNumber++);
   }
 
-  private String fill(String name) throws IOException {
+  private String fill(String name, int blockBytes) throws IOException {
     byte[] blanks =
-        LogPage.blanks(Math.ceilDiv(Math.min(BLOCK_BYTES, segmentBytes), Disk.PAGE_BYTES));
+        LogPage.blanks(Math.ceilDiv(Math.min(blockBytes, segmentBytes), Disk.PAGE_BYTES));
     try (Disk.File file = disk.open(name)) {
       for (long offset = 0; offset < segmentBytes; offset += blanks.length) {
         file.write(offset, ByteBuffer.wrap(blanks));

@@ -105,7 +105,7 @@ final class WriteAheadLog implements Closeable {
     count(offset);
     syncs.begin(batch -> writer.add(offset, batch), true);
     if (length >= segmentBytes / 2) {
-      spares.prepare();
+      spares.prepare(length - offset);
     }
   }
 

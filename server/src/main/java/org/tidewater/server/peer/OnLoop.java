@@ -39,7 +39,9 @@ final class OnLoop extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object frame) {
-    aheadBytes += FRAME_BYTES + (frame instanceof byte[] packet ? packet.length : ((ByteBuf) frame).readableBytes());
+    aheadBytes +=
+        FRAME_BYTES
+            + (frame instanceof byte[] packet ? packet.length : ((ByteBuf) frame).readableBytes());
     pass(context, () -> handler.channelRead(context, frame));
     Channel channel = context.channel();
     if (aheadBytes >= MOST_AHEAD_BYTES && channel.config().isAutoRead()) {

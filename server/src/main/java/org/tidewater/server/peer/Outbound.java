@@ -228,7 +228,9 @@ final class Outbound {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event instanceof SslHandshakeCompletionEvent handshake) {
         ChannelHandlerContext below = context.pipeline().context(SslHandler.class);
-        if (handshake.isSuccess() && below != null && tls.speaksFor(context.channel(), hello.to())) {
+        if (handshake.isSuccess()
+            && below != null
+            && tls.speaksFor(context.channel(), hello.to())) {
           established(new FrameWriter(below));
         } else {
           failure = "no TLS handshake with a current certificate of its operator";

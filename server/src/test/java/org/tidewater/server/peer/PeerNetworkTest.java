@@ -22,10 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -290,10 +290,13 @@ class PeerNetworkTest {
 
     Semaphore sentAll = new Semaphore(0);
     receiver.wire().executor().execute(sentAll::acquireUninterruptibly);
-    sender.loop.executor().execute(() -> {
-      sent.subList(0, 2_300).forEach(packet -> sender.network.send(sender.to, packet));
-      sentAll.release();
-    });
+    sender
+        .loop
+        .executor()
+        .execute(() -> {
+          sent.subList(0, 2_300).forEach(packet -> sender.network.send(sender.to, packet));
+          sentAll.release();
+        });
     for (int i = 0; i < sent.size(); i++) {
       byte[] packet = sent.get(i);
       if (i >= 2_300) {
