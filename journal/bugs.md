@@ -123,7 +123,7 @@ These were found by reading our code against [its sources](../docs/assumptions.m
 | A short pipelined request overtook a long batch that was sent before it, and a read could miss the write before it. | Reading; `RequestOrderTest` | `7f4fa81` |
 | A column called `On Hold` or `Settle Date` was skipped as the user's own, so its rows went ahead unheld or early. | Varying the files; `CsvTableTest` | `077ff59` |
 | In a comma-separated file, `1.000` shares for `2.500` were read as one share for 2.50, though nothing showed the decimal mark. | The same; `NumberSpellingTest` | `d714cf4` |
-| `North` and `north` were two sites, so a majority of replicas could be put in one place. | The same; `MachinesTest` | `c8e95ee` |
+| `North` and `north` were two sites, so a majority of replicas could be put in one place. | The same; `MachinePlacementTest` | `c8e95ee` |
 | `credential issue --out`, with an old file, brought a revoked token back to life once the ledger had forgotten it. | Reading the manual's caveats; `ClientCommandsTest` | `0450475` |
 | A new event stream was silent while a slow leader confirmed it, so its client took the replica for dead. | The outside check | `8ff4bfc` |
 | `drain` with a child in its body drained the whole ledger. A stale condition showed revisions, sums past 63 bits were capped, and a fault after a commit said that nothing had changed. | Reading the manual's caveats | `987305b` |

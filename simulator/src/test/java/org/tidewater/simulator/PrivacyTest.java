@@ -45,7 +45,7 @@ import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.Machine;
-import org.tidewater.simulator.world.Timeline;
+import org.tidewater.simulator.world.Scheduler;
 
 /**
  * The same trades, reads and faults, with Alice's holdings split in different ways. Everything that
@@ -250,10 +250,10 @@ class PrivacyTest {
   }
 
   private static final class Recorder implements Machine.Watcher {
-    private final Timeline timeline;
+    private final Scheduler timeline;
     private final List<String> lines = new ArrayList<>();
 
-    Recorder(Timeline timeline) {
+    Recorder(Scheduler timeline) {
       this.timeline = timeline;
     }
 

@@ -30,7 +30,7 @@ final class LeaderProbe implements Exchange {
     silent = silentReplica;
     asked = (silent + 1 + failures % (replicas - 1)) % replicas;
     session
-        .connection(asked, Session.Lane.LOOKOUT)
+        .connection(asked, Session.Lane.PROBE)
         .send(session.request(asked, "whoami", null), this);
   }
 

@@ -31,7 +31,7 @@ final class Session {
     BALANCES,
     LOOKUPS,
     FILES,
-    LOOKOUT
+    PROBE
   }
 
   private record Route(int replica, Lane lane, int strand) {}
@@ -164,7 +164,7 @@ final class Session {
       connection = connect(replica);
       connections.put(route, connection);
       if (isWatched(route.lane())) {
-        connection.onQuiet(QUIET, () -> lookOut(replica));
+        connection.onQuiet(QUIET, () -> probeLeader(replica));
       } else if (route.lane() == Lane.FILES && mayRoam() && failuresInARow >= replicas) {
         // Every replica has seemed silent, as behind a proxy, which gets no heartbeats.
         connection.allowSilence(LONGEST_FILE);
@@ -175,7 +175,7 @@ final class Session {
 
   /** A file takes long by its nature, and is costly to send again. */
   private static boolean isWatched(Lane lane) {
-    return lane != Lane.FILES && lane != Lane.LOOKOUT;
+    return lane != Lane.FILES && lane != Lane.PROBE;
   }
 
   /** A new connection to the current replica, which the caller closes. */
@@ -187,7 +187,7 @@ final class Session {
   Connection connectStream() {
     int replica = current;
     Connection connection = connect(replica);
-    connection.onQuiet(QUIET.plusMillis(Wire.HEARTBEAT_MILLIS), () -> lookOut(replica));
+    connection.onQuiet(QUIET.plusMillis(Wire.HEARTBEAT_MILLIS), () -> probeLeader(replica));
     return connection;
   }
 
@@ -197,7 +197,7 @@ final class Session {
     return connection;
   }
 
-  private void lookOut(int silent) {
+  private void probeLeader(int silent) {
     if (mayRoam() && !closed) {
       leaderProbe.ask(silent);
     }

@@ -14,7 +14,7 @@ import org.tidewater.cli.layout.DriversKey;
 import org.tidewater.cli.layout.JvmOptions;
 import org.tidewater.cli.layout.LoopPlan;
 import org.tidewater.cli.layout.Machine;
-import org.tidewater.cli.layout.Machines;
+import org.tidewater.cli.layout.MachinePlacement;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Plan;
@@ -132,7 +132,7 @@ public final class ProvisionCommand extends Subcommand {
         cores == null
             ? Packing.unpacked(topology, replicas)
             : Packing.toFit(topology, replicas, cores, traffic);
-    Machines placing = new Machines(packing, traffic, machines, firstPort);
+    MachinePlacement placing = new MachinePlacement(packing, traffic, machines, firstPort);
     if (neighboursApart) {
       placing.keepNeighboursApart(topology);
     }

@@ -37,9 +37,9 @@ abstract class ClosingCommand extends LedgerCommand {
     OperatorClient operator = client.operator();
     String done = close(operator);
     if (waitSeconds != null) {
-      Polling patience = new Polling(Duration.ofSeconds(waitSeconds));
-      patience.await(() -> openWork(operator.condition().join()));
-      awaitDelivery(operator, patience);
+      Polling polling = new Polling(Duration.ofSeconds(waitSeconds));
+      polling.await(() -> openWork(operator.condition().join()));
+      awaitDelivery(operator, polling);
       done += ", and nothing is open";
     }
     print(operator.condition().join(), done);
@@ -47,9 +47,9 @@ abstract class ClosingCommand extends LedgerCommand {
   }
 
   /** An outcome that is still in an outbox would be stuck there if the ledger were now stopped. */
-  private void awaitDelivery(OperatorClient operator, Polling patience) throws IOException {
+  private void awaitDelivery(OperatorClient operator, Polling polling) throws IOException {
     Map<String, Long> sent = new HashMap<>();
-    patience.await(() ->
+    polling.await(() ->
         operator.condition().join().links().stream()
             .filter(this::covers)
             .filter(link ->

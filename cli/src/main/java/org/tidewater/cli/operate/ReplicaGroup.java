@@ -27,13 +27,13 @@ import org.tidewater.protocol.value.LedgerName;
 public final class ReplicaGroup implements AutoCloseable {
   private final ClientProfile profile;
   private final LedgerName name;
-  private final Polling patience;
+  private final Polling polling;
   private final Survey survey;
 
-  public ReplicaGroup(ClientProfile profile, Polling patience) {
+  public ReplicaGroup(ClientProfile profile, Polling polling) {
     this.profile = profile;
     this.name = new LedgerName(profile.ledger());
-    this.patience = patience;
+    this.polling = polling;
     this.survey = new Survey(Map.of(name, profile));
   }
 
@@ -64,7 +64,7 @@ public final class ReplicaGroup implements AutoCloseable {
 
   /** Returns once that replica leads. */
   public void handOver(int successor) throws IOException {
-    patience.await(() -> {
+    polling.await(() -> {
       GroupStatus now = status();
       LedgerStatus leader = now.leader().orElse(null);
       if (leader == null) {
@@ -83,7 +83,7 @@ public final class ReplicaGroup implements AutoCloseable {
   /** Waits until there is a leader, and every replica has applied all that it had. */
   void awaitLevel() throws IOException {
     long reached = status().leader().map(LedgerStatus::appliedIndex).orElse(0L);
-    patience.await(() -> {
+    polling.await(() -> {
       GroupStatus now = status();
       return IntStream.range(0, size())
           .boxed()

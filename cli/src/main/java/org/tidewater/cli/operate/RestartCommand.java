@@ -55,16 +55,16 @@ public final class RestartCommand extends LedgerCommand {
 
   @Override
   protected boolean run(LedgerClient client) throws IOException {
-    Polling patience = new Polling(Duration.ofSeconds(waitSeconds));
+    Polling polling = new Polling(Duration.ofSeconds(waitSeconds));
     if (command != null) {
       requireOperator(client);
       List<ClientProfile> profiles = new ArrayList<>(List.of(readProfile()));
       for (Path other : others) {
         profiles.add(ClientProfile.read(other));
       }
-      restart(profiles, new ShellRestarter(command, patience), patience);
+      restart(profiles, new ShellRestarter(command, polling), polling);
     } else {
-      restartLocally(client, patience);
+      restartLocally(client, polling);
     }
     print(new Done(true), "every replica of " + client.ledger() + " has restarted and caught up");
     return true;
@@ -75,7 +75,7 @@ public final class RestartCommand extends LedgerCommand {
     client.operator().condition().join();
   }
 
-  private void restartLocally(LedgerClient client, Polling patience) throws IOException {
+  private void restartLocally(LedgerClient client, Polling polling) throws IOException {
     Path folder =
         localFolder().orElseThrow(() -> misuse("say how to restart a replica, with --with"));
     try (var _ = new NetworkFolder(folder).lock();
@@ -91,17 +91,17 @@ public final class RestartCommand extends LedgerCommand {
             processes.get(replica).kill();
             processes.get(replica).start();
           },
-          patience);
+          polling);
     }
   }
 
   private void restart(
-      List<ClientProfile> profiles, RollingRestart.Restarter restarter, Polling patience)
+      List<ClientProfile> profiles, RollingRestart.Restarter restarter, Polling polling)
       throws IOException {
     List<ReplicaGroup> groups =
-        profiles.stream().map(profile -> new ReplicaGroup(profile, patience)).toList();
+        profiles.stream().map(profile -> new ReplicaGroup(profile, polling)).toList();
     try {
-      new RollingRestart(groups, restarter, patience, this::note).run();
+      new RollingRestart(groups, restarter, polling, this::note).run();
     } finally {
       groups.forEach(ReplicaGroup::close);
     }

@@ -15,7 +15,7 @@ import org.tidewater.cli.local.Polling;
  * @param groups every ledger in those processes, with their replicas in the same order
  */
 public record RollingRestart(
-    List<ReplicaGroup> groups, Restarter restarter, Polling patience, Consumer<String> progress) {
+    List<ReplicaGroup> groups, Restarter restarter, Polling polling, Consumer<String> progress) {
 
   /** Has a process restarted. It need not wait for the new one to serve. */
   public interface Restarter {
@@ -49,7 +49,7 @@ public record RollingRestart(
             .orElseThrow(() -> new IOException("replica " + replica + " has stopped answering"));
     progress.accept("restarting replica " + replica);
     restarter.restart(replica, first.address(replica));
-    patience.await(() -> {
+    polling.await(() -> {
       Optional<Instant> after = first.startedAt(replica);
       if (after.isEmpty()) {
         return Optional.of("replica " + replica + " has not come back; the rest were left alone");

@@ -5,7 +5,7 @@ import java.util.Optional;
 import org.tidewater.cli.local.Polling;
 
 /** Restarts a replica by the operator's own command, which is told which in its environment. */
-public record ShellRestarter(String command, Polling patience) implements RollingRestart.Restarter {
+public record ShellRestarter(String command, Polling polling) implements RollingRestart.Restarter {
   @Override
   public void restart(int replica, String address) throws IOException {
     ProcessBuilder builder = new ProcessBuilder("sh", "-c", command).inheritIO();
@@ -13,7 +13,7 @@ public record ShellRestarter(String command, Polling patience) implements Rollin
     builder.environment().put("HOST", address.replaceAll(":\\d+$|[\\[\\]]", ""));
     Process process = builder.start();
     try {
-      patience.await(
+      polling.await(
           () -> process.isAlive() ? Optional.of("the command has not ended") : Optional.empty());
     } finally {
       process.destroy();

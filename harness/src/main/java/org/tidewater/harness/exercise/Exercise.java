@@ -127,9 +127,9 @@ public final class Exercise implements AutoCloseable {
     connector.close();
   }
 
-  private void repeat(JobGroup crew, BooleanSupplier wanted, Routine routine) {
+  private void repeat(JobGroup jobGroup, BooleanSupplier wanted, Routine routine) {
     SplittableRandom own = random.split();
-    crew.start(() -> {
+    jobGroup.start(() -> {
       while (wanted.getAsBoolean()) {
         routine.next(own);
       }

@@ -25,9 +25,9 @@ public final class JobGroup implements AutoCloseable {
   /** Runs a job for each item at once, and waits for them all. */
   public static <T> void forEach(Collection<T> items, Function<T, Job> job)
       throws IOException, InterruptedException {
-    try (JobGroup crew = new JobGroup()) {
-      items.forEach(item -> crew.start(job.apply(item)));
-      crew.finish();
+    try (JobGroup jobGroup = new JobGroup()) {
+      items.forEach(item -> jobGroup.start(job.apply(item)));
+      jobGroup.finish();
     }
   }
 

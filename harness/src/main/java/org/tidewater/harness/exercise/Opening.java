@@ -25,13 +25,13 @@ record Opening(RecordingClients allClients, List<Asset> witnessAssets) {
   void run(SplittableRandom random) throws IOException, InterruptedException {
     Instant end = RecordingClients.inMillis(TIME_ALLOWED_MILLIS);
     JobGroup.forEach(allClients.callers().values(), caller -> () -> open(caller, end));
-    try (JobGroup crew = new JobGroup()) {
+    try (JobGroup jobGroup = new JobGroup()) {
       for (Asset asset :
           Stream.concat(RecordingClients.ASSETS.stream(), witnessAssets.stream()).toList()) {
         SplittableRandom own = random.split();
-        crew.start(() -> fund(asset, end, own));
+        jobGroup.start(() -> fund(asset, end, own));
       }
-      crew.finish();
+      jobGroup.finish();
     }
   }
 

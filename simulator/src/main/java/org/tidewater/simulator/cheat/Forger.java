@@ -18,7 +18,7 @@ import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.simulator.world.Dice;
-import org.tidewater.simulator.world.Timeline;
+import org.tidewater.simulator.world.Scheduler;
 
 /** Builds any message at all. Most are nearly right, because those get furthest. */
 final class Forger {
@@ -27,10 +27,10 @@ final class Forger {
 
   private static final List<Long> ABSURD_TIMES = List.of(0L, 1L << 47);
 
-  private final Timeline timeline;
+  private final Scheduler timeline;
   private final Dice dice;
 
-  Forger(Timeline timeline, Dice dice) {
+  Forger(Scheduler timeline, Dice dice) {
     this.timeline = timeline;
     this.dice = dice;
   }

@@ -28,14 +28,14 @@ import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.fault.FaultKind;
 import org.tidewater.simulator.oracle.Sent;
 import org.tidewater.simulator.world.Dice;
-import org.tidewater.simulator.world.Timeline;
+import org.tidewater.simulator.world.Scheduler;
 
 /** Drives a cheater by chance, using all that it hears and some tickets and secrets that leak. */
 public final class RandomCheating {
   private static final int RECENT_LEADS = 6;
 
   private final Simulation simulation;
-  private final Timeline timeline;
+  private final Scheduler timeline;
   private final Cheater cheater;
   private final LedgerConfig config;
   private final Dice dice;

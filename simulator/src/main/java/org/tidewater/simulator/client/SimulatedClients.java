@@ -31,7 +31,7 @@ import org.tidewater.replica.answer.Answer;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.Machine;
-import org.tidewater.simulator.world.Timeline;
+import org.tidewater.simulator.world.Scheduler;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /** Every ledger's client. Calls return at once; answers go to the {@link ClientHistory}. */
@@ -41,7 +41,7 @@ public final class SimulatedClients {
 
   private final Cluster cluster;
   private final ClientHistory history;
-  private final Timeline timeline;
+  private final Scheduler timeline;
   private final Dice dice;
   private final Map<String, Integer> calls = new HashMap<>();
   private boolean bids = true;

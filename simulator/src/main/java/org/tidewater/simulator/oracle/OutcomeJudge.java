@@ -5,7 +5,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.SimulatedParty;
-import org.tidewater.simulator.world.Timeline;
+import org.tidewater.simulator.world.Scheduler;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /** Promises 1 and 2, on what the two parties of each deal were told. */
@@ -26,7 +26,7 @@ final class OutcomeJudge implements ClientHistory.Listener {
     if (!(party.order() instanceof Order.Settle settle) || !trust.protects(party.ledger())) {
       return;
     }
-    long lateMillis = Timeline.wallMillisAt(party.toldMicros()) - settle.deadline().epochMillis();
+    long lateMillis = Scheduler.wallMillisAt(party.toldMicros()) - settle.deadline().epochMillis();
     if (deadlinesHold && lateMillis > 0) {
       throw Promise.BY_THE_DEADLINE.broken(party + " ended " + lateMillis + " ms late");
     }

@@ -15,15 +15,15 @@ import org.tidewater.simulator.world.Machine;
 final class ConsensusFaults {
   private final Simulation simulation;
   private final Faults faults;
-  private final FaultDraws strikes;
+  private final FaultDraws draws;
   private final LedgerName ledger;
   private final List<Machine> group;
   private final Dice dice;
 
-  ConsensusFaults(Simulation simulation, FaultDraws strikes, LedgerName ledger, Dice dice) {
+  ConsensusFaults(Simulation simulation, FaultDraws draws, LedgerName ledger, Dice dice) {
     this.simulation = simulation;
     this.faults = simulation.faults();
-    this.strikes = strikes;
+    this.draws = draws;
     this.ledger = ledger;
     this.group = simulation.cluster().group(ledger);
     this.dice = dice;
@@ -49,7 +49,7 @@ final class ConsensusFaults {
 
     int turnMillis = dice.nextInt(splitMillis);
     switch (dice.nextInt(3)) {
-      case 0 -> simulation.after(turnMillis, strikes.pauseUnderReader(leader)::heal);
+      case 0 -> simulation.after(turnMillis, draws.pauseUnderReader(leader)::heal);
       case 1 -> block(bridge, List.of(leader), turnMillis + dice.nextInt(100));
       default ->
           simulation.after(turnMillis, () -> block(List.of(leader), bridge, dice.nextInt(2_000)));
@@ -77,7 +77,7 @@ final class ConsensusFaults {
   }
 
   private void restart(Machine machine) {
-    Fault fault = dice.percent(80) ? strikes.loseDisk(machine) : faults.cutPower(machine);
+    Fault fault = dice.percent(80) ? draws.loseDisk(machine) : faults.cutPower(machine);
     simulation.after(dice.anyScale(1, 50), fault::heal);
   }
 

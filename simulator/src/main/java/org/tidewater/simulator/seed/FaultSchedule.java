@@ -42,7 +42,7 @@ final class FaultSchedule {
   private final Cluster cluster;
   private final Faults faults;
   private final Dice dice;
-  private final FaultDraws strikes;
+  private final FaultDraws draws;
   private final List<Ambush> ambushes = new ArrayList<>();
 
   FaultSchedule(Simulation simulation, Dice dice) {
@@ -50,7 +50,7 @@ final class FaultSchedule {
     this.cluster = simulation.cluster();
     this.faults = simulation.faults();
     this.dice = dice;
-    this.strikes = new FaultDraws(simulation, dice);
+    this.draws = new FaultDraws(simulation, dice);
     simulation.oracle().transcript().listen(this::spring);
   }
 
@@ -62,12 +62,12 @@ final class FaultSchedule {
       simulation.oracle().transcript().listen(sent -> silenceAhead(sent, endMicros));
       return lastDeadlineMillis;
     }
-    List<Function<Machine, Fault>> repertoire = someOf(strikes.onOneMachine());
+    List<Function<Machine, Fault>> repertoire = someOf(draws.onOneMachine());
     int gapMillis = WAVE_GAP_MILLIS + AMBUSH_MILLIS;
     int at = dice.nextInt(2_000);
     if (dice.percent(30)) {
       // No election ends a lost uplink, and only one that lasts can cost a deadline.
-      ambush(at, ledger -> wave(ledger, strikes::cutUplink));
+      ambush(at, ledger -> wave(ledger, draws::cutUplink));
       at += gapMillis;
     }
     Consumer<Machine> brief =
@@ -98,10 +98,8 @@ final class FaultSchedule {
   /** Returns how long it goes on. */
   int strikeAnything(int busyMillis, int lastDeadlineMillis, Optional<LedgerName> besieged) {
     skewClocks(dice.pick(List.of(0, 100, 3_000)));
-    List<Function<LedgerName, Fault>> repertoire = new ArrayList<>(strikes.onOneLedger());
-    strikes
-        .onOneMachine()
-        .forEach(strike -> repertoire.add(ledger -> strike.apply(victim(ledger))));
+    List<Function<LedgerName, Fault>> repertoire = new ArrayList<>(draws.onOneLedger());
+    draws.onOneMachine().forEach(strike -> repertoire.add(ledger -> strike.apply(victim(ledger))));
     List<Function<LedgerName, Fault>> chosen = someOf(repertoire);
     int longestMillis = dice.pick(List.of(1_000, 5_000, 15_000));
     for (int left = dice.between(3, 40); left > 0; left--) {
@@ -112,17 +110,17 @@ final class FaultSchedule {
     if (besieged.isPresent() && dice.nextBoolean()) {
       besiege(besieged.get(), someOf(repertoire), busyMillis);
     } else if (besieged.isPresent()) {
-      new ConsensusFaults(simulation, strikes, besieged.get(), dice).fightFor(2 * busyMillis);
+      new ConsensusFaults(simulation, draws, besieged.get(), dice).fightFor(2 * busyMillis);
     }
     if (dice.percent(30)) {
       simulation.after(dice.nextInt(busyMillis), this::clogOneByOne);
     }
     if (dice.percent(20)) {
-      faults.spoil(cluster.machines(), strikes.weather(10));
+      faults.spoil(cluster.machines(), draws.weather(10));
     }
     if (dice.percent(40)) {
       // Healed only with everything else, when every deadline has passed.
-      ambush(dice.nextInt(busyMillis), strikes::outage);
+      ambush(dice.nextInt(busyMillis), draws::outage);
       return lastDeadlineMillis + dice.between(100, 8_000);
     }
     return lastDeadlineMillis;
@@ -130,7 +128,7 @@ final class FaultSchedule {
 
   /** Strikes one ledger's replicas as they recover, on top of any other fault. */
   void causeRelapses(LedgerName ledger, int busyMillis) {
-    new RecoveryFaults(simulation, strikes, ledger, dice).strikeFor(2 * busyMillis);
+    new RecoveryFaults(simulation, draws, ledger, dice).strikeFor(2 * busyMillis);
   }
 
   /** A run that leaves some kinds of fault out reaches states that the full mix would disturb. */
@@ -166,8 +164,7 @@ final class FaultSchedule {
     List<Integer> turns = dice.shuffled(IntStream.range(0, count).boxed().toList());
     for (int i = 0; i < count; i++) {
       long heldMillis = (long) (count - i + turns.get(i)) * gapMillis;
-      simulation.after(
-          (long) i * gapMillis, () -> healAfter(strikes.clog(anyLedger()), heldMillis));
+      simulation.after((long) i * gapMillis, () -> healAfter(draws.clog(anyLedger()), heldMillis));
     }
   }
 

@@ -9,7 +9,7 @@ import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.Machine;
-import org.tidewater.simulator.world.Timeline;
+import org.tidewater.simulator.world.Scheduler;
 
 /** Reads at random, and at the worst moment: at one party just after the other has been told. */
 final class RandomReads implements ClientHistory.Listener {
@@ -25,7 +25,7 @@ final class RandomReads implements ClientHistory.Listener {
 
   void schedule() {
     simulation.history().listen(this);
-    Timeline timeline = simulation.world().timeline();
+    Scheduler timeline = simulation.world().timeline();
     for (int left = dice.between(20, 80); left > 0; left--) {
       LedgerName ledger = dice.pick(cluster.topology().names());
       int withinMillis =
@@ -36,7 +36,7 @@ final class RandomReads implements ClientHistory.Listener {
 
   @Override
   public void finished(SimulatedParty party) {
-    Timeline timeline = simulation.world().timeline();
+    Scheduler timeline = simulation.world().timeline();
     timeline.at(timeline.micros() + 1, () -> checkOn(party));
   }
 

@@ -13,14 +13,14 @@ import org.tidewater.simulator.world.Operation;
 final class RecoveryFaults {
   private final Simulation simulation;
   private final Faults faults;
-  private final FaultDraws strikes;
+  private final FaultDraws draws;
   private final List<Machine> group;
   private final Dice dice;
 
-  RecoveryFaults(Simulation simulation, FaultDraws strikes, LedgerName ledger, Dice dice) {
+  RecoveryFaults(Simulation simulation, FaultDraws draws, LedgerName ledger, Dice dice) {
     this.simulation = simulation;
     this.faults = simulation.faults();
-    this.strikes = strikes;
+    this.draws = draws;
     this.group = simulation.cluster().group(ledger);
     this.dice = dice;
   }
@@ -34,7 +34,7 @@ final class RecoveryFaults {
 
   private void spoilOne() {
     Machine machine = dice.pick(group);
-    healSoon(dice.percent(70) ? strikes.corruptDisk(machine) : strikes.loseDisk(machine));
+    healSoon(dice.percent(70) ? draws.corruptDisk(machine) : draws.loseDisk(machine));
     int at = 0;
     for (int left = dice.between(1, 4); left > 0; left--) {
       at += (int) dice.anyScale(20, 500);
@@ -52,7 +52,7 @@ final class RecoveryFaults {
         lagMillis,
         () -> {
           group.forEach(machine -> healSoon(faults.cutPower(machine)));
-          healSoon(strikes.corruptDisk(dice.pick(group)));
+          healSoon(draws.corruptDisk(dice.pick(group)));
         });
   }
 

@@ -21,7 +21,7 @@ final class HostProcess implements Clock, Network, Background, Observer {
 
   private final Machine machine;
   private final World world;
-  private final Timeline timeline;
+  private final Scheduler timeline;
   private final Dice dice;
   private final Dice backgroundDice;
   private final long monotonicOffsetMillis;

@@ -13,7 +13,7 @@ public final class OneWayWire {
   /** Of lost packets, so many tell the receiver that a sender which lives has hung up. */
   private static final int FALSE_HANG_UP_PERCENT = 5;
 
-  private final Timeline timeline;
+  private final Scheduler timeline;
   private final Dice dice;
   private final Consumer<byte[]> receiver;
   private final Runnable onHangUp;
@@ -27,7 +27,7 @@ public final class OneWayWire {
   private int clogs;
   private long lastArrivalMicros;
 
-  OneWayWire(Timeline timeline, Dice dice, Consumer<byte[]> receiver, Runnable onHangUp) {
+  OneWayWire(Scheduler timeline, Dice dice, Consumer<byte[]> receiver, Runnable onHangUp) {
     this.timeline = timeline;
     this.dice = dice;
     this.receiver = receiver;

@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 public final class Trace {
   private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  private final Timeline timeline;
+  private final Scheduler timeline;
   private final CRC32C checksum = new CRC32C();
   private @Nullable Consumer<String> reader;
   private long digest;
 
-  Trace(Timeline timeline) {
+  Trace(Scheduler timeline) {
     this.timeline = timeline;
   }
 

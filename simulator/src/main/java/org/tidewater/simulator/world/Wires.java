@@ -8,12 +8,12 @@ import org.tidewater.replica.port.HostId;
 public final class Wires {
   private record Ends(HostId from, HostId to) {}
 
-  private final Timeline timeline;
+  private final Scheduler timeline;
   private final Dice dice;
   private final Map<Ends, OneWayWire> wires = new LinkedHashMap<>();
   private final Map<HostId, Machine> machines = new LinkedHashMap<>();
 
-  Wires(Timeline timeline, Dice dice) {
+  Wires(Scheduler timeline, Dice dice) {
     this.timeline = timeline;
     this.dice = dice;
   }

@@ -4,7 +4,7 @@ import java.time.Instant;
 import java.util.PriorityQueue;
 
 /** True time, and all that is due to happen. Equal times run in the order of scheduling. */
-public final class Timeline {
+public final class Scheduler {
   private static final long EPOCH_MILLIS = Instant.parse("2027-01-04T09:00:00Z").toEpochMilli();
 
   private record Event(long micros, long order, Runnable action) implements Comparable<Event> {

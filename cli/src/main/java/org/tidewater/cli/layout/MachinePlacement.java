@@ -21,7 +21,7 @@ import org.tidewater.protocol.value.Tree;
 import org.tidewater.server.config.Address;
 
 /** Spreads a network's processes over machines, so that each core has about as much to do. */
-public final class Machines {
+public final class MachinePlacement {
   private static final class Filling {
     final Machine machine;
     int nextPort;
@@ -49,7 +49,7 @@ public final class Machines {
   private final Map<String, String> siteOfOperator = new HashMap<>();
 
   /** Each machine's ports will count up from {@code firstPort}. */
-  public Machines(Packing packing, Traffic traffic, List<Machine> machines, int firstPort) {
+  public MachinePlacement(Packing packing, Traffic traffic, List<Machine> machines, int firstPort) {
     long names =
         machines.stream().map(each -> each.name().toLowerCase(Locale.ROOT)).distinct().count();
     if (names != machines.size() || names < packing.replicas()) {

@@ -24,7 +24,7 @@ import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.port.HostId;
 
-class MachinesTest {
+class MachinePlacementTest {
   private static final Topology FULL = Networks.full(new SplittableRandom(1));
   private static final Traffic TRAFFIC = Traffic.even(FULL);
 
@@ -46,7 +46,9 @@ class MachinesTest {
   @Test
   void ledgersWithChildrenLeadInTheFirstSiteAndTheOthersEvenly() {
     List<ProcessPlan> leaders =
-        machines(FLEET).place().processes().stream().filter(MachinesTest::leadsFirst).toList();
+        machines(FLEET).place().processes().stream()
+            .filter(MachinePlacementTest::leadsFirst)
+            .toList();
 
     assertThat(leaders)
         .filteredOn(process -> TRAFFIC.hasChildren(process.ledgers().getFirst()))
@@ -72,7 +74,7 @@ class MachinesTest {
 
   @Test
   void neighboursCanBeKeptInDifferentSites() {
-    Machines machines = machines(FLEET);
+    MachinePlacement machines = machines(FLEET);
     machines.keepNeighboursApart(FULL);
 
     Map<LedgerName, Set<Character>> sites = sites(machines.place());
@@ -172,8 +174,8 @@ class MachinesTest {
     return Machine.of(site + number + ".example", cores, 4 * cores, site);
   }
 
-  private static Machines machines(List<Machine> fleet) {
-    return new Machines(Packing.unpacked(FULL, 3), TRAFFIC, fleet, 7_400);
+  private static MachinePlacement machines(List<Machine> fleet) {
+    return new MachinePlacement(Packing.unpacked(FULL, 3), TRAFFIC, fleet, 7_400);
   }
 
   private static Map<LedgerName, Set<Character>> sites(Plan plan) {
