@@ -15,6 +15,7 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.table.Digests;
+import org.tidewater.ledger.tape.Compact;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
@@ -140,13 +141,25 @@ public final class Archive {
     if (client == null) {
       return null;
     }
-
+    long digest = keys.ofReference(client.number, reference);
+    if (!recent.index().mayHold(digest) && !lasting.index().mayHold(digest)) {
+      return null;
+    }
+    ByteWriter text = new ByteWriter();
+    Compact.writeText(reference.value(), text);
+    byte[] wanted = text.toArray();
     Outcome found =
-        find(
-            keys.ofReference(client.number, reference),
-            (its, _, named) -> its == client.number && named.equals(reference.value()),
-            _ -> true);
+        find(digest, (its, _, rest) -> its == client.number && beginsWith(rest, wanted), _ -> true);
     return found == null ? null : found.instruction();
+  }
+
+  private static boolean beginsWith(ByteReader record, byte[] bytes) {
+    boolean same = record.remaining() >= bytes.length;
+    // References mostly differ at their ends.
+    for (int i = bytes.length - 1; same && i >= 0; i--) {
+      same = (byte) record.peekByte(i) == bytes[i];
+    }
+    return same;
   }
 
   /**

@@ -38,7 +38,8 @@ record Outcome(int client, Instruction instruction) {
 
   /** Chooses among records by their first three fields. */
   interface Filter {
-    boolean wants(int client, long event, String reference);
+    /** {@code rest} is at the reference, and must stay there. */
+    boolean wants(int client, long event, ByteReader rest);
   }
 
   boolean heldSecret() {
@@ -87,10 +88,10 @@ record Outcome(int client, Instruction instruction) {
   static @Nullable Outcome read(ByteReader in, Filter filter) {
     int client = (int) Compact.readNumber(in);
     long event = Compact.readNumber(in);
-    String reference = Compact.readText(in);
-    if (!filter.wants(client, event, reference)) {
+    if (!filter.wants(client, event, in)) {
       return null;
     }
+    String reference = Compact.readText(in);
     Order order = OrderCodec.read(in);
     End end = (in.peekByte(0) & VERSION_TWO) != 0 ? readEnd(order, in) : readVersionOneEnd(in);
     if (order instanceof Order.Settle settle && !settle.holdsSecret() && settle.ticket() == null) {

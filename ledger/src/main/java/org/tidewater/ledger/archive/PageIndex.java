@@ -74,6 +74,10 @@ final class PageIndex {
     return ByteBuffer.allocateDirect(slots * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
   }
 
+  boolean mayHold(long digest) {
+    return find(digest, _ -> true) != null;
+  }
+
   /** The first thing that {@code search} finds on a page that may hold this key. */
   <T> @Nullable T find(long digest, LongFunction<@Nullable T> search) {
     T found = null;
