@@ -1,32 +1,23 @@
 package org.tidewater.replica.member;
 
-import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
-import org.tidewater.ledger.Snapshot;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.consensus.Seat;
 import org.tidewater.replica.consensus.Stalls;
-import org.tidewater.replica.log.Entry;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.Image;
-import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Replay;
-import org.tidewater.replica.log.Run;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.rejoin.Copy;
-import org.tidewater.replica.rejoin.CopyFetch;
-import org.tidewater.replica.rejoin.CopySource;
 import org.tidewater.replica.rejoin.Fork;
-import org.tidewater.replica.rejoin.PageExchange;
 import org.tidewater.replica.rejoin.Rejoin;
 import org.tidewater.replica.rejoin.Sessions;
 import org.tidewater.replica.store.ReplicaStore;
@@ -35,13 +26,8 @@ import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.Route;
 import org.tidewater.replica.wire.Standing;
 
-/**
- * One replica's ledger and log: rejoins the group, follows or leads it, and applies what commits.
- */
+/** One replica's place in its group: it rejoins, follows or leads, and stops if it diverges. */
 public final class Member {
-  /** A follower further behind than this catches up before it acknowledges any more. */
-  private static final int MOST_UNAPPLIED = 128;
-
   private static final int PROBE_MILLIS = 200;
 
   /** After a start, the others give the preferred leader this long to stand alone. */
@@ -69,18 +55,11 @@ public final class Member {
   private final Seat seat;
   private final Sessions sessions;
   private final Rejoin rejoin;
-  private final CopySource copySource;
-  private final PageExchange pages;
   private final CrossCheck crossCheck;
-  private final Listener listener;
+  private final AppliedLog log;
+  private final Copies copies;
   private final Continuity continuity = new Continuity();
-  private final Deferral deferral = new Deferral();
   private Stage stage = Stage.PROBING;
-  private RaftGroup raft;
-  private Ledger ledger;
-  private Position applied;
-  private Lineage lineage;
-  private @Nullable CopyFetch fetch;
   private boolean caughtUp;
 
   private long standsFromMillis;
@@ -96,7 +75,6 @@ public final class Member {
       Listener listener) {
     this.config = config;
     this.observer = ports.observer();
-    this.listener = listener;
     Clock clock = ports.clock();
     RandomGenerator random = ports.randomness().stream("member/" + config.name());
     int self = config.members().indexOf(host.id());
@@ -120,18 +98,13 @@ public final class Member {
             this::send);
     sessions = new Sessions(self, route, clock, random, new Greetings());
     rejoin = new Rejoin(size);
-    copySource = new CopySource(sessions, random, store, this::copyAfter);
-    pages = new PageExchange(sessions, seat, this::ledger, observer);
     crossCheck = new CrossCheck(seat, observer, this::diverge);
-    adopt(recovered);
+    log = new AppliedLog(seat, listener, crossCheck, recovered);
+    copies = new Copies(seat, sessions, log, observer, this::install);
   }
 
-  private void adopt(Replay replay) {
-    ledger = replay.ledger();
-    applied = replay.applied();
-    lineage = replay.lineage();
-    crossCheck.startAt(applied, ledger.digest());
-    raft = new RaftGroup(seat, replay.log(), applied.index());
+  private Image freeze() {
+    return log.freeze();
   }
 
   public void receive(int peer, Frame.Hello hello) {
@@ -153,24 +126,24 @@ public final class Member {
     if (message instanceof PeerMessage.Invitation && !caughtUp) {
       return;
     }
-    if (message instanceof PeerMessage.Append append && append.term() >= raft.term()) {
-      if (raft.term() < append.term()) {
-        applyCommitted();
+    if (message instanceof PeerMessage.Append append && append.term() >= raft().term()) {
+      if (raft().term() < append.term()) {
+        log.applyCommitted();
       }
-      EntryBody.checkRules(append.run(), ledger);
-      if (Fork.isShownBy(append.run(), applied)) {
+      EntryBody.checkRules(append.run(), ledger());
+      if (Fork.isShownBy(append.run(), applied())) {
         diverge(Fork.REASON);
         return;
       }
     }
-    raft.handle(peer, message);
+    raft().handle(peer, message);
     if (message instanceof PeerMessage.Append append && append.trimmed()) {
-      applyCommitted();
-      if (append.term() == raft.term() && append.committed() > applied.index()) {
+      log.applyCommitted();
+      if (append.term() == raft().term() && append.committed() > applied().index()) {
         startFetch(peer);
       }
     } else if (!isFollowing()) {
-      applyCommitted();
+      log.applyCommitted();
     }
   }
 
@@ -183,37 +156,28 @@ public final class Member {
 
   /** Someone may be waiting on the books here, for as long as a call can last. */
   public void noteClient() {
-    raft.noteClient();
+    raft().noteClient();
   }
 
   /** Hears that this disk holds a leader's log this far. Returns whether that committed any. */
   public boolean synced(Position position) {
-    boolean committed = stage == Stage.RUNNING && raft.synced(position);
+    boolean committed = stage == Stage.RUNNING && raft().synced(position);
     if (committed) {
-      applyCommitted();
+      log.applyCommitted();
     }
     return committed;
   }
 
   public void receive(int peer, PeerMessage.CopyRequest request) {
-    copySource.receive(peer, request, now());
+    copies.receive(peer, request);
   }
 
   public void receive(PeerMessage.CopyPart part) {
-    installIfWhole(fetch == null ? null : fetch.receive(part, now()));
+    copies.receive(part);
   }
 
   public void receive(int peer, PeerMessage.Pages message) {
-    if (pages.receive(peer, message) && fetch != null) {
-      installIfWhole(fetch.progressed(now()));
-    }
-  }
-
-  private void installIfWhole(@Nullable Copy copy) {
-    if (copy != null) {
-      fetch = null;
-      install(copy);
-    }
+    copies.receive(peer, message);
   }
 
   public void send(int peer, PeerMessage message) {
@@ -227,23 +191,18 @@ public final class Member {
     if (isDiverged()) {
       return;
     }
-    copySource.expire(nowMillis);
-    pages.repair(nowMillis);
-    if (fetch != null && fetch.hasFailed(nowMillis)) {
-      observer.notice(config.name() + ": gave up a copy, since its source fell silent");
-      fetch = null;
-    }
+    copies.beginTurn(nowMillis);
     reviewRejoin();
     if (stage != Stage.RUNNING) {
       return;
     }
-    raft.runTimers(nowMillis, rejoin.isVoting() && nowMillis >= standsFromMillis);
+    raft().runTimers(nowMillis, rejoin.isVoting() && nowMillis >= standsFromMillis);
     if (!isFollowing()) {
-      applyCommitted();
+      log.applyCommitted();
     }
     crossCheck.step(nowMillis, readyLeader());
     if (crossCheck.isDisputed()) {
-      IntStream.range(0, seat.size()).forEach(raft::attend);
+      IntStream.range(0, seat.size()).forEach(raft()::attend);
     }
     if (isDiverged()) {
       return;
@@ -252,17 +211,16 @@ public final class Member {
       standsFromMillis = 0;
       continuity.sawLeader(nowMillis);
     }
-    if (!rejoin.isVoting() && raft.leader() == Vote.NOBODY) {
-      startFetch(rejoin.peerToCopy(raft.last(), nowMillis));
+    if (!rejoin.isVoting() && raft().leader() == Vote.NOBODY) {
+      startFetch(rejoin.peerToCopy(raft().last(), nowMillis));
     }
     if (!caughtUp
         && rejoin.isVoting()
-        && fetch == null
-        && !pages.isRepairing(nowMillis)
+        && !copies.isAwaited(nowMillis)
         && readyLeader() != Vote.NOBODY
-        && applied.index() >= raft.leaderCommitted()) {
+        && applied().index() >= raft().leaderCommitted()) {
       caughtUp = true;
-      observer.notice(config.name() + ": caught up at index " + applied.index());
+      observer.notice(config.name() + ": caught up at index " + applied().index());
     }
   }
 
@@ -273,7 +231,7 @@ public final class Member {
     }
     // An install ends outside this replica's turn, so it keeps looking in until its node runs
     // again.
-    long due = stage == Stage.RUNNING ? raft.flush(nowMillis) : nowMillis + PROBE_MILLIS;
+    long due = stage == Stage.RUNNING ? raft().flush(nowMillis) : nowMillis + PROBE_MILLIS;
     if (!rejoin.isVoting()) {
       if (nowMillis >= nextProbeMillis) {
         nextProbeMillis = nowMillis + PROBE_MILLIS;
@@ -282,23 +240,21 @@ public final class Member {
       due = Math.min(due, nextProbeMillis);
     }
     due = nowMillis < standsFromMillis ? Math.min(due, standsFromMillis) : due;
-    due = Math.min(due, deferral.dueMillis(raft, nowMillis));
-    due = Math.min(due, Math.max(nowMillis + 1, pages.nextRepairMillis()));
-    return fetch == null ? due : Math.min(due, fetch.step(nowMillis));
+    return Math.min(due, Math.min(log.dueMillis(nowMillis), copies.endTurn(nowMillis)));
   }
 
   private void reviewRejoin() {
-    rejoin.review(raft.last());
+    rejoin.review(raft().last());
     if (rejoin.isVoting()) {
       seat.store().endDoubt();
     }
     if (stage == Stage.PROBING && rejoin.heardEnough()) {
       stage = Stage.RUNNING;
       standsFromMillis = seat.self() == config.preferredLeader() ? 0 : now() + HEAD_START_MILLIS;
-      if (Math.max(raft.term(), rejoin.highestTerm()) == 0) {
+      if (Math.max(raft().term(), rejoin.highestTerm()) == 0) {
         continuity.assure();
       }
-      raft.start(rejoin.highestTerm());
+      raft().start(rejoin.highestTerm());
     }
   }
 
@@ -310,78 +266,32 @@ public final class Member {
 
   /** Whether {@link #applyCommitted} has work that should wait no longer. */
   public boolean hasUnapplied() {
-    return deferral.isDue(raft, now());
-  }
-
-  public void applyCommitted() {
-    var _ = applyCommitted(Long.MAX_VALUE);
+    return log.isDue();
   }
 
   /** Stops after the entry that brings their size to {@code enoughBytes}, and returns that size. */
   public long applyCommitted(long enoughBytes) {
-    long bytes = 0;
-    while (raft.unpolled() > (bytes < enoughBytes ? 0 : MOST_UNAPPLIED)) {
-      Entry entry = Objects.requireNonNull(raft.pollCommitted());
-      apply(entry);
-      bytes += entry.body().length;
-    }
-    if (bytes > 0 && !raft.hasCommitted()) {
-      deferral.drained(now());
-    }
-    return bytes;
-  }
-
-  private void apply(Entry entry) {
-    EntryBody.apply(entry.body(), ledger, listener);
-    lineage = lineage.advance(applied, entry.position());
-    applied = entry.position();
-    crossCheck.applied(applied, ledger.digest());
-  }
-
-  /** A copy may lack pages of history, and the last way to make them may be from this log. */
-  private void applyIncludedIn(Image image) {
-    applyCommitted();
-    Objects.requireNonNull(raft.after(applied)).entries().stream()
-        .takeWhile(entry -> image.includes(entry.position()))
-        .forEach(this::apply);
-  }
-
-  private Image freeze() {
-    return new Image(ledger.freeze(), lineage, Objects.requireNonNull(raft.after(applied)));
-  }
-
-  private Copy copyAfter(int peer, Position itsApplied) {
-    applyCommitted();
-    raft.holdFor(peer, applied.index(), seat.store().snapshotBytes());
-    Run rest = Fork.isShownBy(applied, lineage, itsApplied) ? null : raft.after(itsApplied);
-    return new Copy(
-        raft.term(),
-        applied.index(),
-        rest == null ? freeze() : new Image(Snapshot.NONE, Lineage.NONE, rest));
+    return log.applyCommitted(enoughBytes);
   }
 
   private void startFetch(int peer) {
-    if (fetch == null && peer != Vote.NOBODY) {
-      caughtUp = false;
-      fetch = new CopyFetch(sessions, pages, peer, seat.random().nextLong(), applied, now());
-      observer.notice(config.name() + ": copying from replica " + peer);
-    }
+    caughtUp &= !copies.startFetch(peer);
   }
 
   /** A log that is more up to date holds every committed entry of this one, whoever sent it. */
   private void install(Copy copy) {
     Image image = copy.image();
-    if (Fork.isShownBy(image.position(), image.lineage(), applied)) {
+    if (Fork.isShownBy(image.position(), image.lineage(), applied())) {
       diverge(Fork.REASON);
       return;
     }
-    if (!image.tail().last().isAfter(raft.last())) {
+    if (!image.tail().last().isAfter(raft().last())) {
       return;
     }
-    applyIncludedIn(image);
+    log.applyIncludedIn(image);
     stage = Stage.INSTALLING;
-    if (image.position().index() <= applied.index()) {
-      resume(new Replay(ledger, applied, lineage), copy);
+    if (image.position().index() <= applied().index()) {
+      resume(log.books(), copy);
     } else {
       seat.store().install(image, replay -> resume(replay, copy));
     }
@@ -391,14 +301,10 @@ public final class Member {
     if (isDiverged()) {
       return;
     }
-    Run tail = copy.image().tail();
-    seat.store().save(tail, copy.committed());
-    replay.add(tail, copy.committed());
-    adopt(replay);
-    listener.skipped();
+    log.continueWith(replay, copy);
     stage = Stage.RUNNING;
     sessions.renew();
-    raft.start(Math.max(copy.term(), rejoin.highestTerm()));
+    raft().start(Math.max(copy.term(), rejoin.highestTerm()));
     sessions.greetAll();
   }
 
@@ -407,7 +313,7 @@ public final class Member {
     if (!isDiverged()) {
       stage = Stage.DIVERGED;
       caughtUp = false;
-      fetch = null;
+      copies.dropFetch();
       observer.warn(
           config.name()
               + ": has diverged and stopped serving, because "
@@ -426,8 +332,8 @@ public final class Member {
 
   /** A peer's connection has closed, as it does at once when its process ends. */
   public void lost(int peer) {
-    if (stage == Stage.RUNNING && peer != seat.self() && raft.leader() == peer) {
-      raft.giveUpOnLeader();
+    if (stage == Stage.RUNNING && peer != seat.self() && raft().leader() == peer) {
+      raft().giveUpOnLeader();
     }
   }
 
@@ -447,7 +353,9 @@ public final class Member {
 
   /** The leader, once an entry of its term is applied here; until then {@link Vote#NOBODY}. */
   public int readyLeader() {
-    return stage == Stage.RUNNING && applied.term() == raft.term() ? raft.leader() : Vote.NOBODY;
+    return stage == Stage.RUNNING && applied().term() == raft().term()
+        ? raft().leader()
+        : Vote.NOBODY;
   }
 
   /** Whether, for all that this replica knows, the whole group has only just been down. */
@@ -473,19 +381,19 @@ public final class Member {
 
   /** A copy replaces it, as it does the {@link #ledger}, but never under a leader. */
   public RaftGroup raft() {
-    return raft;
+    return log.raft();
   }
 
   public Ledger ledger() {
-    return ledger;
+    return log.ledger();
   }
 
   public Position applied() {
-    return applied;
+    return log.applied();
   }
 
   public long appliedIndex() {
-    return applied.index();
+    return applied().index();
   }
 
   private long now() {
@@ -496,23 +404,23 @@ public final class Member {
     @Override
     public Standing standing() {
       return new Standing(
-          raft.term(), raft.last(), raft.leader(), rejoin.isVoting(), continuity.isAssured());
+          raft().term(), raft().last(), raft().leader(), rejoin.isVoting(), continuity.isAssured());
     }
 
     @Override
     public void restarted(int peer, Standing standing) {
-      raft.forget(peer, standing.last().index());
+      raft().forget(peer, standing.last().index());
     }
 
     @Override
     public void recount() {
-      raft.recount();
+      raft().recount();
     }
 
     @Override
     public void answered(int peer, int round, Standing standing) {
       rejoin.report(peer, round, standing, now());
-      raft.locate(peer);
+      raft().locate(peer);
       crossCheck.reportSoon();
       if (standing.assured()) {
         continuity.assure();

@@ -1,0 +1,128 @@
+package org.tidewater.replica.member;
+
+import static java.util.Objects.requireNonNull;
+
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.Snapshot;
+import org.tidewater.replica.consensus.RaftGroup;
+import org.tidewater.replica.consensus.Seat;
+import org.tidewater.replica.log.Entry;
+import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.log.Image;
+import org.tidewater.replica.log.Lineage;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.log.Replay;
+import org.tidewater.replica.log.Run;
+import org.tidewater.replica.rejoin.Copy;
+import org.tidewater.replica.rejoin.Fork;
+
+/** A replica's log, and the ledger that its committed entries make. A copy replaces both. */
+final class AppliedLog {
+  /** A follower further behind than this catches up before it acknowledges any more. */
+  private static final int MOST_UNAPPLIED = 128;
+
+  private final Seat seat;
+  private final Member.Listener listener;
+  private final CrossCheck crossCheck;
+  private final Deferral deferral = new Deferral();
+  private RaftGroup raft;
+  private Ledger ledger;
+  private Position applied;
+  private Lineage lineage;
+
+  AppliedLog(Seat seat, Member.Listener listener, CrossCheck crossCheck, Replay recovered) {
+    this.seat = seat;
+    this.listener = listener;
+    this.crossCheck = crossCheck;
+    adopt(recovered);
+  }
+
+  private void adopt(Replay replay) {
+    ledger = replay.ledger();
+    applied = replay.applied();
+    lineage = replay.lineage();
+    crossCheck.startAt(applied, ledger.digest());
+    raft = new RaftGroup(seat, replay.log(), applied.index());
+  }
+
+  /** Goes on from a copy's entries, after the books in {@code replay}. Its node is not started. */
+  void continueWith(Replay replay, Copy copy) {
+    Run tail = copy.image().tail();
+    seat.store().save(tail, copy.committed());
+    replay.add(tail, copy.committed());
+    adopt(replay);
+    listener.skipped();
+  }
+
+  /** Whether committed entries should wait no longer. */
+  boolean isDue() {
+    return deferral.isDue(raft, seat.clock().monotonicMillis());
+  }
+
+  long dueMillis(long nowMillis) {
+    return deferral.dueMillis(raft, nowMillis);
+  }
+
+  void applyCommitted() {
+    var _ = applyCommitted(Long.MAX_VALUE);
+  }
+
+  long applyCommitted(long enoughBytes) {
+    long bytes = 0;
+    while (raft.unpolled() > (bytes < enoughBytes ? 0 : MOST_UNAPPLIED)) {
+      Entry entry = requireNonNull(raft.pollCommitted());
+      apply(entry);
+      bytes += entry.body().length;
+    }
+    if (bytes > 0 && !raft.hasCommitted()) {
+      deferral.drained(seat.clock().monotonicMillis());
+    }
+    return bytes;
+  }
+
+  private void apply(Entry entry) {
+    EntryBody.apply(entry.body(), ledger, listener);
+    lineage = lineage.advance(applied, entry.position());
+    applied = entry.position();
+    crossCheck.applied(applied, ledger.digest());
+  }
+
+  /** A copy may lack pages of history, and the last way to make them may be from this log. */
+  void applyIncludedIn(Image image) {
+    applyCommitted();
+    requireNonNull(raft.after(applied)).entries().stream()
+        .takeWhile(entry -> image.includes(entry.position()))
+        .forEach(this::apply);
+  }
+
+  Image freeze() {
+    return new Image(ledger.freeze(), lineage, requireNonNull(raft.after(applied)));
+  }
+
+  Copy copyAfter(int peer, Position itsApplied) {
+    applyCommitted();
+    raft.holdFor(peer, applied.index(), seat.store().snapshotBytes());
+    Run rest = Fork.isShownBy(applied, lineage, itsApplied) ? null : raft.after(itsApplied);
+    return new Copy(
+        raft.term(),
+        applied.index(),
+        rest == null ? freeze() : new Image(Snapshot.NONE, Lineage.NONE, rest));
+  }
+
+  /** The books as they are, with no entries after them. */
+  Replay books() {
+    return new Replay(ledger, applied, lineage);
+  }
+
+  RaftGroup raft() {
+    return raft;
+  }
+
+  Ledger ledger() {
+    return ledger;
+  }
+
+  Position applied() {
+    return applied;
+  }
+}
