@@ -29,8 +29,11 @@ public final class Store implements Closeable {
   /** A ledger's history is synced once this part of a segment's size is waiting. */
   private static final int SEGMENT_PER_UNSYNCED = 16;
 
-  /** A byte of snapshot costs about twice a byte of log, so at this ratio they add a sixteenth. */
-  private static final int LOG_PER_SNAPSHOT_BYTE = 32;
+  /**
+   * A longer log would save under a hundredth of the processor time. But every segment is first
+   * written blank, and disks that allocate on demand slow down as they grow.
+   */
+  private static final int LOG_PER_SNAPSHOT_BYTE = 8;
 
   /** A longer log takes more disk, and longer to replay. */
   private static final int MOST_STRETCH = 4;
