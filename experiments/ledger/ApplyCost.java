@@ -23,13 +23,15 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Times applying log entries, for one replica of every ledger on one thread. Each ledger gets one
- * entry for each step of a virtual clock, so its data goes cold between entries as it does on a
+ * entry on each of its beats by a virtual clock, so its data goes cold between entries as it does on a
  * shared loop. It ends with a digest of every outcome and balance, by which two builds are compared.
  *
- * <p>Arguments: a workload's name, its seed, rate and seconds, and the step in ms.
+ * <p>Arguments: a workload's name, its seed, rate and seconds.
  */
 public final class ApplyCost {
   private static final long ZERO = 1_800_000_000_000L;
+  private static final int SHORT_BEAT_MILLIS = 5;
+  private static final int LONG_BEAT_MILLIS = 40;
   private static final ClientId CLIENT = new ClientId("replay");
   private static final AccountPath ISSUER = new AccountPath("issuer");
 
@@ -39,7 +41,6 @@ public final class ApplyCost {
       (com.sun.management.ThreadMXBean) java.lang.management.ManagementFactory.getThreadMXBean();
   private final Random random = new Random(1);
   private final Topology topology;
-  private final int stepMillis;
   private long nowMillis = ZERO - 20_000;
   private long references;
   private long logged;
@@ -57,8 +58,11 @@ public final class ApplyCost {
     final List<java.util.function.Consumer<Ticket>> callbacks = new ArrayList<>();
     final List<Command> deliveries = new ArrayList<>();
     final Map<LedgerName, Long> sent = new HashMap<>();
+    final int phaseMillis = SHORT_BEAT_MILLIS * nodes.size();
+    final int beatMillis;
 
     Node(LedgerConfig config) {
+      beatMillis = config.role() == Role.INSTITUTION ? LONG_BEAT_MILLIS : SHORT_BEAT_MILLIS;
       ledger = new Ledger(config);
     }
 
@@ -75,7 +79,8 @@ public final class ApplyCost {
     }
 
     void commit() {
-      if (requests.isEmpty() && deliveries.isEmpty() && ledger.nextTimerMillis() > nowMillis) {
+      if ((nowMillis + phaseMillis) % beatMillis != 0
+          || (requests.isEmpty() && deliveries.isEmpty() && ledger.nextTimerMillis() > nowMillis)) {
         return;
       }
       List<Command> commands = new ArrayList<>(deliveries);
@@ -129,9 +134,8 @@ public final class ApplyCost {
     }
   }
 
-  private ApplyCost(Topology topology, int stepMillis) {
+  private ApplyCost(Topology topology) {
     this.topology = topology;
-    this.stepMillis = stepMillis;
     var configs = new LedgerConfigs(topology);
     for (LedgerName name : topology.names()) {
       nodes.put(name, new Node(configs.of(name)));
@@ -140,7 +144,7 @@ public final class ApplyCost {
   }
 
   private void step() {
-    nowMillis += stepMillis;
+    nowMillis += SHORT_BEAT_MILLIS;
     nodes.values().forEach(Node::commit);
     nodes.values().forEach(Node::send);
   }
@@ -168,7 +172,7 @@ public final class ApplyCost {
     });
     for (int i = 0; nowMillis < ZERO; i++) {
       step();
-      if (i == 10) {
+      if (i == 200) {
         payments.forEach(Runnable::run);
       }
     }
@@ -276,7 +280,7 @@ public final class ApplyCost {
   public static void main(String[] args) {
     Load load = new Load(Integer.parseInt(args[2]), Integer.parseInt(args[3]));
     Workload workload = Recipe.named(args[0]).generate(Long.parseLong(args[1]), load);
-    ApplyCost run = new ApplyCost(workload.topology(), Integer.parseInt(args[4]));
+    ApplyCost run = new ApplyCost(workload.topology());
     run.fund(workload.holdings());
     run.replay(workload.trades());
     run.printDigest();
