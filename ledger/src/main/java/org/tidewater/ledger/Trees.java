@@ -50,6 +50,15 @@ final class Trees implements Recovery.Children {
   private final Map<Tree, Relay> relays = new EnumMap<>(Tree.class);
   private final Map<Tree, Venue> venues = new EnumMap<>(Tree.class);
 
+  // The same relays, for every message's path.
+  private final @Nullable Relay securities;
+  private final @Nullable Relay cash;
+
+  /** Most institutions seldom trade inside, so their venues' timers are run only after that. */
+  private boolean venuesAwake;
+
+  private long venuesUsedMillis;
+
   Trees(Context context, Links links, Lag lag, Book book, IntFunction<Holder.Owner> owners) {
     this.context = context;
     this.book = book;
@@ -62,19 +71,13 @@ final class Trees implements Recovery.Children {
       }
       Relay relay =
           new Relay(
-              context,
-              tree,
-              branch,
-              links,
-              book,
-              owners,
-              message -> venue(tree).fromRelay(message));
+              context, tree, branch, links, book, owners, message -> wake(tree).fromRelay(message));
       relays.put(tree, relay);
       if (config.role().isRoot() || config.role() == Role.INSTITUTION) {
         Bridge bridge =
             config.otherRoot() != null
                 ? new Bridge.Remote(links.get(config.otherRoot()), context)
-                : new Bridge.Local(context, message -> venue(tree.other()).fromOtherVenue(message));
+                : new Bridge.Local(context, message -> wake(tree.other()).fromOtherVenue(message));
         venues.put(
             tree,
             tree == Tree.SECURITIES
@@ -82,10 +85,27 @@ final class Trees implements Recovery.Children {
                 : new CashVenue(context, relay, bridge, lag::belowMillis));
       }
     }
+    securities = relays.get(Tree.SECURITIES);
+    cash = relays.get(Tree.CASH);
+    venuesAwake = config.role().isRoot();
   }
 
   Relay relay(Tree tree) {
-    return requireNonNull(relays.get(tree), "not in that tree");
+    return requireNonNull(find(tree), "not in that tree");
+  }
+
+  private @Nullable Relay find(Tree tree) {
+    return tree == Tree.CASH ? cash : securities;
+  }
+
+  private Venue wake(Tree tree) {
+    wakeVenues();
+    return venue(tree);
+  }
+
+  private void wakeVenues() {
+    venuesAwake = true;
+    venuesUsedMillis = context.nowMillis();
   }
 
   Venue venue(Tree tree) {
@@ -96,12 +116,11 @@ final class Trees implements Recovery.Children {
   void receive(Link sender, @Nullable Message message) {
     LedgerConfig config = context.config();
     switch (message) {
-      case Message.Up up when relays.containsKey(up.tree()) ->
-          relay(up.tree()).fromChild(sender, up);
-      case Message.Down down when relays.containsKey(down.tree()) ->
-          relay(down.tree()).fromParent(sender, down);
-      case Message.Allowance allowance when relays.containsKey(allowance.tree()) ->
-          relay(allowance.tree()).fromParent(sender, allowance);
+      case Message.Up up when find(up.tree()) instanceof Relay relay -> relay.fromChild(sender, up);
+      case Message.Down down when find(down.tree()) instanceof Relay relay ->
+          relay.fromParent(sender, down);
+      case Message.Allowance allowance when find(allowance.tree()) instanceof Relay relay ->
+          relay.fromParent(sender, allowance);
       case Message.Probe probe -> lag.receive(sender, probe);
       case Message.Across across when sender.neighbour().equals(config.otherRoot()) ->
           venue(config.role() == Role.DEPOSITORY ? Tree.SECURITIES : Tree.CASH)
@@ -195,12 +214,23 @@ final class Trees implements Recovery.Children {
   }
 
   void runTimers() {
-    for (Relay relay : relays.values()) {
-      relay.runTimers();
+    if (securities != null) {
+      securities.runTimers();
     }
-    for (Venue venue : venues.values()) {
-      venue.runTimers();
+    if (cash != null) {
+      cash.runTimers();
     }
+    if (venuesAwake) {
+      for (Venue venue : venues.values()) {
+        venue.runTimers();
+      }
+      venuesAwake = context.config().role().isRoot() || mayRememberAttempts() || matching() > 0;
+    }
+  }
+
+  /** Rule 10: a venue keeps each used attempt until its cut-off. */
+  private boolean mayRememberAttempts() {
+    return context.nowMillis() - venuesUsedMillis <= context.ladder().furthestCutoffMillis();
   }
 
   long nextTimerMillis() {
@@ -208,14 +238,16 @@ final class Trees implements Recovery.Children {
     for (Relay relay : relays.values()) {
       nextMillis = Math.min(nextMillis, relay.nextTimerMillis());
     }
-    for (Venue venue : venues.values()) {
-      nextMillis = Math.min(nextMillis, venue.nextTimerMillis());
+    if (venuesAwake) {
+      for (Venue venue : venues.values()) {
+        nextMillis = Math.min(nextMillis, venue.nextTimerMillis());
+      }
     }
     return nextMillis;
   }
 
   long heapBytes() {
-    return heapBytes(relays.get(Tree.SECURITIES)) + heapBytes(relays.get(Tree.CASH));
+    return heapBytes(securities) + heapBytes(cash);
   }
 
   private static long heapBytes(@Nullable Relay relay) {
@@ -237,5 +269,6 @@ final class Trees implements Recovery.Children {
   void restore(ByteReader in, LongFunction<Holder> owners) {
     relays.values().forEach(relay -> relay.restore(in, owners));
     venues.values().forEach(venue -> venue.restore(in));
+    wakeVenues();
   }
 }

@@ -22,6 +22,10 @@ final class Keyed<V> {
     return slot == Rows.NONE ? null : entries.attached(slot).value();
   }
 
+  long touch(long first, long second) {
+    return index.touch(salt.of(first, second));
+  }
+
   /** The key must be new. */
   void add(long first, long second, V value) {
     int slot = entries.add();

@@ -181,7 +181,7 @@ public final class WaitingRoom implements Waiting {
     return stake.shares();
   }
 
-  /** An instruction has locked its stake, and so passed whoever waits on the same accounts. */
+  /** An instruction has locked its stake, and so passed whoever waits there. It must then leave. */
   public void locked(long number, int priority, Stake stake) {
     for (int share = 0; share < stake.shares(); share++) {
       Line line = find(stake.account(share), stake.asset());
@@ -193,7 +193,6 @@ public final class WaitingRoom implements Waiting {
         });
       }
     }
-    leave(number);
   }
 
   /** One of this ledger's instructions has paid, this long after it locked. */
@@ -234,6 +233,11 @@ public final class WaitingRoom implements Waiting {
       // The owner of a refund hears of it in an errand too, and must first take its lien.
       context.later(() -> reviewLater(line));
     }
+  }
+
+  /** Only starts the load that asking for this account's line will need. */
+  public long touchLine(int account, long packedAsset) {
+    return lines.touch(account, packedAsset);
   }
 
   private @Nullable Line find(Account account, Asset asset) {

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import static java.util.Objects.requireNonNull;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
@@ -11,7 +10,6 @@ import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.Ending;
@@ -52,14 +50,10 @@ public final class Parties {
   private final PartyTable table;
   private final Dues dues;
   private final PartyViews views;
-  private final WaitingRoom room;
-  private final Stranded stranded;
-
-  /** Those whose EXPECT the parent has no room for. */
-  private final Stranded crowdedOut;
+  private final Waits waits;
 
   private final Pacer pacer;
-  private final Crowd crowd;
+
   private final Timers timers = new Timers();
 
   /** A settlement date opens, and its cut-off comes, for every instruction at once. */
@@ -86,15 +80,10 @@ public final class Parties {
     this.relays = relays;
     this.table = new PartyTable(context.salt());
     this.dues = new Dues(table, book);
+
+    this.waits = new Waits(context, table, relays, lagMillis, advance);
     this.views = new PartyViews(this, context);
-    this.room = new WaitingRoom(context, number -> rowOf(number).order(), advance);
     this.pacer = new Pacer(context, lagMillis);
-    this.crowd =
-        new Crowd(
-            context, lagMillis, number -> context.ladder().expiryMillis(rowOf(number).deadline()));
-    this.stranded = new Stranded(tree -> relay(tree).isParentCongested());
-    this.crowdedOut =
-        new Stranded(tree -> !relay(tree).hasRoomToExpect() || relay(tree).isParentCongested());
   }
 
   PartyRow start(Command.Instruct request, HashLock hash, boolean shadowed, HoldState hold) {
@@ -137,9 +126,9 @@ public final class Parties {
     }
     pacer.ended(row, ending.status() == Status.SETTLED);
     if (ending.status() == Status.SETTLED && row.isDeferred()) {
-      crowd.settled();
+      waits.crowd().settled();
     }
-    stopWaiting(row.number());
+    waits.stop(row);
     archive.add(row.client(), ending);
   }
 
@@ -150,7 +139,8 @@ public final class Parties {
     PartyRow next = table.firstPlayer(row.hash(), row.holdsSecret(), _ -> true);
     if (next != null) {
       next.setShadowed(false);
-      context.later(() -> advance(next.number()));
+      long number = table.enrol(next);
+      context.later(() -> advance(number));
     }
   }
 
@@ -158,45 +148,6 @@ public final class Parties {
     weight -= row.weight();
     heapBytes -= row.heapBytes();
     table.remove(row);
-  }
-
-  /** Sets a party aside if either leg needs a parent that is taking no work. */
-  boolean waitIfStranded(PartyRow row) {
-    if (row.scope().stepsUp() == 0) {
-      return false;
-    } else if (row.has(OUT) && relay(row.tree(OUT)).isParentCongested()) {
-      stranded.add(row.tree(OUT), row.number());
-    } else if (row.has(IN) && relay(row.tree(IN)).isParentCongested()) {
-      stranded.add(row.tree(IN), row.number());
-    } else if (row.has(IN) && !relay(row.tree(IN)).hasRoomToExpect()) {
-      crowdedOut.add(row.tree(IN), row.number());
-    } else {
-      return false;
-    }
-    room.leave(row.number());
-    return true;
-  }
-
-  /** Whether a party may begin now. Otherwise it is set aside until it may. */
-  boolean takeTurn(PartyRow row) {
-    if (!row.isDeferred() || crowd.takeTurn(row.number())) {
-      return true;
-    }
-    // Its seller is likely to be in a crowd too, and so not at the cash root in time for a bid.
-    row.dropTag();
-    return false;
-  }
-
-  boolean isStranded(long number) {
-    return stranded.contains(number) || crowdedOut.contains(number) || crowd.contains(number);
-  }
-
-  /** All for which {@link #isStranded} holds. */
-  long[] strandedNumbers() {
-    return Stream.of(stranded.numbers(), crowdedOut.numbers(), crowd.numbers())
-        .flatMap(Function.identity())
-        .mapToLong(Long::longValue)
-        .toArray();
   }
 
   boolean hasRoomToExpect(Order.Settle order) {
@@ -229,13 +180,6 @@ public final class Parties {
         % context.ladder().longestAttemptMillis();
   }
 
-  void stopWaiting(long number) {
-    room.leave(number);
-    stranded.remove(number);
-    crowdedOut.remove(number);
-    crowd.remove(number);
-  }
-
   void setTimer(PartyRow row, long millis) {
     if (millis != row.timerMillis()) {
       row.setTimer(millis);
@@ -254,7 +198,7 @@ public final class Parties {
   /** Oldest first, letting each one's errands run before the next. */
   void forEachUnfinished(Consumer<Party> action) {
     long[] numbers =
-        table.rows().slots().mapToLong(slot -> table.at(slot).number()).sorted().toArray();
+        table.rows().slots().mapToLong(slot -> table.enrol(table.at(slot))).sorted().toArray();
     for (long number : numbers) {
       PartyRow row = table.find(number);
       if (row != null && !row.isFinished()) {
@@ -298,8 +242,12 @@ public final class Parties {
     return pacer;
   }
 
+  Waits waits() {
+    return waits;
+  }
+
   public WaitingRoom room() {
-    return room;
+    return waits.room();
   }
 
   public int size() {
@@ -324,17 +272,13 @@ public final class Parties {
   }
 
   public Holder get(long number) {
-    return party(rowOf(number));
-  }
-
-  private PartyRow rowOf(long number) {
-    return requireNonNull(table.find(number), "no such party");
+    return party(table.get(number));
   }
 
   public void runTimers() {
     long nowMillis = context.nowMillis();
     pacer.runTimers();
-    crowd.runTimers(advance);
+    waits.crowd().runTimers(advance);
     for (int slot = turnstile.poll(nowMillis);
         slot != Rows.NONE;
         slot = turnstile.poll(nowMillis)) {
@@ -342,17 +286,11 @@ public final class Parties {
       row.setTimer(Timers.NEVER);
       party(row).advance();
     }
-    room.runTimers();
-    stranded.resume(advance);
-    crowdedOut.resume(advance);
+    waits.runTimers();
   }
 
   public long nextTimerMillis() {
-    if (stranded.canResume() || crowdedOut.canResume()) {
-      return context.nowMillis();
-    }
-    return Math.min(
-        crowd.nextTimerMillis(), Math.min(turnstile.nextMillis(), room.nextTimerMillis()));
+    return Math.min(turnstile.nextMillis(), waits.nextTimerMillis());
   }
 
   public Snapshot freeze() {
@@ -367,12 +305,8 @@ public final class Parties {
                 PartyCodec.write(new PartyRow(rows, slot), ladder, out);
               }
             },
-            room.freeze(),
-            Frozen.copyOf(stranded::write),
-            Frozen.copyOf(pacer::write),
-            Frozen.copyOf(turnstile::write),
-            Frozen.copyOf(crowdedOut::write),
-            Frozen.copyOf(crowd::write));
+            waits.freeze(
+                Frozen.inOrder(Frozen.copyOf(pacer::write), Frozen.copyOf(turnstile::write))));
     return new Snapshot(state, numbers);
   }
 
@@ -381,15 +315,15 @@ public final class Parties {
     for (int left = in.readCount(); left > 0; left--) {
       PartyRow row = PartyCodec.read(in, this::make);
       add(row, row.reference());
+      table.enrol(row);
       timers.set(row.slot(), row.timerMillis(), row.number());
     }
-    room.restore(in, book);
-    stranded.restore(in);
-    pacer.restore(in);
-    turnstile.restore(in);
-    if (!in.isVersionOne()) {
-      crowdedOut.restore(in);
-      crowd.restore(in);
-    }
+    waits.restore(
+        in,
+        book,
+        () -> {
+          pacer.restore(in);
+          turnstile.restore(in);
+        });
   }
 }

@@ -56,7 +56,7 @@ final class Party implements Holder.Owner {
     } else if (row.isHeld() || isEarly()) {
       setTimer(row.isHeld() ? expiryMillis : row.notBeforeMillis());
       withdraw();
-      parties.stopWaiting(row.number());
+      parties.waits().stop(row);
     } else if (row.getting() == Getting.EXPECTING || waitIfShort()) {
       setTimer(expiryMillis);
     } else {
@@ -66,7 +66,7 @@ final class Party implements Holder.Owner {
   }
 
   private void beginWhenAble(long expiryMillis) {
-    boolean isStranded = parties.waitIfStranded(row);
+    boolean isStranded = parties.waits().waitIfStranded(row);
     takeLienIfAtRisk();
     if (isStranded) {
       setTimer(expiryMillis);
@@ -77,7 +77,7 @@ final class Party implements Holder.Owner {
       setTimer(Math.min(row.restsUntilMillis(), expiryMillis));
     } else {
       setTimer(expiryMillis);
-      if (parties.takeTurn(row)) {
+      if (parties.waits().takeTurn(row)) {
         begin();
       }
     }
@@ -89,7 +89,7 @@ final class Party implements Holder.Owner {
   }
 
   private void takeLien() {
-    parties.room().takeLien(row.number(), row.priority(), stake(OUT));
+    parties.waits().takeLien(row, stake(OUT));
   }
 
   /** One that has never failed, on accounts where nobody waits, needs none. */
@@ -112,7 +112,7 @@ final class Party implements Holder.Owner {
 
   /** Waiting never shortens a back-off: only that stops two parties failing in turn for ever. */
   private boolean waitIfShort() {
-    return row.has(OUT) && parties.room().waitIfShort(row.number(), row.priority(), stake(OUT));
+    return row.has(OUT) && parties.waits().waitIfShort(row, stake(OUT));
   }
 
   /** A buyer's first attempt is a bid. A transfer's payer expects nothing, so it only locks. */
@@ -247,7 +247,7 @@ final class Party implements Holder.Owner {
   private boolean canLock(Cutoff cutoff) {
     return isWilling()
         && row.has(OUT)
-        && !parties.room().waitIfCannotLock(row.number(), row.priority(), stake(OUT))
+        && !parties.waits().waitIfCannotLock(row, stake(OUT))
         && context.ladder().admits(context.nowMillis(), cutoff, row.deadline());
   }
 
@@ -258,7 +258,7 @@ final class Party implements Holder.Owner {
   private void lock(Cutoff cutoff, Tag tag) {
     row.lock(OUT, cutoff);
     noteAttempt(cutoff);
-    parties.room().locked(row.number(), row.priority(), stake(OUT));
+    parties.waits().locked(row, stake(OUT));
     send(new Message.Lock(new Attempt(row.hash(), cutoff), row.terms(OUT), tag));
   }
 

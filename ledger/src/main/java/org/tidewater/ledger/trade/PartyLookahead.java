@@ -21,7 +21,7 @@ public final class PartyLookahead implements RecordLookahead.Owners {
   private final Archive archive;
   private final int[] slots;
   private final boolean[] posting;
-  private final Digests numbers;
+
   private final Digests references;
   private final Digests hashes;
   private final Digests archived;
@@ -34,7 +34,7 @@ public final class PartyLookahead implements RecordLookahead.Owners {
     this.archive = archive;
     slots = new int[most];
     posting = new boolean[most];
-    numbers = new Digests(most);
+
     references = new Digests(most);
     hashes = new Digests(most);
     archived = new Digests(2 * most);
@@ -47,8 +47,7 @@ public final class PartyLookahead implements RecordLookahead.Owners {
   }
 
   public void instruction(Command.Instruct request, Order.Settle order, HashLock hash) {
-    noteKeys(
-        parties.lastNumber() + numbers.size() + 1, request.client(), request.reference(), hash);
+    noteKeys(request.client(), request.reference(), hash);
     noteHolding(order.securities());
     noteHolding(order.cash());
   }
@@ -59,8 +58,8 @@ public final class PartyLookahead implements RecordLookahead.Owners {
     }
   }
 
-  private void noteKeys(long number, ClientId client, Reference reference, HashLock hash) {
-    numbers.add(table.digestOf(number));
+  private void noteKeys(ClientId client, Reference reference, HashLock hash) {
+
     references.add(table.digestOf(client, reference));
     hashes.add(table.digestOf(hash));
     archive.noteKeys(client, reference, hash, archived);
@@ -78,13 +77,13 @@ public final class PartyLookahead implements RecordLookahead.Owners {
       follow(table.at(slots[i]), posting[i]);
     }
     size = 0;
-    return sum + table.touch(numbers, references, hashes) + archive.touchNewest(archived);
+    return sum + table.touch(references, hashes) + archive.touchNewest(archived);
   }
 
   private void follow(PartyRow row, boolean posts) {
     if (posts) {
       noteHolding(row, Direction.IN);
-      noteKeys(row.number(), row.client(), row.reference(), row.hash());
+      noteKeys(row.client(), row.reference(), row.hash());
     }
     noteHolding(row, Direction.OUT);
   }

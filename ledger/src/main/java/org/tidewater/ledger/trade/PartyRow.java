@@ -92,6 +92,7 @@ final class PartyRow extends Row {
   private static final Field SHADOWED = LAYOUT.flag();
   private static final LegFields GIVES = LegFields.next();
   private static final Field COUNTED = LAYOUT.flag();
+  private static final Field MAY_BE_WAITING = LAYOUT.flag();
   private static final Field WEIGHT = LAYOUT.bits(16);
   private static final Field FAILURES = LAYOUT.bits(8);
 
@@ -372,6 +373,15 @@ final class PartyRow extends Row {
 
   void markCounted() {
     set(COUNTED, true);
+  }
+
+  /** False if it is nowhere among the {@link Waits}. Replicas may differ on when it is true. */
+  boolean mayBeWaiting() {
+    return is(MAY_BE_WAITING);
+  }
+
+  void markMayBeWaiting() {
+    set(MAY_BE_WAITING, true);
   }
 
   boolean isHeld() {

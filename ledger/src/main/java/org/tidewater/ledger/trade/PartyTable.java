@@ -1,5 +1,7 @@
 package org.tidewater.ledger.trade;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.ClientId;
@@ -10,7 +12,7 @@ import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.value.HashLock;
 
-/** The parties' rows, found by number, and until they finish by reference and by hash. */
+/** The parties' rows. One is found by reference and by hash until it finishes. */
 final class PartyTable {
   private final Rows<Brief> rows = new Rows<>(PartyRow.WIDTH);
   private final Index byNumber = new Index();
@@ -35,11 +37,20 @@ final class PartyTable {
   }
 
   void index(PartyRow row, Reference reference) {
-    byNumber.add(digestOf(row.number()), row.slot());
+
     if (!row.isFinished()) {
       byReference.add(digestOf(row.client(), reference), row.slot());
       byHash.add(digestOf(row.hash()), row.slot());
     }
+  }
+
+  /** Gives a party's number to somewhere that it may wait, and lets it be found by that. */
+  long enrol(PartyRow row) {
+    if (!row.mayBeWaiting()) {
+      row.markMayBeWaiting();
+      byNumber.add(digestOf(row.number()), row.slot());
+    }
+    return row.number();
   }
 
   void finish(PartyRow row, Reference reference) {
@@ -48,10 +59,17 @@ final class PartyTable {
   }
 
   void remove(PartyRow row) {
-    byNumber.remove(digestOf(row.number()), row.slot());
+    if (row.mayBeWaiting()) {
+      byNumber.remove(digestOf(row.number()), row.slot());
+    }
     rows.remove(row.slot());
   }
 
+  PartyRow get(long number) {
+    return requireNonNull(find(number), "no such party");
+  }
+
+  /** Among those that are enrolled. */
   @Nullable PartyRow find(long number) {
     long digest = digestOf(number);
     for (int place = byNumber.first(digest);
@@ -93,11 +111,11 @@ final class PartyTable {
     return first;
   }
 
-  long touch(Digests numbers, Digests references, Digests hashes) {
-    return numbers.touch(byNumber) + references.touch(byReference) + hashes.touch(byHash);
+  long touch(Digests references, Digests hashes) {
+    return references.touch(byReference) + hashes.touch(byHash);
   }
 
-  long digestOf(long number) {
+  private long digestOf(long number) {
     return salt.of(number, 0);
   }
 

@@ -40,7 +40,7 @@ final class PartyViews {
   PartyViews(Parties parties, Context context) {
     this.parties = parties;
     this.context = context;
-    this.isStranded = parties::isStranded;
+    this.isStranded = parties.waits()::isStranded;
   }
 
   Wait waitOf(PartyRow row) {
@@ -51,7 +51,7 @@ final class PartyViews {
   Supplier<Function<PartyRow, Wait>> freezeWaits() {
     long nowMillis = context.nowMillis();
     Supplier<Waiting> frozenRoom = parties.room().freezeWaiting();
-    long[] stranded = parties.strandedNumbers();
+    long[] stranded = parties.waits().strandedNumbers();
     return () -> {
       Waiting room = frozenRoom.get();
       Arrays.sort(stranded);
@@ -67,6 +67,8 @@ final class PartyViews {
       return HELD;
     } else if (nowMillis < row.notBeforeMillis()) {
       return SCHEDULED;
+    } else if (!row.mayBeWaiting()) {
+      return READY;
     } else if (room.isShort(row.number())) {
       return row.tree(OUT) == Tree.CASH ? NO_CASH : NO_SHARES;
     } else if (room.isPaused(row.number())) {

@@ -18,6 +18,9 @@ final class Stranded {
   private final NavigableSet<Long> inSecurities = new TreeSet<>();
   private final NavigableSet<Long> inCash = new TreeSet<>();
 
+  /** Every command asks, and the sets are cold. */
+  private boolean everUsed;
+
   Stranded(Predicate<Tree> isBlocked) {
     this.isBlocked = isBlocked;
   }
@@ -31,6 +34,7 @@ final class Stranded {
   }
 
   void add(Tree tree, long number) {
+    everUsed = true;
     in(tree).add(number);
   }
 
@@ -50,7 +54,7 @@ final class Stranded {
   }
 
   boolean canResume() {
-    return canResume(Tree.SECURITIES) || canResume(Tree.CASH);
+    return everUsed && (canResume(Tree.SECURITIES) || canResume(Tree.CASH));
   }
 
   private boolean canResume(Tree tree) {
@@ -72,7 +76,7 @@ final class Stranded {
 
   void restore(ByteReader from) {
     for (Tree tree : Tree.values()) {
-      in(tree).addAll(from.readList(ByteReader::readLong));
+      from.readList(ByteReader::readLong).forEach(number -> add(tree, number));
     }
   }
 }

@@ -90,8 +90,13 @@ public record Ladder(
   public boolean admits(long nowMillis, Cutoff cutoff, Deadline deadline) {
     long leftMillis = cutoff.epochMillis() - nowMillis;
     return leftMillis >= hopMillis
-        && leftMillis <= longestAttemptMillis + allowanceMillis()
+        && leftMillis <= furthestCutoffMillis()
         && cutoff.epochMillis() <= latestCutoffMillis(deadline);
+  }
+
+  /** How far ahead of a ledger's clock the cut-off of a lock that it admits may be. */
+  public long furthestCutoffMillis() {
+    return longestAttemptMillis + allowanceMillis();
   }
 
   /** When a ledger is due to have booked an attempt. A root's depth is 1. */
