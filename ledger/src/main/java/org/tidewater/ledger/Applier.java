@@ -2,22 +2,18 @@ package org.tidewater.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.link.Link;
-import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.message.MessageRun;
 
 /** Applies a log entry's commands: the one way in which a ledger changes. */
 final class Applier {
-  private static final Message[] NO_MESSAGES = {};
 
   private final Parts parts;
 
-  @SuppressWarnings("UnusedVariable") // See Lookahead.sum.
+  @SuppressWarnings("UnusedVariable") // See Inputs.loaded.
   private long loaded;
 
   Applier(Parts parts) {
@@ -26,34 +22,19 @@ final class Applier {
 
   List<Result> applyAll(long timeMillis, List<Command> commands) {
     parts.context.renewErrands();
-    List<Lookahead.Step> steps = new ArrayList<>(commands.size());
+    Inputs inputs = new Inputs(timeMillis, commands, parts);
+    List<Result> results = new ArrayList<>(commands.size());
+    int first = 0;
     for (Command command : commands) {
-      steps.add(
-          command instanceof Command.Deliver delivery
-              ? new Lookahead.Step(
-                  command,
-                  parts.links.find(delivery.from()),
-                  MessageRun.of(delivery.messages()).decode(parts.context.hasher()))
-              : new Lookahead.Step(command, null, NO_MESSAGES));
+      results.add(apply(timeMillis, command, inputs, first));
+      first += Inputs.countIn(command);
     }
-    Lookahead ahead =
-        Lookahead.isWorthwhile(steps)
-            ? new Lookahead(
-                steps, parts.context, parts.book, parts.trees, parts.parties, parts.archive)
-            : null;
-    List<Result> results = new ArrayList<>(steps.size());
-    for (Lookahead.Step step : steps) {
-      if (ahead != null && step.sender() == null) {
-        ahead.next();
-      }
-      results.add(apply(timeMillis, step, ahead));
-    }
-    loaded += ahead == null ? 0 : ahead.sum();
+    loaded += inputs.loaded();
     return results;
   }
 
-  private Result apply(long timeMillis, Lookahead.Step step, @Nullable Lookahead ahead) {
-    Command command = step.command();
+  /** {@code first} is the number of its first input. */
+  private Result apply(long timeMillis, Command command, Inputs inputs, int first) {
     if (!parts.recovery.admits(command)) {
       return new Result.Refused(Refusal.WITHHELD, Field.NONE);
     }
@@ -66,8 +47,11 @@ final class Applier {
     }
     Result result = Result.DONE;
     switch (command) {
-      case Command.Request request -> result = parts.reception.serve(request);
-      case Command.Deliver delivery -> deliver(delivery, step, ahead);
+      case Command.Request request -> {
+        inputs.reach(first);
+        result = parts.reception.serve(request);
+      }
+      case Command.Deliver delivery -> deliver(delivery, inputs, first);
       case Command.LinkState state -> changeLink(state);
       case Command.Recovering finding -> parts.recovery.apply(finding);
       case Command.Tick _ -> {}
@@ -81,22 +65,17 @@ final class Applier {
     return result;
   }
 
-  private void deliver(Command.Deliver delivery, Lookahead.Step step, @Nullable Lookahead ahead) {
-    // The sender may have joined earlier in this same entry.
-    Link link = step.sender() != null ? step.sender() : parts.links.find(delivery.from());
+  private void deliver(Command.Deliver delivery, Inputs inputs, int first) {
+    Link link = parts.links.find(delivery.from());
     if (link == null) {
       return;
     }
     link.acknowledge(delivery.acknowledged());
     long position = link.received();
-    @Nullable Message[] messages = step.messages();
-    int fresh = link.accept(delivery.firstPosition(), messages.length);
-    for (int i = messages.length - fresh; i < messages.length; i++) {
-      if (ahead != null) {
-        ahead.next();
-      }
+    int count = delivery.messages().size();
+    for (int i = count - link.accept(delivery.firstPosition(), count); i < count; i++) {
       parts.context.setMessagePosition(++position);
-      parts.trees.receive(link, messages[i]);
+      parts.trees.receive(link, inputs.message(first + i));
       parts.context.runErrands();
     }
   }

@@ -77,7 +77,8 @@ final class Figures {
   }
 
   /** One asset's rows lie together, so this takes in the next row too. */
-  static long touchAt(long[] table, int row) {
+  long touchRows(long[] table, long key) {
+    int row = home(table, key);
     return table[row] + table[Math.min(row + 2 * WIDTH, table.length) - 1];
   }
 
@@ -163,7 +164,7 @@ final class Figures {
     return row;
   }
 
-  int home(long[] table, long key) {
+  private int home(long[] table, long key) {
     long spread = salt.of(Figure.stem(key), 0) >>> Integer.SIZE;
     return HEADER + WIDTH * (int) ((spread * capacity(table)) >>> Integer.SIZE);
   }

@@ -1,78 +1,107 @@
 package org.tidewater.ledger.book;
 
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.value.Asset;
 
 /** Loads the holdings that a stretch of inputs is about to read or change. */
 public final class HoldingLookahead {
+  /** Starts the loads of those who may be waiting on a holding. */
+  public interface Waiters {
+    long touch(int account, long packedAsset);
+  }
+
   private final Accounts accounts;
   private final Totals totals;
-  private final Digests names;
-  private final long[] namedKeys;
   private final int[] ids;
   private final long[] keys;
-  private final int[] homes;
-  private final int[] totalHomes;
+  private final boolean[] waitedOn;
+
+  /** Of the holdings that are known by name. Those fill the other arrays from their ends. */
+  private final long[] nameDigests;
+
+  private @Nullable Waiters waiters;
+  private int named;
   private int size;
 
   HoldingLookahead(Accounts accounts, Totals totals, int most) {
     this.accounts = accounts;
     this.totals = totals;
-    names = new Digests(most);
-    namedKeys = new long[most];
     ids = new int[most];
     keys = new long[most];
-    homes = new int[most];
-    totalHomes = new int[most];
+    waitedOn = new boolean[most];
+    nameDigests = new long[most];
   }
 
-  public void note(int account, Asset asset) {
+  public void alsoLoad(Waiters waiters) {
+    this.waiters = waiters;
+  }
+
+  public void note(int account, Asset asset, boolean mayBeWaitedOn) {
+    note(account, Figure.HELD.of(asset), mayBeWaitedOn);
+  }
+
+  private void note(int account, long key, boolean mayBeWaitedOn) {
     ids[size] = account;
-    keys[size++] = Figure.HELD.of(asset);
+    waitedOn[size] = mayBeWaitedOn;
+    keys[size++] = key;
   }
 
   /** By a name, which may be no account's. */
   public void note(AccountPath path, Asset asset) {
-    namedKeys[names.size()] = Figure.HELD.of(asset);
-    names.add(accounts.names.digestOf(path));
+    nameDigests[named] = accounts.names.digestOf(path);
+    keys[keys.length - ++named] = Figure.HELD.of(asset);
   }
 
-  /** Each loop waits only for what the one before it loaded. */
-  public long run() {
-    long sum = findNamed();
+  public long loadKeys() {
+    long sum = 0;
+    for (int i = 0; i < named; i++) {
+      sum += accounts.names.indexOf(nameDigests[i]).touch(nameDigests[i]);
+    }
+    return sum;
+  }
+
+  /** Finds the accounts that were named. */
+  public long loadNames() {
+    long sum = 0;
+    for (int i = 0; i < named; i++) {
+      int address = accounts.names.indexOf(nameDigests[i]).guess(nameDigests[i]);
+      nameDigests[i] = address;
+      sum += address == Rows.NONE ? 0 : accounts.names.accountAt(address);
+    }
+    while (named > 0) {
+      long key = keys[keys.length - named];
+      int address = (int) nameDigests[--named];
+      if (address != Rows.NONE) {
+        note(accounts.names.accountAt(address), key, true);
+      }
+    }
+    return sum;
+  }
+
+  public long loadTables() {
+    long sum = 0;
     for (int i = 0; i < size; i++) {
       sum += accounts.table(ids[i]).length + accounts.names.touchName(ids[i]);
     }
     long[] whole = totals.whole();
     for (int i = 0; i < size; i++) {
-      homes[i] = accounts.figures.home(accounts.table(ids[i]), keys[i]);
-      totalHomes[i] = accounts.figures.home(whole, keys[i]);
+      sum += accounts.figures.touchRows(whole, keys[i]);
     }
-    for (int i = 0; i < size; i++) {
-      sum +=
-          Figures.touchAt(accounts.table(ids[i]), homes[i]) + Figures.touchAt(whole, totalHomes[i]);
+    for (int i = 0; waiters != null && i < size; i++) {
+      sum += waitedOn[i] ? waiters.touch(ids[i], Figure.packedAsset(keys[i])) : 0;
     }
-    size = 0;
     return sum;
   }
 
-  private long findNamed() {
+  /** It forgets them too. */
+  public long loadRows() {
     long sum = 0;
-    for (int i = 0; i < names.size(); i++) {
-      sum += accounts.names.indexOf(names.get(i)).touch(names.get(i));
+    for (int i = 0; i < size; i++) {
+      sum += accounts.figures.touchRows(accounts.table(ids[i]), keys[i]);
     }
-    for (int i = 0; i < names.size(); i++) {
-      homes[i] = accounts.names.indexOf(names.get(i)).guess(names.get(i));
-    }
-    for (int i = 0; i < names.size(); i++) {
-      if (homes[i] != Rows.NONE) {
-        ids[size] = accounts.names.accountAt(homes[i]);
-        keys[size++] = namedKeys[i];
-      }
-    }
-    names.clear();
+    size = 0;
     return sum;
   }
 }

@@ -88,7 +88,7 @@ public final class CommandCodec {
       case 4 -> new Command.ClearAlarms(Revision.read(in));
       case 5 ->
           new Command.Deliver(
-              LedgerName.read(in), in.readLong(), MessageRun.read(in), in.readLong());
+              LedgerName.read(in), in.readLong(), MessageRun.readInPlace(in), in.readLong());
       case 6 -> new Command.LinkState(LedgerName.read(in), in.readBoolean());
       case 7 -> new Command.Tick();
       case 20 -> new Command.Admit(Newcomer.read(in));

@@ -1,7 +1,9 @@
 package org.tidewater.ledger.context;
 
 import java.util.Arrays;
+import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.table.Index;
+import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Leg;
@@ -117,8 +119,35 @@ public final class Inflow {
     return (Long.SIZE - 1 - Long.numberOfLeadingZeros(units | 1)) / BITS_PER_CLASS * CLASS_WIDTH;
   }
 
+  public long digestOf(Asset asset) {
+    return salt.of(asset.packed(), 0);
+  }
+
+  /** Only starts the loads of these assets' places in the index. */
+  public long touchKeys(Digests assets) {
+    long sum = 0;
+    for (int i = 0; i < assets.size(); i++) {
+      sum += index.touch(assets.get(i));
+    }
+    return sum;
+  }
+
+  /** The same for their rows, and forgets them. */
+  public long touchRows(Digests assets) {
+    long sum = 0;
+    for (int i = 0; i < assets.size(); i++) {
+      int row = index.guess(assets.get(i));
+      sum +=
+          row == Rows.NONE
+              ? 0
+              : words[row] + words[Math.min(row + Rows.WORDS_A_LINE, usedWords - 1)];
+    }
+    assets.clear();
+    return sum;
+  }
+
   private int find(Asset asset) {
-    long digest = salt.of(asset.packed(), 0);
+    long digest = digestOf(asset);
     for (int at = index.first(digest); at != Index.END; at = index.next(digest, at)) {
       if (words[index.slot(at) + ASSET] == asset.packed()) {
         return index.slot(at);
@@ -138,7 +167,7 @@ public final class Inflow {
     if (usedWords > words.length) {
       words = Arrays.copyOf(words, usedWords + usedWords / 2);
     }
-    long digest = salt.of(asset.packed(), 0);
+    long digest = digestOf(asset);
     if (old == NONE) {
       assets++;
     } else {

@@ -65,7 +65,7 @@ final class Bookkeeper {
 
   private void noteReturn(OpenRecord record) {
     if (record.isOwn()) {
-      context.inflow().returned(record.leg().asset());
+      context.inflow().returned(record.asset());
     }
   }
 

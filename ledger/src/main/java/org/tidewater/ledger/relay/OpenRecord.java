@@ -199,8 +199,12 @@ public final class OpenRecord extends Row {
     return is(STEPS_UP) ? new Scope((int) get(STEPS_UP) - 1) : Scope.NETWORK;
   }
 
+  Asset asset() {
+    return new Asset(get(ASSET));
+  }
+
   public Leg leg() {
-    return new Leg(new Asset(get(ASSET)), new Amount(get(UNITS)));
+    return new Leg(asset(), new Amount(get(UNITS)));
   }
 
   public Deadline deadline() {

@@ -92,8 +92,8 @@ public final class Records {
     return index;
   }
 
-  long touch(int slot) {
-    return rows.touch(slot);
+  Rows<Void> rows() {
+    return rows;
   }
 
   private static long qualifierOf(OpenRecord record) {

@@ -174,7 +174,7 @@ public final class Relay {
     }
     fromAbove(message, record);
     if (message instanceof Message.Settled posting
-        && posting.balance().units() != book.total(record.leg().asset())) {
+        && posting.balance().units() != book.total(record.asset())) {
       context.raise(Alarm.OMNIBUS_MISMATCH);
     }
   }

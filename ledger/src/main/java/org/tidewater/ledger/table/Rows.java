@@ -17,10 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Rows<A> {
   public static final int NONE = -1;
+  public static final int WORDS_A_LINE = 8;
 
   private static final int PAGE_BITS = 6;
   private static final int PAGE_ROWS = 1 << PAGE_BITS;
-  private static final int WORDS_A_LINE = 8;
+
   private static final long[] NO_WORDS = {};
   private static final Object[] NO_OBJECTS = {};
 
@@ -138,6 +139,21 @@ public final class Rows<A> {
     long sum = page[start + width - 1];
     for (int word = 0; word < width; word += WORDS_A_LINE) {
       sum += page[start + word];
+    }
+    return sum;
+  }
+
+  /** The same for the slots that so many new rows would take. */
+  public long touchFree(int count) {
+    long sum = 0;
+    for (int left = count, page = firstWithRoom; left > 0; page++) {
+      page = fullPages.nextClearBit(page);
+      if (page >= pages.length || pages[page].length == 0) {
+        break;
+      }
+      for (long free = ~used[page]; free != 0 && left > 0; free &= free - 1, left--) {
+        sum += touch(page << PAGE_BITS | Long.numberOfTrailingZeros(free));
+      }
     }
     return sum;
   }

@@ -8,6 +8,8 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.Inflow;
 import org.tidewater.ledger.relay.RecordLookahead;
 import org.tidewater.ledger.table.Digests;
 import org.tidewater.protocol.value.Direction;
@@ -15,82 +17,113 @@ import org.tidewater.protocol.value.HashLock;
 
 /** Loads what some parties, and some new instructions, are about to need. */
 public final class PartyLookahead implements RecordLookahead.Owners {
+  private final Inflow inflow;
   private final Parties parties;
   private final PartyTable table;
   private final HoldingLookahead holdings;
   private final Archive archive;
   private final int[] slots;
-  private final boolean[] posting;
+
+  /** The leg that each will book, if any. */
+  private final @Nullable Direction[] postings;
 
   private final Digests references;
   private final Digests hashes;
   private final Digests archived;
+  private final Digests credited;
   private int size;
 
-  public PartyLookahead(Parties parties, Archive archive, HoldingLookahead holdings, int most) {
+  public PartyLookahead(
+      Context context, Parties parties, Archive archive, HoldingLookahead holdings, int most) {
+    this.inflow = context.inflow();
     this.parties = parties;
     this.table = parties.table();
     this.holdings = holdings;
     this.archive = archive;
     slots = new int[most];
-    posting = new boolean[most];
-
+    postings = new Direction[most];
     references = new Digests(most);
     hashes = new Digests(most);
     archived = new Digests(2 * most);
+    credited = new Digests(most);
+    holdings.alsoLoad(parties.room()::touchLine);
   }
 
   @Override
-  public void party(int slot, boolean posts) {
-    posting[size] = posts;
+  public void told(int slot) {
+    postings[size] = null;
+    slots[size++] = slot;
+  }
+
+  @Override
+  public void posted(int slot, Direction direction) {
+    postings[size] = direction;
     slots[size++] = slot;
   }
 
   public void instruction(Command.Instruct request, Order.Settle order, HashLock hash) {
     noteKeys(request.client(), request.reference(), hash);
-    noteHolding(order.securities());
-    noteHolding(order.cash());
-  }
-
-  private void noteHolding(@Nullable Split split) {
-    if (split != null) {
-      holdings.note(split.allocations().getFirst().account(), split.asset());
+    Split gives = order.gives();
+    if (gives != null) {
+      holdings.note(gives.allocations().getFirst().account(), gives.asset());
     }
   }
 
   private void noteKeys(ClientId client, Reference reference, HashLock hash) {
-
     references.add(table.digestOf(client, reference));
     hashes.add(table.digestOf(hash));
     archive.noteKeys(client, reference, hash, archived);
   }
 
-  public long run() {
-    long sum = archive.touchAll(archived);
+  /** For the new instructions. */
+  public long loadKeys() {
+    long sum = table.rows().touchFree(hashes.size());
+    return sum + table.touch(references, hashes) + archive.touchAll(archived);
+  }
+
+  /** Notes the holdings that each will need, too. */
+  public long loadRows() {
+    long sum = 0;
     for (int i = 0; i < size; i++) {
       sum += table.rows().touch(slots[i]) + parties.touchTimer(slots[i]);
     }
     for (int i = 0; i < size; i++) {
-      sum += posting[i] ? table.rows().attached(slots[i]).touch() : 0;
+      sum += postings[i] == null ? 0 : table.rows().attached(slots[i]).touch();
     }
     for (int i = 0; i < size; i++) {
-      follow(table.at(slots[i]), posting[i]);
+      noteHolding(table.at(slots[i]), postings[i]);
+    }
+    return sum + inflow.touchKeys(credited);
+  }
+
+  private void noteHolding(PartyRow row, @Nullable Direction posting) {
+    Direction leg = posting != null ? posting : Direction.OUT;
+    if (row.has(leg) && (posting != null || row.giving() == PartyRow.Giving.OPEN)) {
+      holdings.note(row.firstAccount(leg), row.asset(leg), posting != Direction.OUT);
+    }
+    if (posting == Direction.IN) {
+      credited.add(inflow.digestOf(row.asset(leg)));
+    }
+  }
+
+  /** For those that will book their last leg. It forgets them all. */
+  public long loadEndings() {
+    long seen = 0;
+    for (int i = 0; i < size; i++) {
+      if (postings[i] != null) {
+        PartyRow row = table.at(slots[i]);
+        // A bit that another party set costs only a needless load.
+        if (row.isBooked(Direction.IN)
+            || row.isBooked(Direction.OUT)
+            || (seen & 1L << slots[i]) != 0) {
+          noteKeys(row.client(), row.reference(), row.hash());
+        }
+        seen |= 1L << slots[i];
+      }
     }
     size = 0;
-    return sum + table.touch(references, hashes) + archive.touchNewest(archived);
-  }
-
-  private void follow(PartyRow row, boolean posts) {
-    if (posts) {
-      noteHolding(row, Direction.IN);
-      noteKeys(row.client(), row.reference(), row.hash());
-    }
-    noteHolding(row, Direction.OUT);
-  }
-
-  private void noteHolding(PartyRow row, Direction direction) {
-    if (row.has(direction)) {
-      holdings.note(row.firstAccount(direction), row.asset(direction));
-    }
+    return table.touch(references, hashes)
+        + archive.touchNewest(archived)
+        + inflow.touchRows(credited);
   }
 }

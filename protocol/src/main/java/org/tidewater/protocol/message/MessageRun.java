@@ -1,5 +1,7 @@
 package org.tidewater.protocol.message;
 
+import java.util.Arrays;
+import java.nio.ByteBuffer;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
@@ -43,12 +45,19 @@ public final class MessageRun extends AbstractList<Message> {
   }
 
   public static MessageRun read(ByteReader in) {
+    MessageRun run = readInPlace(in);
+    return wrap(Arrays.copyOfRange(run.bytes, run.start, run.end), run.size);
+  }
+
+  /** It keeps the reader's whole array, which must not change afterwards. */
+  public static MessageRun readInPlace(ByteReader in) {
     int size = in.readCount();
     int length = 0;
     for (int i = 0; i < size; i++) {
       length += MessageCodec.bytesOf(in.peekByte(length));
     }
-    return wrap(in.readRaw(length), size);
+    ByteBuffer shared = in.share(length);
+    return new MessageRun(shared.array(), shared.position(), shared.limit(), size);
   }
 
   public void write(ByteWriter out) {
@@ -76,14 +85,40 @@ public final class MessageRun extends AbstractList<Message> {
   /** All of them, with null for any whose fields are impossible. */
   public @Nullable Message[] decode(Hasher hasher) {
     @Nullable Message[] messages = new Message[size];
-    for (int i = 0, at = start; i < size; i++, at = skip(at, 1)) {
-      try {
-        messages[i] = MessageCodec.read(new ByteReader(bytes, at, end - at), hasher);
-      } catch (MalformedException e) {
-        messages[i] = null;
-      }
+    Decoder decoder = decoder(hasher);
+    for (int i = 0; i < size; i++) {
+      messages[i] = decoder.next();
     }
     return messages;
+  }
+
+  public Decoder decoder(Hasher hasher) {
+    return new Decoder(hasher);
+  }
+
+  /** Gives the same one at a time. */
+  public final class Decoder {
+    private final Hasher hasher;
+    private ByteReader in = new ByteReader(bytes, start, end - start);
+
+    private Decoder(Hasher hasher) {
+      this.hasher = hasher;
+    }
+
+    public boolean hasNext() {
+      return in.remaining() > 0;
+    }
+
+    public @Nullable Message next() {
+      int at = end - in.remaining();
+      try {
+        return MessageCodec.read(in, hasher);
+      } catch (MalformedException e) {
+        int next = skip(at, 1);
+        in = new ByteReader(bytes, next, end - next);
+        return null;
+      }
+    }
   }
 
   private int skip(int from, int count) {

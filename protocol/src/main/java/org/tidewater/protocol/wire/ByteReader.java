@@ -1,5 +1,6 @@
 package org.tidewater.protocol.wire;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -98,6 +99,12 @@ public final class ByteReader {
   public byte[] readRaw(int length) {
     int at = take(length);
     return Arrays.copyOfRange(bytes, at, at + length);
+  }
+
+  /** The same bytes, not copied. */
+  public ByteBuffer share(int length) {
+    int at = take(length);
+    return ByteBuffer.wrap(bytes, at, length);
   }
 
   public byte[] readBytes() {
