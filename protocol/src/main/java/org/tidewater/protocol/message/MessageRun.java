@@ -1,8 +1,8 @@
 package org.tidewater.protocol.message;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
