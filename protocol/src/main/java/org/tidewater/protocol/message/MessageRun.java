@@ -1,6 +1,5 @@
 package org.tidewater.protocol.message;
 
-import java.nio.ByteBuffer;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
@@ -56,8 +55,7 @@ public final class MessageRun extends AbstractList<Message> {
     for (int i = 0; i < size; i++) {
       length += MessageCodec.bytesOf(in.peekByte(length));
     }
-    ByteBuffer shared = in.share(length);
-    return new MessageRun(shared.array(), shared.position(), shared.limit(), size);
+    return in.share(length, (shared, from, to) -> new MessageRun(shared, from, to, size));
   }
 
   public void write(ByteWriter out) {

@@ -1,6 +1,5 @@
 package org.tidewater.protocol.wire;
 
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -101,10 +100,15 @@ public final class ByteReader {
     return Arrays.copyOfRange(bytes, at, at + length);
   }
 
+  /** Makes something that keeps part of an array. */
+  public interface Keeper<T> {
+    T keep(byte[] bytes, int from, int to);
+  }
+
   /** The same bytes, not copied. */
-  public ByteBuffer share(int length) {
+  public <T> T share(int length, Keeper<T> keeper) {
     int at = take(length);
-    return ByteBuffer.wrap(bytes, at, length);
+    return keeper.keep(bytes, at, at + length);
   }
 
   public byte[] readBytes() {
