@@ -116,11 +116,11 @@ final class Trees implements Recovery.Children {
   void receive(Link sender, @Nullable Message message) {
     LedgerConfig config = context.config();
     switch (message) {
-      case Message.Up up when find(up.tree()) instanceof Relay relay -> relay.fromChild(sender, up);
-      case Message.Down down when find(down.tree()) instanceof Relay relay ->
-          relay.fromParent(sender, down);
-      case Message.Allowance allowance when find(allowance.tree()) instanceof Relay relay ->
-          relay.fromParent(sender, allowance);
+      case Message.Up up when find(up.tree()) != null -> relay(up.tree()).fromChild(sender, up);
+      case Message.Down down when find(down.tree()) != null ->
+          relay(down.tree()).fromParent(sender, down);
+      case Message.Allowance allowance when find(allowance.tree()) != null ->
+          relay(allowance.tree()).fromParent(sender, allowance);
       case Message.Probe probe -> lag.receive(sender, probe);
       case Message.Across across when sender.neighbour().equals(config.otherRoot()) ->
           venue(config.role() == Role.DEPOSITORY ? Tree.SECURITIES : Tree.CASH)

@@ -47,6 +47,37 @@ class CrowdTest {
   }
 
   @Test
+  void oneCreditWakesALongLineOverSeveralEntries() {
+    for (int i = 0; i < CROWD; i++) {
+      net.sell("alpha", 1, 1);
+    }
+    net.fund("alpha", SHARE, CROWD);
+
+    for (int before = 0; before < CROWD; net.pass(10)) {
+      int woken = net.health("alpha").expects();
+      assertThat(woken).isLessThanOrEqualTo(before + 1_000);
+      before = woken;
+      if (net.nowMillis % 50 < 10) {
+        net.restoreTwin("alpha");
+      }
+      assertThat(net.nowMillis).isLessThan(dateMillis);
+    }
+  }
+
+  @Test
+  void aNewcomerDoesNotTakeWhatALongLineHasYetToBeGiven() {
+    List<Handle> line = Stream.generate(() -> net.sell("alpha", 1, 1)).limit(CROWD).toList();
+    net.fund("alpha", SHARE, CROWD);
+    assertThat(line.getLast().status()).isEqualTo(Status.SHORT);
+
+    Handle newcomer = net.sell("alpha", 1, 1);
+    assertThat(newcomer.status()).isEqualTo(Status.SHORT);
+    net.pass(120);
+    assertThat(line.getLast().status()).isEqualTo(Status.PENDING);
+    assertThat(newcomer.status()).isEqualTo(Status.SHORT);
+  }
+
+  @Test
   void oneCutOffExpiresThemOverSeveralEntries() {
     List<Handle> crowd = instructCrowd(0, true);
 

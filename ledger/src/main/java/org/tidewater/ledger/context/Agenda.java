@@ -4,6 +4,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -111,25 +112,25 @@ public final class Agenda<K extends Comparable<? super K>> {
     return nextMillis;
   }
 
-  /** Hands over each key that is due. The action must move that key's timer past now. */
-  public void fire(long nowMillis, Consumer<K> action) {
-    while (fireFirst(nowMillis, action) != NEVER) {}
+  /**
+   * Hands over each key that is due, while it may go on. The action must move that key's timer past
+   * now.
+   */
+  public void fire(long nowMillis, BooleanSupplier goOn, Consumer<K> action) {
+    while (nextMillis <= nowMillis && goOn.getAsBoolean()) {
+      fireFirst(action);
+    }
   }
 
-  /** The same for one key at most. Returns when it was due, or {@link #NEVER} if none is. */
-  long fireFirst(long nowMillis, Consumer<K> action) {
-    while (nextMillis <= nowMillis) {
-      if (near.isEmpty()) {
-        sortFirstSpan();
-      } else {
-        Timer<K> timer = near.first();
-        long dueMillis = timer.dueMillis;
-        action.accept(timer.key);
-        Invariant.check(timer.dueMillis != dueMillis, "a timer that fired is still set");
-        return dueMillis;
-      }
+  private void fireFirst(Consumer<K> action) {
+    if (near.isEmpty()) {
+      sortFirstSpan();
+      return;
     }
-    return NEVER;
+    Timer<K> timer = near.first();
+    long dueMillis = timer.dueMillis;
+    action.accept(timer.key);
+    Invariant.check(timer.dueMillis != dueMillis, "a timer that fired is still set");
   }
 
   private void sortFirstSpan() {

@@ -8,27 +8,41 @@ import org.tidewater.protocol.wire.ByteWriter;
  * many fall due together, they take a small part of any entry and of any link.
  */
 public final class Trickle {
-  private static final long STEPS_A_MILLISECOND = 20;
+  private static final long TIDYING_STEPS_A_MILLISECOND = 20;
   public static final long STEPS_AT_ONCE = 1_000;
 
   /** Steps go in runs, so that a crowd does not cost a commit for every millisecond. */
   private static final long PAUSE_MILLIS = 10;
 
+  private final long stepsAMillisecond;
+
   /** When the next step may be taken, counted in steps since the epoch. */
   private long nextStep;
 
+  public Trickle() {
+    this(TIDYING_STEPS_A_MILLISECOND);
+  }
+
+  /** For work that is more pressing. */
+  public Trickle(long stepsAMillisecond) {
+    this.stepsAMillisecond = stepsAMillisecond;
+  }
+
+  public boolean allowsStep(long nowMillis) {
+    return nextStep < nowMillis * stepsAMillisecond;
+  }
+
   /** When to look at work that is due at this time. */
   public long nextMillis(long dueMillis) {
-    return Math.max(dueMillis, nextStep / STEPS_A_MILLISECOND + PAUSE_MILLIS);
+    return Math.max(dueMillis, nextStep / stepsAMillisecond + PAUSE_MILLIS);
   }
 
   /** Takes a step, if the pace allows one. */
   public boolean step(long nowMillis) {
-    long latest = nowMillis * STEPS_A_MILLISECOND;
-    if (nextStep >= latest) {
+    if (!allowsStep(nowMillis)) {
       return false;
     }
-    nextStep = Math.max(nextStep, latest - STEPS_AT_ONCE) + 1;
+    nextStep = Math.max(nextStep, nowMillis * stepsAMillisecond - STEPS_AT_ONCE) + 1;
     return true;
   }
 

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -82,11 +83,11 @@ final class Earmarks {
     slack = needs.total() == 0 ? 0 : slack;
   }
 
-  /** Those whose time is up, oldest first. The caller removes them. */
-  List<Waiter> lapse(long nowMillis) {
+  /** Those whose time is up, oldest first, for a step each. The caller removes them. */
+  List<Waiter> lapse(long nowMillis, BooleanSupplier step) {
     List<Waiter> lapsed =
         oldestFirst.values().stream()
-            .takeWhile(earmark -> earmark.lapseMillis() <= nowMillis)
+            .takeWhile(earmark -> earmark.lapseMillis() <= nowMillis && step.getAsBoolean())
             .map(Earmark::waiter)
             .toList();
     lapsed.forEach(waiter -> slack = plus(slack, WIDENING - 1, waiter.need()));

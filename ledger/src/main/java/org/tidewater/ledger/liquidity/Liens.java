@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -60,10 +61,10 @@ final class Liens {
     return needs.above(priority);
   }
 
-  /** Those whose time is up. The caller removes them. */
-  List<Waiter> lapsed(long nowMillis) {
+  /** Those whose time is up, for a step each. The caller removes them. */
+  List<Waiter> lapsed(long nowMillis, BooleanSupplier step) {
     return byLapse.stream()
-        .takeWhile(lien -> lien.lapseMillis() <= nowMillis)
+        .takeWhile(lien -> lien.lapseMillis() <= nowMillis && step.getAsBoolean())
         .map(Lien::waiter)
         .toList();
   }

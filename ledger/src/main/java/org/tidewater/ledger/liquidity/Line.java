@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.Trickle;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.wire.ByteReader;
 
@@ -23,7 +24,14 @@ final class Line implements Comparable<Line> {
 
   /** What a snapshot says of the line as a whole. */
   record Head(
-      long line, int slot, Spot spot, @Nullable Turn turn, long slack, long flow, long nextTurnFlow)
+      long line,
+      int slot,
+      Spot spot,
+      @Nullable Turn turn,
+      long slack,
+      long flow,
+      long nextTurnFlow,
+      Backlog backlog)
       implements Register.Fact {}
 
   final Spot spot;
@@ -34,21 +42,31 @@ final class Line implements Comparable<Line> {
   private final Context context;
   private final Tempo tempo;
   private final Blur blur;
+  private final Trickle pace;
   private final Register register;
   private final long serial;
   private final NavigableSet<Waiter> asleep = new TreeSet<>();
   private final Pauses pauses;
   private final Earmarks earmarks;
   private final Seniority seniority;
+  private Backlog backlog = Backlog.NONE;
   private @Nullable Turn turn;
   private @Nullable Head head;
 
-  Line(Account account, Asset asset, Context context, Tempo tempo, Blur blur, Register register) {
+  Line(
+      Account account,
+      Asset asset,
+      Context context,
+      Tempo tempo,
+      Blur blur,
+      Trickle pace,
+      Register register) {
     this.spot = new Spot(account.path(), asset);
     this.account = account;
     this.context = context;
     this.tempo = tempo;
     this.blur = blur;
+    this.pace = pace;
     this.register = register;
     this.serial = register.nextSerial();
     this.liens = new Liens(register, serial);
@@ -76,12 +94,16 @@ final class Line implements Comparable<Line> {
 
   /** Whether one that has no earmark, a newcomer included, may ask for an attempt. */
   boolean letsStart(Waiter waiter) {
-    return letsLock(waiter) && earmarks.fits(waiter, usableBy(waiter, false));
+    return waiter.priority() > backlog.priority()
+        && letsLock(waiter)
+        && earmarks.fits(waiter, usableBy(waiter, false));
   }
 
   /** An attempt that has both parties goes ahead of an equal's earmark, which may have only one. */
   boolean letsLock(Waiter waiter) {
-    return waiter.need() <= usableBy(waiter, isWoken(waiter) || isPaused(waiter));
+    boolean isFunded = isWoken(waiter) || isPaused(waiter);
+    return (isFunded || waiter.priority() >= backlog.priority())
+        && waiter.need() <= usableBy(waiter, isFunded);
   }
 
   /** It has locked its need, ahead of all who still wait. */
@@ -104,18 +126,25 @@ final class Line implements Comparable<Line> {
   /** Starts the pauses of those whom the balance can fund, and returns them. */
   List<Waiter> fund() {
     List<Waiter> chosen = new ArrayList<>();
+    backlog = backlog.stoppedAt(Backlog.NONE.priority());
     Waiter next = asleep.isEmpty() ? null : asleep.first();
     while (next != null) {
-      if (letsStart(next)) {
+      if (!letsStart(next)) {
+        next = asleep.higher(next.endOfPriority());
+      } else if (step()) {
         leave(next);
         earmarks.reserve(next);
         chosen.add(next);
         next = asleep.higher(next);
       } else {
-        next = asleep.higher(next.endOfPriority());
+        backlog = backlog.stoppedAt(next.priority());
+        break;
       }
     }
-    if (turn != null && !turn.isWoken() && turn.waiter().need() <= freeFor(turn.waiter())) {
+    if (turn != null
+        && !turn.isWoken()
+        && turn.waiter().priority() > backlog.priority()
+        && turn.waiter().need() <= freeFor(turn.waiter())) {
       turn = turn.until(Agenda.NEVER, 0);
       chosen.add(turn.waiter());
     }
@@ -125,6 +154,15 @@ final class Line implements Comparable<Line> {
       hurryForRivals();
     }
     return chosen;
+  }
+
+  /** Whether the pace allows work on one more waiter. Otherwise the line goes on by its timer. */
+  private boolean step() {
+    if (pace.step(context.nowMillis())) {
+      return true;
+    }
+    backlog = backlog.resumingBy(context.nowMillis() + 1);
+    return false;
   }
 
   /**
@@ -139,14 +177,14 @@ final class Line implements Comparable<Line> {
         .mapToLong(blur::patienceMillis)
         .filter(millis -> millis >= context.ladder().hopMillis())
         .min()
-        .ifPresent(
-            millis -> pauses.shorten(nowMillis + millis, () -> nowMillis + blur.draw(millis)));
+        .ifPresent(millis ->
+            pauses.shorten(nowMillis + millis, () -> nowMillis + blur.draw(millis), this::step));
   }
 
   /** Wakes those whose pause is over, and returns them. */
   List<Waiter> endPauses() {
     long nowMillis = context.nowMillis();
-    List<Waiter> woken = pauses.ended(nowMillis);
+    List<Waiter> woken = pauses.ended(nowMillis, this::step);
     for (Waiter waiter : woken) {
       pauses.remove(waiter);
       if (turn != null && hasTurn(waiter)) {
@@ -165,7 +203,8 @@ final class Line implements Comparable<Line> {
    */
   List<Waiter> runTimers() {
     long nowMillis = context.nowMillis();
-    List<Waiter> lapsed = new ArrayList<>(earmarks.lapse(nowMillis));
+    backlog = Backlog.NONE;
+    List<Waiter> lapsed = new ArrayList<>(earmarks.lapse(nowMillis, this::step));
     if (turn != null && turn.checkMillis() <= nowMillis) {
       Waiter waiter = turn.waiter();
       long gap = waiter.need() - freeFor(waiter);
@@ -182,7 +221,15 @@ final class Line implements Comparable<Line> {
     return lapsed;
   }
 
+  /** The caller drops them. */
+  List<Waiter> lapsedLiens() {
+    return liens.lapsed(context.nowMillis(), this::step);
+  }
+
   long nextTimerMillis() {
+    if (!backlog.isEmpty() && !isEmpty()) {
+      return backlog.resumeMillis();
+    }
     return Math.min(
         Math.min(pauses.nextEndMillis(), earmarks.nextLapseMillis()),
         Math.min(liens.nextLapseMillis(), turn == null ? Agenda.NEVER : turn.checkMillis()));
@@ -269,7 +316,8 @@ final class Line implements Comparable<Line> {
                     turn,
                     earmarks.slack(),
                     seniority.flow(),
-                    seniority.nextTurnFlow()));
+                    seniority.nextTurnFlow(),
+                    backlog));
   }
 
   /** Reads what the {@link Register} wrote after the line's spot. */
@@ -282,6 +330,7 @@ final class Line implements Comparable<Line> {
       pauses.restore(in);
       pauses.waiters().stream().filter(waiter -> !hasTurn(waiter)).forEach(earmarks::reserve);
       liens.restore(in);
+      backlog = Backlog.read(in);
     }
     record();
   }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.protocol.wire.ByteReader;
@@ -52,16 +53,16 @@ final class Pauses {
   }
 
   /** Gives a new end to each that would last past the limit. */
-  void shorten(long limitMillis, LongSupplier endWithinLimit) {
-    while (!byEnd.isEmpty() && byEnd.getLast().endMillis() > limitMillis) {
+  void shorten(long limitMillis, LongSupplier endWithinLimit, BooleanSupplier step) {
+    while (!byEnd.isEmpty() && byEnd.getLast().endMillis() > limitMillis && step.getAsBoolean()) {
       add(byEnd.getLast().waiter(), endWithinLimit.getAsLong());
     }
   }
 
-  /** Those whose time is up. The caller removes them. */
-  List<Waiter> ended(long nowMillis) {
+  /** Those whose time is up, for a step each. The caller removes them. */
+  List<Waiter> ended(long nowMillis, BooleanSupplier step) {
     return byEnd.stream()
-        .takeWhile(pause -> pause.endMillis() <= nowMillis)
+        .takeWhile(pause -> pause.endMillis() <= nowMillis && step.getAsBoolean())
         .map(Pause::waiter)
         .toList();
   }

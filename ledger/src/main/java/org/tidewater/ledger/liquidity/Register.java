@@ -113,6 +113,7 @@ final class Register {
     out.writeList(standings, Seniority.Standing::write);
     out.writeList(sorted(facts, Pauses.Pause.class, Pauses.BY_END), Pauses.Pause::write);
     out.writeList(sorted(facts, Liens.Lien.class, Liens.BY_LAPSE), Liens.Lien::write);
+    head.backlog().write(out);
   }
 
   private static <F> List<F> sorted(List<Fact> facts, Class<F> kind, Comparator<? super F> order) {

@@ -17,6 +17,7 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.Trickle;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.wire.ByteReader;
@@ -26,6 +27,9 @@ import org.tidewater.protocol.wire.ByteReader;
  * nothing here, so instructions that are all funded behave the same under any internal split.
  */
 public final class WaitingRoom implements Waiting {
+  /** To fund a waiter is a step, and so is to wake it, or to let its earmark lapse. */
+  private static final long STEPS_A_MILLISECOND = 50;
+
   private record Place(Line line, Waiter waiter) {}
 
   private final Context context;
@@ -33,6 +37,7 @@ public final class WaitingRoom implements Waiting {
   private final Blur blur;
   private final LongConsumer onWoken;
   private final Register register = new Register();
+  private final Trickle pace = new Trickle(STEPS_A_MILLISECOND);
 
   /** By account and asset. */
   private final Keyed<Line> lines;
@@ -245,7 +250,7 @@ public final class WaitingRoom implements Waiting {
   }
 
   private Line open(Account account, Asset asset) {
-    Line line = new Line(account, asset, context, tempo, blur, register);
+    Line line = new Line(account, asset, context, tempo, blur, pace, register);
     lines.add(account.id(), asset.packed(), line);
     return line;
   }
@@ -278,24 +283,29 @@ public final class WaitingRoom implements Waiting {
   public void runTimers() {
     timers.fire(
         context.nowMillis(),
+        () -> pace.allowsStep(context.nowMillis()),
         line -> {
           for (Waiter lapsed : line.runTimers()) {
             places.remove(lapsed.number(), 0);
             line.leave(lapsed);
           }
-          line.liens.lapsed(context.nowMillis()).forEach(lapsed -> dropLien(lapsed.number()));
+          line.lapsedLiens().forEach(lapsed -> dropLien(lapsed.number()));
           review(line);
         });
   }
 
   public long nextTimerMillis() {
-    return timers.nextMillis();
+    long dueMillis = timers.nextMillis();
+    return pace.allowsStep(context.nowMillis()) ? dueMillis : pace.nextMillis(dueMillis);
   }
 
   /** Every change to a line ends in a review, so between commands the register is up to date. */
   public Frozen freeze() {
     return Frozen.inOrder(
-        Frozen.copyOf(tempo::write), register.freeze(), Frozen.copyOf(blur::write));
+        Frozen.copyOf(tempo::write),
+        register.freeze(),
+        Frozen.copyOf(blur::write),
+        Frozen.copyOf(pace::write));
   }
 
   /** Who waits now. It returns at once, and any one thread may take the answer. */
@@ -314,6 +324,7 @@ public final class WaitingRoom implements Waiting {
     }
     if (!in.isVersionOne()) {
       blur.restore(in);
+      pace.restore(in);
     }
   }
 }

@@ -34,6 +34,7 @@ class AgendaTest {
       List<Integer> fired = new ArrayList<>();
       agenda.fire(
           now,
+          () -> true,
           key -> {
             fired.add(key);
             agenda.set(timers.get(key), Agenda.NEVER);
