@@ -87,6 +87,15 @@ final class Hashes {
             HashLock::write);
   }
 
+  /** For a set that has never had one removed, whose rows are then in the same order everywhere. */
+  Frozen freezeOldestFirst() {
+    Rows<Void> frozen = rows.freeze();
+    return out -> {
+      out.writeInt(frozen.size());
+      frozen.slots().forEach(slot -> new Member(frozen, slot).hash().write(out));
+    };
+  }
+
   void restore(ByteReader in) {
     for (int left = in.readCount(); left > 0; left--) {
       add(HashLock.read(in));

@@ -62,7 +62,7 @@ final class UsedAttempts {
   Frozen freeze() {
     List<Frozen> sets = new ArrayList<>();
     byCutoff.forEach((millis, hashes) ->
-        sets.add(Frozen.inOrder(out -> out.writeLong(millis), hashes.freeze())));
+        sets.add(Frozen.inOrder(out -> out.writeLong(millis), hashes.freezeOldestFirst())));
     return out -> out.writeList(sets, Frozen::writeTo);
   }
 
