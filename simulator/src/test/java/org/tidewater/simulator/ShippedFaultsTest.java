@@ -23,9 +23,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.view.BalanceQuery;
+import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Kind;
@@ -110,12 +113,15 @@ class ShippedFaultsTest {
     faults.cutPower(sim.ledger("alice-bank"));
     runTo(sim, attempt.cutoff().epochMillis() - 1);
     assertThat(List.of(M, C, "alice", "bob")).allMatch(name -> sim.health(name).locks() > 0);
+    assertThat(lockedAtAlice(SHARES)).isEqualTo(QUANTITY);
 
     runTo(sim, Ladder.DEFAULT.rungMillis(attempt.cutoff(), 1));
     assertThat(List.of(M, C, "alice-custodian", "bob-custodian", "bob-bank", "bob"))
         .allMatch(name -> sim.health(name).locks() == 0);
     // Alice has her shares back. Only her dead bank can end her record of a bid that it passed on.
     assertThat(sent(sim, "alice-custodian", Message.Refunded.class, trade)).hasSize(1);
+    assertThat(lockedAtAlice(SHARES)).isZero();
+    assertThat(lockedAtAlice(CASH)).isZero();
     assertThat(sim.health("alice").locks()).isEqualTo(bids ? 1 : 0);
     assertThat(trade.receiver().outcome()).contains(Status.EXPIRED);
     sim.finish();
@@ -183,6 +189,7 @@ class ShippedFaultsTest {
     runTo(sim, Ladder.DEFAULT.rungMillis(attempt.cutoff(), Ladder.MAX_ROUTE) + 1);
 
     assertThat(sim.health("alice").overdueLocks()).isEqualTo(1);
+    assertThat(lockedAtAlice(SHARES)).isEqualTo(QUANTITY);
     assertThat(sim.health("alice-custodian").locks()).isZero();
     Deal unrelated = sim.transfer("bob-custodian", "alice-custodian", SHARES, 7);
     sim.runUntil("an unrelated transfer settles", unrelated::isSettled);
@@ -310,6 +317,13 @@ class ShippedFaultsTest {
     assertThat(trade.isSettled()).isTrue();
     assertThat(sent(sim, "alice", Message.Expect.class, trade)).hasSize(1);
     assertThat(sim.balance("alice", SHARES)).isEqualTo(QUANTITY);
+  }
+
+  /** As her books stand, since she is cut off from a parent. */
+  private long lockedAtAlice(Asset asset) {
+    BalanceQuery totals = new BalanceQuery(null, null, asset, 0, null, 1);
+    Balances.Page page = (Balances.Page) sim.cluster().books(sim.ledger("alice")).balances(totals);
+    return page.totals().stream().mapToLong(holding -> holding.locked().units()).sum();
   }
 
   private static void assertOneAttempt(Simulation net, Deal trade, boolean bids) {
