@@ -14,20 +14,21 @@ from .launcher import Launcher
 from .network import Network
 from .record import now
 from .recorder.session import record
+from .rig.machine import Resident, for_each
 from .rig.run import run
-from .scan import scan
 
 _HERE = Path(__file__).parent
 _LEDGERS = _HERE / "ledgers.csv"
 
 
 def _parser() -> argparse.ArgumentParser:
-    load = argparse.ArgumentParser(add_help=False)
+    launching = argparse.ArgumentParser(add_help=False)
+    launching.add_argument("--tidewater", type=Path, default=_HERE.parent / "tidewater", help="the launcher")
+    load = argparse.ArgumentParser(add_help=False, parents=[launching])
     load.add_argument("out", type=Path, help="a new folder for the record")
     load.add_argument("--seed", type=int, default=random.randrange(10**9), help="fresh unless given")
     load.add_argument("--rate", type=float, default=100, help="stories a second (default 100)")
     load.add_argument("--seconds", type=float, default=220, help="how long the load lasts (default 220)")
-    load.add_argument("--tidewater", type=Path, default=_HERE.parent / "tidewater", help="the launcher")
     parser = argparse.ArgumentParser(prog="python3 -m outside", description="Checks Tidewater's promises from outside.")
     commands = parser.add_subparsers(dest="command", required=True)
     running = commands.add_parser(
@@ -36,11 +37,32 @@ def _parser() -> argparse.ArgumentParser:
     running.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="for each ledger (default 3)")
     recording = commands.add_parser("record", parents=[load], help="records a new network that is running elsewhere")
     recording.add_argument("--network", type=Path, required=True, help="the folder that provision wrote")
-    scanning = commands.add_parser("scan", help="prints one running process's line of scans.jsonl")
-    scanning.add_argument("process", type=Path, help="its folder")
-    scanning.add_argument("pid", type=int, help="its process id")
+    recording.add_argument("--local", action="store_true", help="sends only moves within institutions")
+    _add_acts(commands.add_parser("machine", parents=[launching], help="starts or strikes this machine's replicas"))
     commands.add_parser("check", help="checks a record").add_argument("out", type=Path)
     return parser
+
+
+def _add_acts(machine: argparse.ArgumentParser) -> None:
+    """Each act is the method of `Resident` with that name, and `values` are its arguments."""
+    machine.add_argument("--network", type=Path, required=True, help="with ledgers.csv and clients/")
+    machine.add_argument("--nodes", type=Path, required=True, help="with a folder for each replica on this machine")
+    machine.add_argument("--out", type=Path, required=True, help="for this machine's timeline and scans")
+    acts = machine.add_subparsers(dest="act", required=True)
+    for method, values in (
+        (Resident.start, {}),
+        (Resident.begin, {"FAULT": str}),
+        (Resident.pause_in_turn, {}),
+        (Resident.take_turns, {"SEED": int, "TURNS": int}),
+        (Resident.pause, {"SECONDS": float}),
+        (Resident.set_clock, {"SECONDS": float, "ERROR": float}),
+        (Resident.before_power_loss, {}),
+        (Resident.scan, {}),
+    ):
+        act = acts.add_parser(method.__name__.replace("_", "-"), help=method.__doc__)
+        act.set_defaults(method=method, values=[])
+        for name, kind in values.items():
+            act.add_argument("values", metavar=name, type=kind, action="append")
 
 
 def _prepare(arguments: argparse.Namespace, network_folder: Path, ledgers: Path) -> Launcher:
@@ -52,18 +74,21 @@ def _prepare(arguments: argparse.Namespace, network_folder: Path, ledgers: Path)
     return Launcher(arguments.tidewater.absolute(), network_folder.absolute(), arguments.out)
 
 
+def _announce() -> None:
+    print(f"load began at {now():.0f}", flush=True)
+
+
 def main() -> int:
     arguments = _parser().parse_args()
     match arguments.command:
-        case "scan":
-            print(scan(Network.read(_LEDGERS), arguments.process, arguments.pid).line(), end="")
+        case "machine":
+            launcher = Launcher(arguments.tidewater.absolute(), arguments.network.absolute(), arguments.out.absolute())
+            for_each(launcher, arguments.nodes.absolute(), lambda each: arguments.method(each, *arguments.values))
             return 0
         case "record":
             launcher = _prepare(arguments, arguments.network, arguments.network / "ledgers.csv")
             load = arguments.seed, arguments.rate, arguments.seconds
-            asyncio.run(
-                record(arguments.network, arguments.out, *load, lambda: print(f"load began at {now():.0f}", flush=True))
-            )
+            asyncio.run(record(arguments.network, arguments.out, *load, _announce, arguments.local))
             audit_all(launcher, Network.read(arguments.network / "ledgers.csv"))
             return 0
         case "run":

@@ -59,4 +59,5 @@ def _in_memory(network: Network, pid: int) -> list[str]:
 
 
 def read(folder: Path) -> list[Scan]:
-    return [Scan(**json.loads(line)) for line in (folder / FILE).read_text().splitlines()]
+    paths = [*folder.glob(FILE), *sorted(folder.glob(f"*/{FILE}"))]
+    return [Scan(**json.loads(line)) for path in paths for line in path.read_text().splitlines()]

@@ -7,6 +7,7 @@ from pathlib import Path
 FILE = "timeline.csv"
 COLUMNS = "start,end,what,ledger,replicas,result,clock_error"
 PAUSE_IN_TURN, FAILOVER, EVERY_LINK_CUT = "pause-in-turn", "failover", "every-link-cut"
+SITE_LOST = "site-lost"
 
 
 @dataclass
@@ -41,16 +42,17 @@ def append(folder: Path, step: Step) -> None:
 
 
 def read(folder: Path) -> list[Step]:
-    with (folder / FILE).open(newline="") as file:
-        return [
-            Step(
-                float(r["start"]),
-                float(r["end"]),
-                r["what"],
-                r["ledger"],
-                [*map(int, r["replicas"].split())],
-                r["result"],
-                float(r["clock_error"] or 0),
-            )
-            for r in csv.DictReader(file)
-        ]
+    """With the timelines of other machines, if their folders have been copied into this one."""
+    return [
+        Step(
+            float(r["start"]),
+            float(r["end"]),
+            r["what"],
+            r["ledger"],
+            [*map(int, r["replicas"].split())],
+            r["result"],
+            float(r["clock_error"] or 0),
+        )
+        for path in [folder / FILE, *sorted(folder.glob(f"*/{FILE}"))]
+        for r in csv.DictReader(path.read_text().splitlines())
+    ]

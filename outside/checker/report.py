@@ -1,5 +1,6 @@
 """Runs every check, and prints a line for each."""
 
+import gc
 from collections import Counter
 from pathlib import Path
 
@@ -89,6 +90,7 @@ def verdict(cases: list[str | None]) -> str:
 
 
 def print_verdicts(folder: Path) -> bool:
+    gc.disable()  # A record is millions of objects that all stay alive.
     evidence, passed = Evidence.read(folder), True
     print(
         f"{len(evidence.calls):,} calls, of which {sum(not call.definite for call in evidence.calls):,} got no answer"

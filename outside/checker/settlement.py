@@ -38,7 +38,7 @@ def outcomes_stand(evidence: Evidence) -> Cases:
 
 def told_by_deadline(evidence: Evidence) -> Cases:
     """Each party has its outcome by the deadline, unless a ledger above it was out"""
-    return _in_time(evidence, evidence.accepted)
+    return in_time(evidence, evidence.accepted)
 
 
 def told_while_leaders_fail_in_turn(evidence: Evidence) -> Cases:
@@ -46,16 +46,16 @@ def told_while_leaders_fail_in_turn(evidence: Evidence) -> Cases:
     rounds = [(steps[0].start, steps[-1].end) for steps in rounds_of_failovers(evidence)]
     deepest = evidence.network.longest_descent()[-1]
     below = (side for side in evidence.accepted if side.ledger == deepest)
-    return _in_time(evidence, [s for s in below if any(s.first_sent < end and start < s.told for start, end in rounds)])
+    return in_time(evidence, [s for s in below if any(s.first_sent < end and start < s.told for start, end in rounds)])
 
 
 def a_shared_deadline_is_kept(evidence: Evidence) -> Cases:
     """So has each of a crowd of sales that expire in one moment"""
     sharing = Counter(side.deadline for side in evidence.accepted)
-    return _in_time(evidence, [side for side in evidence.accepted if sharing[side.deadline] >= _CROWD])
+    return in_time(evidence, [side for side in evidence.accepted if sharing[side.deadline] >= _CROWD])
 
 
-def _in_time(evidence: Evidence, sides: list[Instruction]) -> Cases:
+def in_time(evidence: Evidence, sides: list[Instruction]) -> Cases:
     for side in sides:
         if not evidence.outages.touch(
             evidence.network.relied_on(side.ledger), side.first_sent, side.deadline + _RECONNECTING

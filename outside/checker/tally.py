@@ -3,9 +3,10 @@
 from collections.abc import Iterator
 
 from ..network import TREES
-from ..timeline import Step
+from ..timeline import SITE_LOST, Step
 from .evidence import Evidence
 from .failover import rounds_of_failovers
+from .settlement import in_time
 
 
 def lines(evidence: Evidence) -> Iterator[str]:
@@ -20,8 +21,20 @@ def lines(evidence: Evidence) -> Iterator[str]:
 
     for steps in rounds_of_failovers(evidence):
         yield "Failovers in turn, ms: " + " ".join(f"{1000 * (step.end - step.start):.0f}" for step in steps)
+    yield from _lost_site(evidence)
     yield f"{'Timeline':24} times  under load  at a root  at the leader"
     for what in sorted({step.what for step in evidence.steps}):
         steps = [step for step in evidence.steps if step.what == what]
         loaded, at_roots = sum(s.start < load_ended for s in steps), sum(s.ledger in roots for s in steps)
         yield f"{what:24} {len(steps):5} {loaded:11} {at_roots:10} {sum(map(hit_the_leader, steps)):14}"
+
+
+def _lost_site(evidence: Evidence) -> Iterator[str]:
+    """A site holds only minorities, so none of these should have been excused."""
+    steps = [step for step in evidence.steps if step.what == SITE_LOST]
+    if steps:
+        start = min(step.start for step in steps)
+        end = max(evidence.outages.back(step, replica) for step in steps for replica in step.replicas)
+        sides = [side for side in evidence.accepted if side.first_sent < end and start < side.told]
+        judged = sum(1 for _ in in_time(evidence, sides))
+        yield f"A site was out for {end - start:.0f} s: {judged:,} of {len(sides):,} outcomes had no excuse"

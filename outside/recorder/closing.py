@@ -7,6 +7,7 @@ from .client import Client
 from .market import Market
 
 _OPEN_WORK = ("open_instructions", "expects", "locks")
+_LEDGERS_AT_ONCE = 3
 
 
 async def await_quiet(market: Market, patience: float) -> None:
@@ -28,17 +29,24 @@ async def _quiet(operator: Client, replica: int) -> bool:
 
 
 async def read_everything(market: Market) -> None:
-    for operator in market.operators.values():
-        await operator.insist("closing", "statement", timeout=60)
-        await asyncio.gather(
-            *(operator.once("closing", r, "status", query={"hash": "true"}) for r in operator.replicas)
-        )
-        for replica in operator.replicas:
-            await operator.once("closing", replica, "balances", query={"levels": "5"}, timeout=30)
-            await operator.once("closing", replica, "metrics", timeout=30)
-            clients = await operator.insist("closing", "whoami")
-            for client in clients.reply["clients"] if clients.ok else []:
-                await _read_events(operator, replica, client)
+    places = asyncio.Semaphore(_LEDGERS_AT_ONCE)
+
+    async def read(operator: Client) -> None:
+        async with places:
+            await _read_ledger(operator)
+
+    await asyncio.gather(*map(read, market.operators.values()))
+
+
+async def _read_ledger(operator: Client) -> None:
+    await operator.insist("closing", "statement", timeout=60)
+    await asyncio.gather(*(operator.once("closing", r, "status", query={"hash": "true"}) for r in operator.replicas))
+    for replica in operator.replicas:
+        await operator.once("closing", replica, "balances", query={"levels": "5"}, timeout=30)
+        await operator.once("closing", replica, "metrics", timeout=30)
+        clients = await operator.insist("closing", "whoami")
+        for client in clients.reply["clients"] if clients.ok else []:
+            await _read_events(operator, replica, client)
 
 
 async def _read_events(operator: Client, replica: int, client: str) -> None:

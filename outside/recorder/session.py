@@ -49,10 +49,18 @@ _WEIGHTS: dict[Story, float] = {
     readers.statement: 2.5,
     readers.open_period: 1.5,
 }
+_LOCAL: dict[Story, float] = {trading.move: 1}
+"""Writes that no neighbour sees, so that a ledger which loses one goes on, and does not freeze."""
 
 
 async def record(
-    network_folder: Path, out: Path, seed: int, rate: float, seconds: float, started: Callable[[], None]
+    network_folder: Path,
+    out: Path,
+    seed: int,
+    rate: float,
+    seconds: float,
+    started: Callable[[], None],
+    local: bool = False,
 ) -> None:
     """Calls `started` when the market is funded and the load begins."""
     # asyncio warns of each write to a dead connection, which is routine here.
@@ -67,7 +75,7 @@ async def record(
         background += [asyncio.create_task(desk.client.follow()) for desks in market.desks.values() for desk in desks]
         background += operators.watchers(market)
         started()
-        await _trade(market, rate, now() + seconds)
+        await _trade(market, rate, now() + seconds, local)
         await closing.await_quiet(market, 120)
         await closing.read_everything(market)
         for task in background:
@@ -77,13 +85,15 @@ async def record(
         writer.close()
 
 
-async def _trade(market: Market, rate: float, until: float) -> None:
+async def _trade(market: Market, rate: float, until: float, local: bool) -> None:
     """Stories start by the clock, whatever the network is doing. One second in ten has three times as many."""
+    weights = _LOCAL if local else _WEIGHTS
     async with asyncio.TaskGroup() as stories:
-        stories.create_task(operators.close_briefly(market, until))
+        if not local:
+            stories.create_task(operators.close_briefly(market, until))
         due = now()
         while due < until:
-            story = market.random.choices(list(_WEIGHTS), list(_WEIGHTS.values()))[0]
+            story = market.random.choices(list(weights), list(weights.values()))[0]
             stories.create_task(story(market))
             due += market.random.expovariate(rate / 1.2 * (3 if int(due) % 10 == 0 else 1))
             await asyncio.sleep(due - now())

@@ -10,8 +10,8 @@ import signal
 import socket
 import ssl
 import subprocess
+import time
 from collections.abc import Callable
-from contextlib import closing
 from pathlib import Path
 
 from ..launcher import Launcher
@@ -24,7 +24,7 @@ HOSTS = tuple(f"127.0.0.{number}" for number in range(1, 6))
 class Process:
     def __init__(self, launcher: Launcher, ledger: str, replica: int) -> None:
         self.ledger, self.replica, self._launcher = ledger, replica, launcher
-        self.name = f"{ledger}-{replica}"
+        self.name, self.api = f"{ledger}-{replica}", Api(launcher.network_folder, ledger)
         self.start()
 
     @property
@@ -35,7 +35,7 @@ class Process:
 
     @property
     def address(self) -> str:
-        return str(self._profile()["addresses"][self.replica])
+        return self.api.address(self.replica)
 
     def start(self) -> None:
         self.running = start_node(self._launcher, self.folder)
@@ -59,40 +59,60 @@ class Process:
         shutil.rmtree(self.folder / "data")
 
     def role(self, address: str | None = None) -> str | None:
+        return self.api.role(address or self.address)
+
+
+class Api:
+    """The few calls that whoever strikes a ledger makes to it."""
+
+    def __init__(self, network_folder: Path, ledger: str) -> None:
+        self._clients, self._ledger = network_folder / "clients", ledger
+        self.size = len(self._profile()["addresses"])
+
+    def address(self, replica: int) -> str:
+        return str(self._profile()["addresses"][replica])
+
+    def role(self, address: str) -> str | None:
         try:
-            return str(self._connect(address or self.address, 2)("status", None)["role"])
+            return str(self._call(self._connect(address, 2), "status")["role"])
         except (OSError, http.client.HTTPException, KeyError):
             return None
 
-    def prepare_a_write(self, account: str) -> Callable[[], Json]:
+    def prepare_a_write(self, replica: int, account: str) -> Callable[[], Json]:
         """Connects now, so that the write's time holds no handshake."""
-        call = self._connect(self.address, 15)
-        return lambda: call("accounts", json.dumps({"account": account}))
+        connection = self._connect(self.address(replica), 15)
+        return lambda: self._call(connection, "accounts", json.dumps({"account": account}))
 
-    def _connect(self, address: str, timeout: float) -> Callable[[str, str | None], Json]:
-        """A connection for one call."""
-        profile = self._profile()
-        tls = ssl.create_default_context(cafile=self._launcher.network_folder / "clients" / profile["ca_file"])
+    def await_a_new_leader(self) -> None:
+        """Asks a follower, since the leader is about to be paused."""
+        follower = next(a for a in map(self.address, range(self.size)) if self.role(a) == "follower")
+        connection, give_up = self._connect(follower, 15), time.monotonic() + 20
+        term = self._call(connection, "status")["term"]
+        while (status := self._call(connection, "status"))["term"] == term or status.get("leader") is None:
+            if time.monotonic() > give_up:
+                raise RuntimeError(f"{self._ledger} chose no new leader")
+            time.sleep(0.02)
+
+    def _connect(self, address: str, timeout: float) -> http.client.HTTPSConnection:
+        tls = ssl.create_default_context(cafile=self._clients / self._profile()["ca_file"])
         connection = http.client.HTTPSConnection(address, timeout=timeout, context=tls)
         connection.connect()
+        return connection
 
-        def call(path: str, body: str | None) -> Json:
-            with closing(connection):
-                headers = {"Authorization": f"Bearer {profile['token']}"}
-                connection.request("POST" if body else "GET", f"/v1/ledgers/{self.ledger}/{path}", body, headers)
-                return dict(json.load(connection.getresponse()))
-
-        return call
+    def _call(self, connection: http.client.HTTPSConnection, path: str, body: str | None = None) -> Json:
+        headers = {"Authorization": f"Bearer {self._profile()['token']}"}
+        connection.request("POST" if body else "GET", f"/v1/ledgers/{self._ledger}/{path}", body, headers)
+        return dict(json.load(connection.getresponse()))
 
     def _profile(self) -> Json:
-        return dict(json.loads((self._launcher.network_folder / "clients" / f"{self.ledger}.json").read_text()))
+        return dict(json.loads((self._clients / f"{self._ledger}.json").read_text()))
 
 
-def start_node(launcher: Launcher, folder: Path) -> subprocess.Popen[bytes]:
-    options = " ".join((folder / "jvm.options").read_text().split())
+def start_node(launcher: Launcher, folder: Path, variables: dict[str, str] | None = None) -> subprocess.Popen[bytes]:
+    options = {"TIDEWATER_JAVA_OPTS": " ".join((folder / "jvm.options").read_text().split())}
     with (folder / "node.log").open("a") as log:
         command: list[str | Path] = [launcher.program, "node", "--config", folder / "node.json"]
-        return subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | {"TIDEWATER_JAVA_OPTS": options})
+        return subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | options | (variables or {}))
 
 
 def provision(launcher: Launcher, ledgers: Path, replicas: int) -> None:

@@ -35,7 +35,7 @@ class Stage:
         for ledger in self._network.longest_descent():
             leader = self._leader(ledger)
             follower = next(process for process in self._groups[ledger] if process is not leader)
-            turns.append((leader, follower.prepare_a_write(f"{marker(ledger)}-failover")))
+            turns.append((leader, follower.api.prepare_a_write(follower.replica, f"{marker(ledger)}-failover")))
         for leader, write in turns:
             start = now()
             leader.pause()
