@@ -13,7 +13,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 import org.tidewater.api.client.BalanceRequest;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.CredentialRole;
+import org.tidewater.api.json.Waiting;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.cli.live.Trading;
 import org.tidewater.cli.local.NodeProcess;
@@ -288,10 +290,15 @@ class ConsoleViewsTest extends ConsoleFixture {
     for (String reference : overdue) {
       browser.click("#instructions", reference);
       browser.sees("#detail", reference, "Overdue", "Cut-off", "Rung");
-      if (!browser.text("#detail").contains("leg is still to come")) {
+      // The ledger says which it is, so that a page that wrongly calls it decided fails.
+      Waiting waiting =
+          live.client(ALDER).desk().lookUp(reference, Consistency.AS_IT_STANDS).join().waiting();
+      if (waiting.legToCome() == null) {
         browser.sees("#detail", "Overdue", "As they stand", "Cut-off", "Rung", "Locked for");
+        assertThat(browser.text("#detail")).doesNotContain("leg is still to come");
         return true;
       }
+      browser.sees("#detail", "leg is still to come");
       browser.eventually(() -> assertThat(browser.text("#detail")).doesNotContain("As they stand"));
     }
     return false;
