@@ -11,7 +11,8 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 |---|---|
 | In one `scenario margins` run, packed processes lost all their leaders under overload. The cause was not found, though [elections that never ended](slow-disks.md#elections-never-ended) would explain it. | [Timeout squeeze](timeout-squeeze.md#margins) |
 | Failovers outlast the ladder's allowance on hosts that are starved of processor time, and outcomes are then late. | [The outside check](outside-check.md#runs-of-020) |
-| In groups of five, seven failovers in turn took 4.09 s against a limit of 3, with a test suite running on the same machine. Starvation would explain it, and is not proved. | [The outside check](../docs/outside-check.md#results) |
+| In groups of five, seven failovers in turn took 3.44 and 3.12 s against a limit of 3 on one-core machines, and 4.09 s beside a test suite on one machine. Starvation would explain it, and is not proved. | [The outside check](outside-check.md#020-on-separate-machines) |
+| `audit verify` ignores a changed bit in a few bytes at the start of an export's first page. No figure that it prints changes. | [The outside check](outside-check.md#020-on-separate-machines) |
 | On separate machines, the p99 in the ten seconds after a site is lost is 4.1 s, against an aim of 3. On overloaded cores it was 16 s while the site caught up. | [Separate machines](../docs/scale.md#three-sites), [failover](failover.md#noticing) |
 | On one machine at 44,000 a second and more, the network can fall behind for most of a minute, and refuse sales until too late. In one such run it was waiting for the disk. The cause is not known. | [A flat ledger](flat-ledger.md#around-the-ledger) |
 | In one of two runs, a copy to an old disk held a large ledger's leader for 53 ms, against a bound of 50. Slow downloads can also keep pages that the memory limit does not count. | [Large ledgers](large-ledgers.md#the-scenario) |

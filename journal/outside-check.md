@@ -128,10 +128,45 @@ The lost-secrets scenario failed at its first trial. It looked for a secret just
 ## What power loss shows
 
 `acknowledge-before-sync` survived six power losses on whole ledgers, all three disks slowed beforehand. We guessed that the leader's synced disk had mended
-the others. So we slowed only the followers, cut all three, and emptied the leader's disk. It survived five of those as well. Our next guess, which we did not test, is that
+the others. So we slowed only the followers, cut all three, and emptied the leader's disk. It survived five of those as well. Our next guess was that
 these machines finish a sync that has begun, so that the bug's window is only the moment before it.
 
+That held up. A leader reads no reply until its own sync is done, so it always has what it committed, and its disk must go. The followers must lose power before their sync has begun.
+A preloaded library now holds a sync back while a file exists. Two networks, of three two-core machines each, took 100 moves a second under the same faults at `c408b31`.
+Each fault cut the power of all three machines, and emptied the leader's disk at six institutions.
+
+| Before the power loss | Acknowledged moves lost, planted | Unplanted |
+|---|---|---|
+| All disks held to 20 operations a second for 4 s | 0 | 0 |
+| The followers' syncs held back for 2 s | **5,** of 15,032 writes in the run. Three checks failed | 0, of 14,961 |
+
+A first try also struck the roots, and sent issues. The planted cash root came back behind its neighbours and froze, and we ended that recording unjudged. The unplanted one kept all 24,813 writes.
+Its checks of recovery and audit failed, since two of its three faults came after the load had ended, and its files were not scanned.
+
 The power losses do drop unsynced writes. With `fsync` made to do nothing, one of them left a ledger behind its neighbours, and it raised that alarm. We ended that run before it was judged.
+
+## 0.2.0 on separate machines
+
+Both sizes of group ran side by side at `c408b31`, on 104 one-core machines in three sites, under the same faults. The sites were 20 ms apart from just after the first seven failovers.
+
+| Run | Groups | Seed | Calls | Result |
+|---|---|---|---|---|
+| First, 570 s | Three | 694946651 | 237,756 | 52 of 54 passed: **three look-ups were refused,** and a marker was misread |
+| | Five | 946380649 | 271,568 | 51 passed: **seven failovers took 3.44 and 3.12 s, two look-ups were refused,** and two markers were misread |
+| Second, 240 s | Three | 342501279 | 129,770 | 48 passed and five had no case. 31 outcomes were dated ahead, rightly |
+| | Five | 441252679 | 141,449 | The same, with 22 |
+
+The first run paused the leaders in turn twice, and struck single replicas 33 times in groups of three and 61 in groups of five. It replaced one machine of each network at a new address and one at the same.
+It slowed one site's disks, cut two sites off one way each, lost a site for 25 s, cut a site's power, and cut every link for 15 s. Replacing machines delayed its faults by two minutes, so the load ended as the cash root lost power,
+and we called off the rest. The second run had those: `before-power-loss` at the cash root and at three ledgers together, a root paused and slowed, three ledgers' clocks 8 s ahead, and a power loss on every machine.
+
+| Failure | What we found | Changed |
+|---|---|---|
+| Failovers in groups of five | 322 to 675 ms each, against 313 to 544 in groups of three. The busiest machines were at 78 to 97% of their core, which the act's own polling adds to. None of the 863 outcomes behind them was late | Nothing |
+| Look-ups as they stand | All five were 429s, given about a second after fresh reads had begun to flow again. The API allows that. The timeline ended the cut late, so the check took the ledgers to be alone | The cut is now noted from inside. This has yet to run |
+| Markers | Each was the process's own with another last character, we think where a page of the log ended | Only a real ledger's marker counts in a file. Judged again, both passed |
+| Dates | A log's time waits for real time after all its clocks were ahead. The manual says to count that in the fault, and the new act did not | `set-clock` counts it. With those 8 s added, both passed |
+| An export with one bit changed verified | In both small networks [above](#what-power-loss-shows), at a bank with four postings. The verifier ignored the low bit of bytes 304, 305, 308 and 312, at the start of the first page. Busy ledgers' middle bytes never fall there | Nothing in the check |
 
 ## Runs of 0.2.0
 
@@ -142,6 +177,7 @@ Each is a single run, on one machine.
 | `562e354` | Groups of five, on eight quiet cores: 130 s, 44,854 calls, seed 778579492 | **All 54 checks passed.** Seven failovers in turn took 2.4 s |
 | `bed8a94` | Groups of three, on eight quiet cores: 140 s, 58,120 calls, seed 901256813 | 53 passed, and one had no case, for which the cut of every link has since been reordered. The failovers took 2.2 s |
 | `b33f6a2` | Groups of five, on cores with a load average of about 100: 160 s, seed 680220860 | **Promise 2 failed:** 209 of 7,780 outcomes were late, and 190 of 2,405 funded trades expired. The failovers took 7.8 s, and the relays stalled for 110 s in all. The other promises held |
+| `8884f110` | Groups of three, on eight cores of their own: 140 s, 60,066 calls, seed 444950344 | **All 54 checks passed.** The failovers took 2.2 s |
 
 ## The last runs of 0.1.0
 
