@@ -17,6 +17,7 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.Wire;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.local.NodeProcess;
@@ -126,6 +127,7 @@ public final class LargeLedger extends Subcommand {
       time(large, "an audit export", () -> drain(client.history().auditExport(Consistency.FRESH)));
       BalanceRequest leaves = BalanceRequest.TOTALS.withLevels(AccountPath.MAX_SEGMENTS);
       time(large, "a page of balances", () -> client.balances(leaves).join());
+      time(large, "the largest pages", () -> readLargestPages(client));
       time(large, "all balances", () -> drain(client.snapshots().balancesDocument(leaves)));
       time(large, "all instructions", () -> client.snapshots().instructions(InstructionFilter.ALL));
       time(large, "all locks", () -> client.snapshots().locks(BalanceRequest.TOTALS));
@@ -138,6 +140,14 @@ public final class LargeLedger extends Subcommand {
           writers.failed());
     }
     check(client.status(false).join().term() == term, "there was no election");
+  }
+
+  /** Of instructions, and of balances at each level, since small groups are summed when read. */
+  private static void readLargestPages(LedgerClient client) {
+    for (int levels = 0; levels <= AccountPath.MAX_SEGMENTS; levels++) {
+      client.balances(BalanceRequest.TOTALS.withLevels(levels).withLimit(Wire.MAX_PAGE_SIZE)).join();
+    }
+    client.desk().open(InstructionFilter.ALL, null, Wire.MAX_PAGE_SIZE).join();
   }
 
   /** Two, since the first may have been frozen before this began. */
