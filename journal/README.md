@@ -48,6 +48,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [True listings and messages](true-listings.md) | How does a listing miss no row, and what may an ISO 20022 message say or leave unread? |
 | [Whole pages](whole-pages.md) | How does a torn write spare what was synced, and how is rot told from a write that never ended? |
 | [History on disk](history-on-disk.md) | Where do outcomes and postings live, and how is a reference found without reading the disk? |
+| [Cheap history](cheap-history.md) | How few bytes can an order, an outcome and a posting take, and where does their time go? |
 | [Large ledgers](large-ledgers.md) | How does a full ledger avoid stalls, catch up under load and stay within its heap, and what does the store cost? |
 | [First settlement](first-settlement.md) | Which commit is the baseline, and what did it do? |
 | [The client's path](client-path.md) | What does an instruction cost outside the ledger, and would a compact protocol pay? |

@@ -15,7 +15,6 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 | `audit verify` ignores a changed bit in a few bytes at the start of an export's first page. No figure that it prints changes. | [The outside check](outside-check.md#020-on-separate-machines) |
 | On separate machines, the p99 in the ten seconds after a site is lost is 4.1 s, against an aim of 3. On overloaded cores it was 16 s while the site caught up. | [Separate machines](../docs/scale.md#three-sites), [failover](failover.md#noticing) |
 | On one machine at 44,000 a second and more, the network can fall behind for most of a minute, and refuse sales until too late. In one such run it was waiting for the disk. The cause is not known. | [A flat ledger](flat-ledger.md#around-the-ledger) |
-| In one of two runs, a copy to an old disk held a large ledger's leader for 53 ms, against a bound of 50. Slow downloads can also keep pages that the memory limit does not count. | [Large ledgers](large-ledgers.md#the-scenario) |
 | One credit that funds a very long line wakes all of it in one command. | [A flat book](flat-book.md#left-as-it-is) |
 | TLS handshakes take no turns, so a client that reconnects for every read escapes the readers' share. | [Noisy readers](noisy-readers.md#what-is-left) |
 | `thin-market` falls under 99% of the ideal count on about one seed in thirty. So does the ideal settler, if instructions reach it up to 100 ms late. | [Liquidity lockup](liquidity-lockup.md#the-thin-market) |
@@ -75,6 +74,8 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 | In a group of five, a paused candidate or leader counted what a lost disk had said, so a term had two leaders, or a write on two disks was acknowledged. A late answer let three replicas without a saved write elect a leader. | Reading the manual's caveats; `GroupOfFiveTest` | `1af77bd` |
 | A follower's forwarded batch that was lost and sent again was committed after later ones, so a cancel or a hold could miss the instruction before it. | Reading; `WriteOrderTest` | `dbace09` |
 | That fix stalled a follower's writes for seconds after a pause, failed three in four of them at 1% loss, and could hold the loop. | Reviewing it, and timing the waits; `WriteOrderTest` | `220512f` |
+| Replacing a large snapshot freed its blocks at once, and held every sync on that disk for up to 53 ms ([large ledgers](large-ledgers.md#the-53-ms)). | `scenario large-ledger`; `FileDiskTest` | `8884f11` |
+| Eight slow downloads could each keep an old version of a whole ledger, outside its memory limit. | Reading; `SlowDownloadTest` | `e534c83` |
 
 ## What we assumed of other software
 

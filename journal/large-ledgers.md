@@ -67,7 +67,21 @@ Limits counted rows, and knew nothing of the heap. With 396 MB, 824 of the 1,000
 The weights are rounded up from measured sizes. At 2 million accounts and 200,000 instructions they come to 1,007 MiB, where about 920 MiB were live. The heap is 2.5 times the limit because a replica with an old disk
 holds its old ledger while it builds the new one, and that case did reach 2.4 GiB. Dropping the old one first would need it to stop answering its peers meanwhile.
 
-Not counted: the hashes that a root remembers until their cut-offs, the totals of large groups, and the pages that a slow download keeps from being freed. Up to eight downloads may each keep their own.
+Not counted: the hashes that a root remembers until their cut-offs, and the totals of large groups.
+
+## Slow downloads
+
+A download of a frozen ledger keeps the old version of whatever changes while it runs. Eight slow ones could keep eight ledgers, in a heap with room for one more.
+
+| Option | Verdict |
+|---|---|
+| Count it against the memory limit | Replicas would refuse different work |
+| Write it to a scratch file first | It doubles the disk's work, and an export may be larger than the free disk |
+| Count the bytes copied since each began, and break one off when they pass the limit | It allows more at once, but needs a counter in every table, and fails downloads that were accepted |
+| **Reserve the whole ledger's size for each, out of one more limit** | Chosen. It needs nothing of the ledger. The price is that a replica over half full serves one at a time |
+
+So that nobody can keep that place, an operator takes it from anyone else at once, and others do after five minutes. Statements read only the disk, and reserve nothing.
+One case is left: a replica that installs a copy, while a download that began before has come to share nothing with its old ledger, holds three ledgers.
 
 ## The scenario
 
@@ -89,5 +103,23 @@ Two later runs, each with all nine replicas and the driver on 8 otherwise idle c
 | One copy to an empty disk, until caught up | 23; 26 | 20; 32 | 43; 84 |
 | One copy to an old disk, likewise | 28; 29 | 22; **53** | 45; 53 |
 
-The 107 ms was the loop asking the waiting room about every party, which was moved off it between the runs. The 53 ms is a miss, and its cause was not found. The replica that installs the copy shares the leader's disk here,
-and the leader reads pages of history for it on the loop. Neither run had an election or a failed write. In a heap of 396 MiB, 108 of the largest blocks were taken and 892 got a 429, and all three replicas came back after a kill.
+The 107 ms was the loop asking the waiting room about every party, which was moved off it between the runs. The 53 ms was a miss. Neither run had an election or a failed write. In a heap of 396 MiB, 108 of the largest blocks were taken and 892 got a 429, and all three replicas came back after a kill.
+
+### The 53 ms
+
+We first suspected the leader's own work: reading pages for the copy, or zeroing a new table for the index of outcomes, which falls due at about that moment. So we logged each long turn's processor time,
+wait for a core, syncs and collections, over four copies to each kind of disk at a million accounts. The two longest holds, 43 and 34 ms, were each one sync of the log, with no processor time.
+
+The longer came three seconds before the old disk had caught up, which is about when it replaces its snapshot. That frees a large file, and this disk discards freed blocks at once.
+We did the same beside a thread that synced 4 KiB every millisecond, five times each:
+
+| Meanwhile | Slowest sync, ms |
+|---|---|
+| Nothing of ours | 8 to 14 |
+| Writing 200 MB, synced every 4 MiB | 6 to 20 |
+| The same, every 50 MiB | 26 to 34 |
+| Deleting it | 16 to 45 |
+| Truncating it 8 MiB at a time, with a sync after each | 8 to 12 |
+
+A replaced snapshot is now freed in that way, after the rename is durable. It helps on separate machines too, since a leader replaces its own snapshot beside its own log.
+Other work on the same disk can still hold a sync: one later run saw 36 ms.

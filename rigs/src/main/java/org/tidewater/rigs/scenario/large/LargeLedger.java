@@ -145,7 +145,9 @@ public final class LargeLedger extends Subcommand {
   /** Of instructions, and of balances at each level, since small groups are summed when read. */
   private static void readLargestPages(LedgerClient client) {
     for (int levels = 0; levels <= AccountPath.MAX_SEGMENTS; levels++) {
-      client.balances(BalanceRequest.TOTALS.withLevels(levels).withLimit(Wire.MAX_PAGE_SIZE)).join();
+      client
+          .balances(BalanceRequest.TOTALS.withLevels(levels).withLimit(Wire.MAX_PAGE_SIZE))
+          .join();
     }
     client.desk().open(InstructionFilter.ALL, null, Wire.MAX_PAGE_SIZE).join();
   }
