@@ -27,6 +27,7 @@ public final class Model {
           case "pause50" -> pause(model, capacity, 50, 5_000);
           case "spikes85" -> standingSpikes(model, capacity);
           case "busy-date" -> busyDate(model, capacity);
+          case "buyer" -> slowBuyer(model, capacity);
           case "date" -> date(model, capacity, 1);
           case "dates" -> date(model, capacity, institutions / 2);
           default -> throw new IllegalArgumentException("no such case: " + args[0]);
@@ -107,6 +108,12 @@ public final class Model {
     List<Trade> dated = model.addDate(2 * capacity, 1, 4_000);
     model.offer(2 * capacity, 22_000);
     return "%d of %d settled".formatted(dated.stream().filter(Trade::isSettled).count(), dated.size());
+  }
+
+  /** For the bottleneck BUYERS_BANK. */
+  private static String slowBuyer(LoadModel model, int capacity) {
+    model.offerTo("i1", 2 * capacity, 60_000);
+    return "%d%% of capacity".formatted(100 * model.settledASecond(2_000, 60_000) / capacity);
   }
 
   private static String date(LoadModel model, int capacity, int pairs) {

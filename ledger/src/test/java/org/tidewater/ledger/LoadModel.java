@@ -48,10 +48,16 @@ final class LoadModel {
     CASH_ROOT,
     ALL_PROCESSORS,
     /** As on one busy machine: each commit takes all that is waiting, and lasts as long as that. */
-    LONG_TURNS;
+    LONG_TURNS,
+    /** The bank of institution 1, which is for {@link #offerTo}. */
+    BUYERS_BANK;
 
     boolean limits(String ledger) {
-      return this != CASH_ROOT || ledger.equals("C");
+      return switch (this) {
+        case CASH_ROOT -> ledger.equals("C");
+        case BUYERS_BANK -> ledger.equals("bank1");
+        case ALL_PROCESSORS, LONG_TURNS -> true;
+      };
     }
   }
 
@@ -157,19 +163,33 @@ final class LoadModel {
 
   /** Offers so many trades a second among all institutions, the first of which is the busiest. */
   void offer(int rate, long millis) {
+    offer(
+        rate,
+        millis,
+        () -> {
+          int seller = anyInstitution();
+          int buyer = anyInstitution();
+          while (buyer == seller) {
+            buyer = anyInstitution();
+          }
+          add("i" + seller, "i" + buyer, now(), 20_000);
+          if (absentBuyers > 0 && random.nextInt(100) < absentBuyers) {
+            trades.removeLast().buyer = "";
+          }
+        });
+  }
+
+  /** The same, from the first institution to one that sells nothing. */
+  void offerTo(String buyer, int rate, long millis) {
+    offer(rate, millis, () -> add("i0", buyer, now(), 20_000));
+  }
+
+  private void offer(int rate, long millis, Runnable addOne) {
     for (long untilMillis = now() + millis; now() < untilMillis; ) {
       for (long due = rate * (now() + nextBeatMillis) / 1_000 - rate * now() / 1_000;
           due > 0;
           due--) {
-        int seller = anyInstitution();
-        int buyer = anyInstitution();
-        while (buyer == seller) {
-          buyer = anyInstitution();
-        }
-        add("i" + seller, "i" + buyer, now(), 20_000);
-        if (absentBuyers > 0 && random.nextInt(100) < absentBuyers) {
-          trades.removeLast().buyer = "";
-        }
+        addOne.run();
       }
       beat();
     }

@@ -1,6 +1,7 @@
 package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,7 @@ class OverloadTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EXCLUDE, names = "BUYERS_BANK")
   void threeTimesTheCapacitySettlesAtCapacity(Bottleneck bottleneck) {
     LoadModel model = model(bottleneck);
     model.offer(3 * CAPACITY, 16_000);
@@ -45,7 +46,7 @@ class OverloadTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EXCLUDE, names = "BUYERS_BANK")
   void aFloodIsNoticedWithinTwoSeconds(Bottleneck bottleneck) {
     LoadModel model = model(bottleneck);
     model.offer(3 * CAPACITY, 1_900);
@@ -54,7 +55,7 @@ class OverloadTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EXCLUDE, names = "BUYERS_BANK")
   void theBacklogOfAFailoverIsNotAFlood(Bottleneck bottleneck) {
     LoadModel model = model(bottleneck);
     model.offer(CAPACITY / 2, 2_000);
@@ -93,7 +94,7 @@ class OverloadTest {
 
   /** The backlog of a stall of s seconds at load L takes s L / (1 - L) to drain. */
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EXCLUDE, names = "BUYERS_BANK")
   void aStallNearCapacityRefusesNothingAndIsOverWhenItsBacklogIs(Bottleneck bottleneck) {
     int rate = CAPACITY * 85 / 100;
     LoadModel model = model(bottleneck);
@@ -116,6 +117,15 @@ class OverloadTest {
     model.offer(2 * CAPACITY, 19_000);
 
     assertThat(dated.stream().filter(Trade::isSettled).count()).isEqualTo(dated.size());
+  }
+
+  /** Its trades are offered at twice what its bank can carry, and their seller sees no queue. */
+  @Test
+  void aBuyerBehindASlowBankGoesOnSettling() {
+    LoadModel model = new LoadModel(2, Bottleneck.BUYERS_BANK, CAPACITY / 4, 15);
+    model.offerTo("i1", CAPACITY / 2, 40_000);
+
+    assertThat(model.settledASecond(25_000, 40_000)).isGreaterThan(CAPACITY / 4 * 6 / 10);
   }
 
   private static double share(LoadModel model, String seller) {

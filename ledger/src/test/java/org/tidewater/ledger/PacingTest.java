@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
@@ -267,6 +269,21 @@ class PacingTest {
   }
 
   @Test
+  void aRetryDoesNotWaitBehindTheOpeningOfADate() {
+    net.bids = true;
+    long dateMillis = net.nowMillis + 200;
+    Stream.generate(() -> net.instruct("beta", sale(60_000).deferred(dateMillis, false)))
+        .limit(30_000)
+        .forEach(_ -> {});
+    Handle seller = net.instruct("alpha", sale(60_000).deferred(dateMillis + 100, false));
+    Handle buyer = net.buy("beta", seller);
+
+    net.pass(350);
+
+    assertThat(buyer.status()).isEqualTo(SETTLED);
+  }
+
+  @Test
   void aBidWaitsForASellerWhoseLinkIsQueueing() {
     net.bids = true;
     lagAlpha(600);
@@ -282,6 +299,25 @@ class PacingTest {
 
     assertThat(buyer.status()).isEqualTo(SETTLED);
     assertThat(net.health("C").refundedLocks()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"550, 0", "650, 1"})
+  void aSellersLockWaitsAWhileForABuyerWhoseLinkIsQueueing(long lateMillis, long refunds) {
+    net.bids = true;
+    net.forge("cust2", "M", new Message.Ping(300));
+    Handle seller = net.sell("alpha", 1, 1);
+    net.run();
+    net.hold(hop -> hop.from().equals("beta") && hop.to().equals("cust2"));
+    Handle buyer = net.buy("beta", seller);
+    net.run();
+    net.restoreTwin("M");
+    net.pass(lateMillis);
+    net.release();
+    net.pass(1_000);
+
+    assertThat(buyer.status()).isEqualTo(SETTLED);
+    assertThat(net.health("M").refundedLocks()).isEqualTo(refunds);
   }
 
   @Test

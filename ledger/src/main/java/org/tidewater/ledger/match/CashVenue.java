@@ -115,14 +115,12 @@ public final class CashVenue implements Venue {
     offerBid(bids.add(attempt, lock.tag(), refundMillis), matcher.offerFor(lock));
   }
 
-  /**
-   * A seller's EXPECT may be queueing behind a busier link than the bid took. Bids that gave up on
-   * it would only add their retries to that queue. A child's word must not cost a trade its time.
-   */
+  /** A seller's EXPECT may be queueing behind a busier link than the bid took. */
   private long waitMillis(Message.Lock bid) {
-    long leftMillis = context.ladder().expiryMillis(bid.terms().deadline()) - context.nowMillis();
     return context.ladder().bidWaitMillis()
-        + Math.max(0, Math.min(2 * lagBelowMillis.getAsLong(), leftMillis / 4));
+        + context
+            .ladder()
+            .graceMillis(context.nowMillis(), bid.terms().deadline(), lagBelowMillis.getAsLong());
   }
 
   /** Rule 15: an EXPECT that READY has bound belongs to that attempt. */

@@ -1,5 +1,8 @@
 package org.tidewater.ledger.match;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
@@ -10,8 +13,10 @@ import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 
@@ -24,10 +29,13 @@ public final class SecuritiesVenue implements Venue {
   private final Relay relay;
   private final Bridge toCash;
   private final Matcher matcher;
+  private final LongSupplier lagBelowMillis;
+  private final EarlyLocks early = new EarlyLocks();
   private long watermarkMillis;
   private long freshUntilMillis;
 
-  public SecuritiesVenue(Context context, Relay relay, Bridge toCash) {
+  public SecuritiesVenue(Context context, Relay relay, Bridge toCash, LongSupplier lagBelowMillis) {
+    this.lagBelowMillis = lagBelowMillis;
     this.context = context;
     this.relay = relay;
     this.toCash = toCash;
@@ -71,14 +79,36 @@ public final class SecuritiesVenue implements Venue {
     if (isWanted(offer)) {
       toCash.send(new Message.Wanted(expect.hash()));
     }
+    Attempt waiting = early.take(expect.hash());
+    if (waiting != null) {
+      OpenRecord payer = requireNonNull(relay.records().lock(waiting, Direction.OUT));
+      lock(new Message.Lock(waiting, payer.terms(), Tag.NONE));
+    }
   }
 
   private void lock(Message.Lock lock) {
     OpenRecord offer = offerThatAccepts(lock);
+    if (offer == null && waitsForBuyer(lock)) {
+      return;
+    }
     if (offer != null && offer.tag().isPresent()) {
       toCash.send(new Message.Matched(lock.attempt(), offer.tag()));
     }
     matcher.answer(lock, offer);
+  }
+
+  /** A bidder's EXPECT may be queueing while its bid, and the seller's answer, were not. */
+  private boolean waitsForBuyer(Message.Lock lock) {
+    long graceMillis =
+        context
+            .ladder()
+            .graceMillis(context.nowMillis(), lock.terms().deadline(), lagBelowMillis.getAsLong());
+    return graceMillis > 0
+        && toCash.isRemote()
+        && lock.terms().kind() == Kind.TRADE
+        && isCurrent(lock.attempt())
+        && matcher.offer(lock.attempt().hash()) == null
+        && early.tryHold(lock.attempt(), context.nowMillis() + graceMillis);
   }
 
   private @Nullable OpenRecord offerThatAccepts(Message.Lock lock) {
@@ -129,6 +159,11 @@ public final class SecuritiesVenue implements Venue {
 
   @Override
   public void runTimers() {
+    for (Attempt due = early.pollDue(context.nowMillis());
+        due != null;
+        due = early.pollDue(context.nowMillis())) {
+      matcher.refundPayer(due);
+    }
     matcher.expireOffers();
     matcher.closeUpTo(decidingMillis());
   }
@@ -136,7 +171,8 @@ public final class SecuritiesVenue implements Venue {
   @Override
   public long nextTimerMillis() {
     return Math.min(
-        matcher.nextExpiryMillis(), toCash.isRemote() ? Agenda.NEVER : matcher.nextCutoffMillis());
+        Math.min(matcher.nextExpiryMillis(), early.nextMillis()),
+        toCash.isRemote() ? Agenda.NEVER : matcher.nextCutoffMillis());
   }
 
   @Override
@@ -148,7 +184,8 @@ public final class SecuritiesVenue implements Venue {
   public Frozen freeze(FrozenRecords records) {
     return Frozen.inOrder(
         Frozen.copyOf(out -> out.writeLong(watermarkMillis).writeLong(freshUntilMillis)),
-        matcher.freeze(records));
+        matcher.freeze(records),
+        Frozen.copyOf(early::write));
   }
 
   @Override
@@ -156,5 +193,6 @@ public final class SecuritiesVenue implements Venue {
     watermarkMillis = in.readLong();
     freshUntilMillis = in.readLong();
     matcher.restore(in);
+    early.restore(in);
   }
 }

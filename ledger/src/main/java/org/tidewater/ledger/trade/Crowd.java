@@ -30,14 +30,17 @@ final class Crowd {
   /** The first window. Of ten seconds' work it is 400 ms, however that is spread. */
   private static final long FIRST_SHARE = 25;
 
-  /** A trade makes about ten round trips, so a quarter of a margin on each is 625 ms. */
-  private static final long AIMS_A_MARGIN = 4;
+  /** Other trades make about six round trips, so a third of a margin on each is 500 ms. */
+  private static final long AIMS_A_MARGIN = 3;
 
   /** A lag that outlasts so much giving way is other people's. */
   private static final long MARGINS_OF_PATIENCE = 8;
 
   /** Past this lag even a crowd that is late waits, or its attempts would lapse. */
   private static final long MOST_MARGINS_OF_LAG = 6;
+
+  /** Longer than any queue that paced sales make, and a third of the time that a lock has. */
+  private static final long MARGINS_TO_DETAIN = 12;
 
   /** Parties start in runs, so that a crowd does not cost a commit for each. */
   private static final long TURN_MILLIS = 20;
@@ -65,6 +68,9 @@ final class Crowd {
   /** Whether the lag has yet to pass the aim. */
   private boolean searching = true;
 
+  /** The party whose turn has just come, within one command. */
+  private long called;
+
   private long advancedMillis;
   private long untilMillis;
 
@@ -73,6 +79,15 @@ final class Crowd {
     this.context = context;
     this.lagMillis = lagMillis;
     this.expiryMillis = expiryMillis;
+  }
+
+  /**
+   * Whether a payer that is not deferred must take its turn all the same. Its seller cannot see
+   * this queue, and so goes on selling, until every lock would be too late and none would settle.
+   */
+  boolean detains(long number) {
+    return number == called
+        || lagMillis.getAsLong() >= MARGINS_TO_DETAIN * context.ladder().hopMillis();
   }
 
   /** Whether this party may begin now. Otherwise it waits until it may. */
@@ -102,18 +117,20 @@ final class Crowd {
     open = Math.max(0, open - PARTY);
   }
 
-  void runTimers(LongConsumer advance) {
+  /** {@code parties} counts all that are open here: a date takes some time to reach them all. */
+  void runTimers(LongConsumer advance, int parties) {
     long nowMillis = context.nowMillis();
     if (!waiting.isEmpty()) {
       if (nowMillis > advancedMillis) {
-        resize(nowMillis);
+        resize(nowMillis, parties);
       }
       untilMillis = nowMillis + KEPT_MILLIS;
       while (!waiting.isEmpty() && hasRoom()) {
-        long number = waiting.first().number();
-        remove(number);
-        advance.accept(number);
+        called = waiting.first().number();
+        remove(called);
+        advance.accept(called);
       }
+      called = 0;
     } else if (nowMillis >= untilMillis) {
       untilMillis = nowMillis + KEPT_MILLIS;
       window = FEW;
@@ -125,7 +142,7 @@ final class Crowd {
     advancedMillis = nowMillis;
   }
 
-  private void resize(long nowMillis) {
+  private void resize(long nowMillis, int parties) {
     Ladder ladder = context.ladder();
     long marginMillis = ladder.hopMillis();
     long aimMillis = Math.ceilDiv(marginMillis, AIMS_A_MARGIN);
@@ -144,7 +161,7 @@ final class Crowd {
     }
     long all = waiting.size() * PARTY;
     searching &= roomMillis >= 0;
-    window = Math.max(window, Math.max(FEW, searching ? all / FIRST_SHARE : 0));
+    window = Math.max(window, Math.max(FEW, searching ? parties * PARTY / FIRST_SHARE : 0));
 
     if (nowMillis - quickMillis < MARGINS_OF_PATIENCE * marginMillis) {
       owedASecond = 0;

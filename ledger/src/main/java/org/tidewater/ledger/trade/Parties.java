@@ -182,9 +182,27 @@ public final class Parties {
 
   void setTimer(PartyRow row, long millis) {
     if (millis != row.timerMillis()) {
+      if (isRest(row)) {
+        turnstile.rests().clear(row.slot());
+      }
       row.setTimer(millis);
-      timers.set(row.slot(), millis, row.number());
+      file(row);
     }
+  }
+
+  private void file(PartyRow row) {
+    if (isRest(row)) {
+      timers.clear(row.slot());
+      turnstile.rests().set(row.slot(), row.timerMillis(), row.number());
+    } else {
+      timers.set(row.slot(), row.timerMillis(), row.number());
+    }
+  }
+
+  /** Whether its timer is for a retry, and not for its date or its expiry. */
+  private boolean isRest(PartyRow row) {
+    return row.timerMillis() > row.notBeforeMillis()
+        && row.timerMillis() < context.ladder().expiryMillis(row.deadline());
   }
 
   long touchTimer(int slot) {
@@ -278,7 +296,7 @@ public final class Parties {
   public void runTimers() {
     long nowMillis = context.nowMillis();
     pacer.runTimers();
-    waits.crowd().runTimers(advance);
+    waits.crowd().runTimers(advance, size());
     for (int slot = turnstile.poll(nowMillis);
         slot != Rows.NONE;
         slot = turnstile.poll(nowMillis)) {
@@ -316,7 +334,7 @@ public final class Parties {
       PartyRow row = PartyCodec.read(in, this::make);
       add(row, row.reference());
       table.enrol(row);
-      timers.set(row.slot(), row.timerMillis(), row.number());
+      file(row);
     }
     waits.restore(
         in,

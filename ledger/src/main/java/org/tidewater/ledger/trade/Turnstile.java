@@ -17,6 +17,8 @@ final class Turnstile {
 
   private final Timers timers;
 
+  private final Timers rests = new Timers();
+
   /** When the next timer may fire, counted in turns since the epoch. */
   private long nextTurn;
 
@@ -24,13 +26,20 @@ final class Turnstile {
     this.timers = timers;
   }
 
+  /** Of retries, which come one by one and so need not wait behind a crowd. */
+  Timers rests() {
+    return rests;
+  }
+
   long nextMillis() {
-    return Math.max(timers.nextMillis(), opensMillis());
+    return Math.min(rests.nextMillis(), Math.max(timers.nextMillis(), opensMillis()));
   }
 
   /** Clears the next timer whose turn has come, and returns its slot, or {@link Rows#NONE}. */
   int poll(long nowMillis) {
-    if (!timers.isDue(nowMillis) || opensMillis() > nowMillis) {
+    if (rests.isDue(nowMillis)) {
+      return rests.poll();
+    } else if (!timers.isDue(nowMillis) || opensMillis() > nowMillis) {
       return Rows.NONE;
     }
     nextTurn = Math.max(nextTurn, timers.nextMillis() * TURNS_A_MILLISECOND - TURNS_AT_ONCE) + 1;

@@ -99,7 +99,12 @@ final class Waits {
 
   /** Whether a party may begin now. Otherwise it is set aside until it may. */
   boolean takeTurn(PartyRow row) {
-    if (!row.isDeferred() || crowd.takeTurn(table.enrol(row))) {
+    if (!row.isDeferred()) {
+      return row.holdsSecret()
+          || row.scope().isInternal()
+          || !crowd.detains(row.number())
+          || crowd.takeTurn(table.enrol(row));
+    } else if (crowd.takeTurn(table.enrol(row))) {
       return true;
     }
     // Its seller is likely to be in a crowd too, and so not at the cash root in time for a bid.

@@ -86,6 +86,14 @@ public record Ladder(
     return hopMillis;
   }
 
+  /**
+   * How much longer a root keeps a lock whose EXPECT may be in a queue of this length. Giving up
+   * would add a retry to that queue. The length is a child's word, so it may not cost much time.
+   */
+  public long graceMillis(long nowMillis, Deadline deadline, long lagMillis) {
+    return Math.max(0, Math.min(2 * lagMillis, (expiryMillis(deadline) - nowMillis) / 4));
+  }
+
   /** Whether a lock on its way up still has time to complete, and cannot be held too long. */
   public boolean admits(long nowMillis, Cutoff cutoff, Deadline deadline) {
     long leftMillis = cutoff.epochMillis() - nowMillis;

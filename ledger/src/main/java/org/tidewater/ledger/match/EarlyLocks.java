@@ -1,0 +1,49 @@
+package org.tidewater.ledger.match;
+
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.context.Agenda;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * Sellers' locks that have reached the securities root ahead of their buyers' EXPECTs, one at most
+ * for a hash. To the protocol each is only a message that is still on its way. They end in order.
+ */
+final class EarlyLocks {
+  private record Held(Attempt attempt, long untilMillis) {}
+
+  private final SequencedMap<HashLock, Held> held = new LinkedHashMap<>();
+
+  /** False if its hash has one already. */
+  boolean tryHold(Attempt attempt, long untilMillis) {
+    return held.putIfAbsent(attempt.hash(), new Held(attempt, untilMillis)) == null;
+  }
+
+  @Nullable Attempt take(HashLock hash) {
+    Held found = held.isEmpty() ? null : held.remove(hash);
+    return found == null ? null : found.attempt();
+  }
+
+  @Nullable Attempt pollDue(long nowMillis) {
+    return nextMillis() <= nowMillis ? held.pollFirstEntry().getValue().attempt() : null;
+  }
+
+  long nextMillis() {
+    return held.isEmpty() ? Agenda.NEVER : held.firstEntry().getValue().untilMillis();
+  }
+
+  void write(ByteWriter out) {
+    out.writeList(held.values(), (one, to) -> one.attempt().write(to.writeLong(one.untilMillis())));
+  }
+
+  void restore(ByteReader in) {
+    for (int left = in.isVersionOne() ? 0 : in.readCount(); left > 0; left--) {
+      long untilMillis = in.readLong();
+      tryHold(Attempt.read(in), untilMillis);
+    }
+  }
+}
