@@ -47,7 +47,7 @@ public final class EventLoop implements AutoCloseable {
   private static final long TASKS_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final Clock clock;
-  private final EventLoop wire;
+  private final EventLoop socketLoop;
   private final Thread thread;
   private final ManualIoEventLoop netty;
   private LongSupplier turn = () -> Long.MAX_VALUE;
@@ -58,15 +58,17 @@ public final class EventLoop implements AutoCloseable {
     this(name, clock, onFailure, null);
   }
 
-  /** The same, with a second thread as its {@link #wire}. */
-  public static EventLoop withWire(String name, Clock clock, Consumer<Throwable> onFailure) {
-    return new EventLoop(name, clock, onFailure, new EventLoop("wire-" + name, clock, onFailure));
+  /** The same, with a second thread as its {@link #socketLoop}. */
+  public static EventLoop withSocketThread(
+      String name, Clock clock, Consumer<Throwable> onFailure) {
+    return new EventLoop(
+        name, clock, onFailure, new EventLoop("sockets-" + name, clock, onFailure));
   }
 
   private EventLoop(
-      String name, Clock clock, Consumer<Throwable> onFailure, @Nullable EventLoop wire) {
+      String name, Clock clock, Consumer<Throwable> onFailure, @Nullable EventLoop socketLoop) {
     this.clock = clock;
-    this.wire = wire == null ? this : wire;
+    this.socketLoop = socketLoop == null ? this : socketLoop;
     thread = new FastThreadLocalThread(this::run, name);
     thread.setUncaughtExceptionHandler((_, error) -> onFailure.accept(error));
     netty =
@@ -97,8 +99,8 @@ public final class EventLoop implements AutoCloseable {
   }
 
   /** The loop that carries its peers' connections, which is itself unless it has a second. */
-  public EventLoop wire() {
-    return wire;
+  public EventLoop socketLoop() {
+    return socketLoop;
   }
 
   /** Runs a task on this loop: at once if that is the caller, and never once it has closed. */
@@ -110,7 +112,7 @@ public final class EventLoop implements AutoCloseable {
     try {
       netty.execute(task);
     } catch (RejectedExecutionException _) {
-      // Its wire closes after it, and nobody is left to hear of that.
+      // Its socket thread closes after it, and nobody is left to hear of that.
     }
   }
 
@@ -161,8 +163,8 @@ public final class EventLoop implements AutoCloseable {
   @Override
   public void close() {
     netty.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
-    if (wire != this) {
-      wire.close();
+    if (socketLoop != this) {
+      socketLoop.close();
     }
   }
 

@@ -56,7 +56,7 @@ final class RunningHost implements AutoCloseable {
     dataFolder = files.data().file(id.value()).toFile();
     loop =
         isLoneRoot(files.config())
-            ? EventLoop.withWire(id.value(), clock, onHalt)
+            ? EventLoop.withSocketThread(id.value(), clock, onHalt)
             : new EventLoop(id.value(), clock, onHalt);
     try {
       connections = new Connections(files, config, loop, onHalt);

@@ -167,7 +167,7 @@ final class Outbound {
       return;
     }
     ChannelFuture connecting =
-        loop.wire()
+        loop.socketLoop()
             .dialler(channel ->
                 channel
                     .pipeline()

@@ -35,7 +35,7 @@ import tools.jackson.core.JacksonException;
 /**
  * One host's connections. Each carries length-framed cards and packets one way, from the host that
  * dialled, and receipts the other way. Apart from {@link #listen}, it is used only on its loop,
- * though the loop's {@linkplain EventLoop#wire wire} carries the connections.
+ * though the loop's {@link EventLoop#socketLoop} carries the connections.
  *
  * <p>A host shows its cards before any packet that it sends after learning them. So whoever counts
  * its vote or its answer already shuts out all that it shuts out.
@@ -80,7 +80,7 @@ public final class PeerNetwork implements Network {
   /** Hands each packet to {@code receiver}, with the host that its connection proved to be. */
   public void listen(Address address, BiConsumer<HostId, byte[]> receiver) throws IOException {
     loop.executor().submit(this::reachAll).syncUninterruptibly();
-    loop.wire().listen(address, channel -> accept(channel, receiver));
+    loop.socketLoop().listen(address, channel -> accept(channel, receiver));
   }
 
   @Override

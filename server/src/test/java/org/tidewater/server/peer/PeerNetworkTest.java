@@ -289,7 +289,7 @@ class PeerNetworkTest {
     }
 
     Semaphore sentAll = new Semaphore(0);
-    receiver.wire().executor().execute(sentAll::acquireUninterruptibly);
+    receiver.socketLoop().executor().execute(sentAll::acquireUninterruptibly);
     sender
         .loop
         .executor()

@@ -5,9 +5,9 @@ import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.loop.SystemClock;
 
 /** All the same holds when a second thread carries the connections, as it does at a root. */
-class PeerNetworkOnWireTest extends PeerNetworkTest {
+class PeerNetworkOnSocketThreadTest extends PeerNetworkTest {
   @Override
   EventLoop startLoop(Consumer<Throwable> onFailure) {
-    return EventLoop.withWire("test", new SystemClock(), onFailure);
+    return EventLoop.withSocketThread("test", new SystemClock(), onFailure);
   }
 }
