@@ -2,7 +2,7 @@
 
 [Timeout squeeze](timeout-squeeze.md) ended with five controls: a window at C, a crowded flag, surges, queueing and the replica's backlog. They were last
 in `2438b98`. Each judged load from how long locks took, or how many there were. Once commits were paced, a healthy trade took 400 to 700 ms, and a spike
-looked like a flood. None of them saw a date open. [The manual](../docs/overload.md) has what replaced them.
+looked like a flood. None of them saw a date open. Lag replaced them. The rates on this page later gave way to [windows](pacing-by-window.md).
 
 ## Options
 

@@ -16,7 +16,7 @@ import org.tidewater.protocol.wire.ByteWriter;
 /**
  * The longest that messages queue at any hop between this ledger and the cash root, in either tree.
  * Among its work a ledger sends a PING, which waits in the same queues, and the PONG brings the lag
- * further up. It follows from the traffic on links alone, so it says nothing of what is below.
+ * further up. A PING tells the parent of the queue below. It follows from the traffic on links alone, so it says nothing of what is below.
  */
 public final class Lag {
   private static final long NONE = -1;
