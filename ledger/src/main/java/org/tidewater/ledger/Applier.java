@@ -58,7 +58,7 @@ final class Applier {
     }
     parts.context.runErrands();
     if (!(command instanceof Command.Recovering)) {
-      parts.lag.pingIfDue();
+      parts.lag.pingIfDue(parts.parties.hasCrowd());
     }
     parts.journal.upkeep();
     parts.digest.answered(result, parts.archive.added());

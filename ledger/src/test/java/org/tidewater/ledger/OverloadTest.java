@@ -110,6 +110,16 @@ class OverloadTest {
     assertThat(model.trades).allMatch(Trade::isSettled);
   }
 
+  /** None of them sends enough for the usual PING. */
+  @Test
+  void aDateAmongManyLightLedgersLeavesOtherTradesQuick() {
+    LoadModel model = new LoadModel(120, Bottleneck.ALL_PROCESSORS, CAPACITY, 15);
+    model.openDate(4 * CAPACITY, 60, CAPACITY / 50, 5_000);
+
+    assertThat(model.trades).allMatch(Trade::isSettled);
+    assertThat(model.p99(trade -> trade.sale.notBeforeMillis() == 0)).isLessThan(1_000);
+  }
+
   @Test
   void aDateOpensInTimeOnANetworkThatOthersOverload() {
     LoadModel model = model(Bottleneck.ALL_PROCESSORS);

@@ -16,7 +16,8 @@ import org.tidewater.protocol.wire.ByteWriter;
 /**
  * The longest that messages queue at any hop between this ledger and the cash root, in either tree.
  * Among its work a ledger sends a PING, which waits in the same queues, and the PONG brings the lag
- * further up. A PING tells the parent of the queue below. It follows from the traffic on links alone, so it says nothing of what is below.
+ * further up. A PING tells the parent of the queue below. It follows from the traffic on links
+ * alone, so it says nothing of what is below.
  */
 public final class Lag {
   private static final long NONE = -1;
@@ -68,9 +69,11 @@ public final class Lag {
     }
   }
 
-  /** After each command. */
-  public void pingIfDue() {
-    hops.forEach(Hop::pingIfDue);
+  /** After each command. A ledger that is {@code keen} to know pings as if there were a queue. */
+  public void pingIfDue(boolean keen) {
+    for (Hop hop : hops) {
+      hop.pingIfDue(keen);
+    }
   }
 
   public void receive(Link sender, Message.Probe probe) {
@@ -134,10 +137,10 @@ public final class Lag {
     }
 
     /** While there is a queue, even a little work is worth a PING. */
-    void pingIfDue() {
+    void pingIfDue(boolean keen) {
       long oftenMillis = marginMillis / 4;
       boolean queueing =
-          heardMillis >= marginMillis / 2
+          (keen || heardMillis >= marginMillis / 2)
               && context.nowMillis() - heardAtMillis + queuedMillis >= oftenMillis;
       if (link.sent() - pingedPosition >= (queueing ? 1 : MESSAGES_A_PING) && !isAwaited()) {
         // An institution never speaks of its children, since its parent must not know of them.

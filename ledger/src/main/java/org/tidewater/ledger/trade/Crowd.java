@@ -179,6 +179,10 @@ final class Crowd {
     return waiting.isEmpty() ? Timers.NEVER : context.nowMillis() + TURN_MILLIS;
   }
 
+  boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
   boolean contains(long number) {
     return !waiting.isEmpty() && byNumber.containsKey(number);
   }

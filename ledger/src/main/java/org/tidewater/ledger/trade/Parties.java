@@ -268,6 +268,11 @@ public final class Parties {
     return waits.room();
   }
 
+  /** Whether some wait for a turn that depends on the lag. */
+  public boolean hasCrowd() {
+    return !waits.crowd().isEmpty();
+  }
+
   public int size() {
     return table.rows().size();
   }
