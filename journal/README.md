@@ -22,6 +22,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [The shape of the ledger](shape-of-the-ledger.md) | How does one state machine play every role? |
 | [The consensus library](consensus-library.md) | Why MicroRaft at first, and what had to be built around it? |
 | [Failover](failover.md) | Why a Raft core of our own, and how is a silent leader noticed in a quarter of a second? |
+| [Waking cold](waking-cold.md) | How do 2,001 processes carry 5,000 trades a second on fewer cores? |
 | [Pacing commits](pacing-commits.md) | How often should a busy ledger commit, and what should an idle one cost? |
 | [Rejoining](rejoining.md) | How does a replica come back with a disk that may be old? |
 | [Restoring](restoring.md) | How does a ledger know that all its replicas have gone back in time, and whose word counts? |
