@@ -130,7 +130,9 @@ final class Leadership {
     }
     LinkEnd end = links.to(neighbour);
     switch (frame) {
-      case LinkFrame.Messages messages -> end.receive(replica, messages, nowMillis);
+      case LinkFrame.Messages messages ->
+          end.receive(
+              replica, messages, pace.unreadSinceMillis(queuedMillis, nowMillis), nowMillis);
       case LinkFrame.Resume resume -> end.receive(replica, resume, nowMillis);
       case LinkFrame.Probe probe -> end.receive(path, replica, probe, nowMillis);
       case LinkFrame.Sync sync -> barriers.receive(end, replica, sync);

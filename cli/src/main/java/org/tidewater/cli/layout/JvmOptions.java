@@ -122,7 +122,11 @@ public final class JvmOptions {
             collectors(),
             "-Xmx" + heapMib(process) + "m",
             "-XX:MaxGCPauseMillis=50",
-            "-XX:GCTimeRatio=49");
+            "-XX:GCTimeRatio=49",
+            // A paced hub's methods get hot slowly, and it would compile for minutes into a burst.
+            "-XX:CompileThresholdScaling=0.2",
+            "-XX:FreqInlineSize=120",
+            "-XX:InlineSmallCode=1000");
     if (steps < STEPS_TO_BE_A_HUB) {
       // The heap starts small, grows early under load, and shrinks again when the load has gone.
       return join(options, List.of("-Xms32m", "-XX:G1PeriodicGCInterval=60000"));

@@ -134,7 +134,8 @@ public final class LinkEnd {
     }
   }
 
-  public void receive(int replica, LinkFrame.Messages frame, long nowMillis) {
+  /** {@code cameMillis} is the earliest that the frame may have reached this host. */
+  public void receive(int replica, LinkFrame.Messages frame, long cameMillis, long nowMillis) {
     heard(replica, frame.acknowledged(), nowMillis);
     if (!ledger.listensTo(link)) {
       return; // It hears no acknowledgement, asks where to resume, and sends them again.
@@ -148,8 +149,8 @@ public final class LinkEnd {
             MessageRun.of(messages.subList(from, (int) Math.min(known + count, from + BATCH))));
       }
       held += count;
-      // Counted from here, the wait for an entry does not make the acknowledgement later.
-      ackAt = Math.min(ackAt, nowMillis + ACK_DELAY_MILLIS);
+      // Counted from then, neither a nap nor the wait for an entry makes the acknowledgement later.
+      ackAt = Math.min(ackAt, cameMillis + ACK_DELAY_MILLIS);
     } else if (known < 0 && gapReportedAfter != held) {
       gapReportedAfter = held;
       sendResume();

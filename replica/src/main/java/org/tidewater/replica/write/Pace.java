@@ -21,10 +21,10 @@ public final class Pace {
    */
   public enum Place {
     ROOT(5, 5, 8, 2_048),
-    HUB(12, 12, 8, 2_048),
+    HUB(16, 16, 8, 2_048),
     /** An institution with funds, whose trades pass it five times. */
-    FUND_PARENT(40, 16, 32, 1_024),
-    LEAF(125, 40, 64, 256),
+    FUND_PARENT(50, 20, 32, 1_024),
+    LEAF(125, 65, 64, 256),
     /** Ledgers on one host split a turn's fixed cost, and a busy host's turns are long anyway. */
     SHARED_HOST(3, 3, 8, 2_048);
 
@@ -54,13 +54,13 @@ public final class Pace {
   /** Where a commit's round trip is this long, it has used up most of the wait that is allowed. */
   private static final int DISTANT_MILLIS = 8;
 
-  private static final int DISTANT_SPEED_UP = 3;
+  private static final int DISTANT_SPEED_UP = 4;
 
   /** How many beats may be borrowed for work that was held, so that a short lull frees none. */
   private static final int OVERDRAFT = 2;
 
   /** A deep leaf's trades wait at more hubs, and are the slowest, so it holds them for less. */
-  private static final int HOLD_MILLIS_A_LEVEL = 7;
+  private static final int HOLD_MILLIS_A_LEVEL = 10;
 
   private static final int USUAL_DEPTH = 3;
 
@@ -113,6 +113,11 @@ public final class Pace {
       return dueMillis(0, 0, queuedMillis);
     }
     return place.holds() ? 0 : dueMillis;
+  }
+
+  /** The earliest that input which is read now may have come, if this leader has been napping. */
+  public long unreadSinceMillis(long queuedMillis, long nowMillis) {
+    return Math.clamp(queuedMillis, nowMillis - holdMillis, nowMillis);
   }
 
   public void proposed(long messages, boolean full, long nowMillis) {

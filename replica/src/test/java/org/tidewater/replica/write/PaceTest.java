@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PaceTest {
   @Test
   void steadyMessagesGetOneEntryABeatAfterAShortBurst() {
-    assertThat(entriesInThreeSeconds(near(), 1, false)).isEqualTo(3_000 / 12 + 7);
+    assertThat(entriesInThreeSeconds(near(), 1, false)).isEqualTo(3_000 / 16 + 8);
   }
 
   @Test
@@ -28,7 +28,7 @@ class PaceTest {
     Pace pace = near();
     pace.proposed(0, false, 3_001);
 
-    assertThat(pace.dueMillis(1, 0, 3_002)).isEqualTo(3_012);
+    assertThat(pace.dueMillis(1, 0, 3_002)).isEqualTo(3_008);
     assertThat(pace.dueMillis(8, 5_000, 3_002)).isEqualTo(Long.MAX_VALUE);
   }
 
@@ -39,7 +39,7 @@ class PaceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 40", "3, 40", "4, 33", "6, 19"})
+  @CsvSource({"2, 65", "3, 65", "4, 55", "6, 35"})
   void aBusyLeafHoldsWorkFromWhenItCameAndNapsMeanwhile(int depth, int holdMillis) {
     Pace pace = new Pace(Pace.Place.LEAF, depth, () -> 1);
     for (int entry = 0; entry < 70; entry++) {
