@@ -12,7 +12,6 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 | In one `scenario margins` run, packed processes lost all their leaders under overload. The cause was not found, though [elections that never ended](slow-disks.md#elections-never-ended) would explain it. | [Timeout squeeze](timeout-squeeze.md#margins) |
 | Failovers outlast the ladder's allowance on hosts that are starved of processor time, and outcomes are then late. | [The outside check](outside-check.md#runs-of-020) |
 | In groups of five, seven failovers in turn took 3.44 and 3.12 s against a limit of 3 on one-core machines, and 4.09 s beside a test suite on one machine. Starvation would explain it, and is not proved. | [The outside check](outside-check.md#020-on-separate-machines) |
-| `audit verify` ignores a changed bit in a few bytes at the start of an export's first page. No figure that it prints changes. | [The outside check](outside-check.md#020-on-separate-machines) |
 | On separate machines, the p99 in the ten seconds after a site is lost is 4.1 s, against an aim of 3. On overloaded cores it was 16 s while the site caught up. | [Separate machines](../docs/scale.md#three-sites), [failover](failover.md#noticing) |
 | On one machine at 44,000 a second and more, the network can fall behind for most of a minute, and refuse sales until too late. In one such run it was waiting for the disk. The cause is not known. | [A flat ledger](flat-ledger.md#around-the-ledger) |
 | One credit that funds a very long line wakes all of it in one command. | [A flat book](flat-book.md#left-as-it-is) |
@@ -42,6 +41,7 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 | A late copy of a change of priority, a suspend, a drain, a resume or a clearing of alarms undid a later one. A late clearing could end a new freeze unseen. | Reading; `LateCopyTest` | `c8a1946` |
 | 200,000 instructions with one cut-off all expired in one log entry, which held the loop for 1.2 s, about an election's timeout. | Timing it; `CrowdTest` | `1ed6a5b` |
 | `audit verify` passed forged exports with a sound chain: a block that changed asset, value from a parent that the ledger lacks, value made and later destroyed, sums that wrapped, and balances restated after the auditor's head. Its verdict also hid partial coverage. | Reading; `ForgedJournalTest` | `1a2fdfd` |
+| `audit verify` passed an export with a changed bit in its heading or in its last page's header, which the chain of postings does not cover. An export now ends with a SHA-256 of all its bytes. Checking each field instead would have left the name and the times open. | [The outside check](outside-check.md#020-on-separate-machines); `AuditTest` flips every bit | 0.2.0 |
 | Under three times its capacity, a fast network settled 76 to 86% of it. Refusals were parsed on the busiest loop, and two seconds of work stayed open. | `scenario squeeze`; `SurgeTest` | `0e34468`, `f00c94e`, `d969e16` |
 | When a stall ended, all its lapsed attempts were retried at once, and other trades waited for seconds. | `scenario stalled-custodian`; `SurgeTest` | `f00c94e` |
 | A short trade followed the credit that funded it within milliseconds, so a custodian could [measure a sub-account](timing-leak.md). | Reading a custodian's statement; `PauseTest`, `TimingLeakTest` | `e1ef301` |

@@ -39,6 +39,7 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.protocol.wire.Sha256;
 
 /** An honest export passes, and each check fails alone on a forgery made for it. */
@@ -109,6 +110,7 @@ class AuditTest {
   @Test
   void aChangedPageBreaksTheChainEvenWithItsChecksumMended() {
     Page.seal(replace(text("r6"), text("r7")));
+    reseal();
     assertThat(failed()).containsExactly(Check.CHAIN);
   }
 
@@ -128,6 +130,7 @@ class AuditTest {
   @Test
   void booksThatDifferFromThePostingsFail() {
     export.get(1)[export.get(1).length - 1]++;
+    reseal();
     assertThat(failed()).containsExactly(Check.BALANCES);
   }
 
@@ -171,6 +174,37 @@ class AuditTest {
     Auditor auditor = new Auditor(export, List.of());
     auditor.reconcile(statement("cust2", "beta", 0, _ -> {}));
     assertThat(auditor.findings().toString()).contains("not that of a parent of alpha");
+  }
+
+  @Test
+  void noBitOfAnExportChangesUnnoticed() {
+    assertThat(pages()).hasSizeGreaterThan(2);
+    for (byte[] block : export) {
+      for (int bit = 0; bit < block.length * Byte.SIZE; bit++) {
+        flip(block, bit);
+        assertThat(isVerified()).as("block %d, bit %d", export.indexOf(block), bit).isFalse();
+        flip(block, bit);
+      }
+    }
+    assertThat(isVerified()).isTrue();
+  }
+
+  @Test
+  void anExportCannotPassForOneThatHasNoSeal() {
+    export.getFirst()[Integer.BYTES] = 1;
+    assertThat(failed()).containsExactly(Check.CHAIN);
+  }
+
+  private static void flip(byte[] block, int bit) {
+    block[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+  }
+
+  private boolean isVerified() {
+    try {
+      return failed().isEmpty();
+    } catch (MalformedException _) {
+      return false;
+    }
   }
 
   @Test
@@ -221,7 +255,7 @@ class AuditTest {
   }
 
   private List<byte[]> pages() {
-    return export.subList(2, export.size());
+    return export.subList(2, export.size() - 1);
   }
 
   /** Returns the page that it changed. */
@@ -238,18 +272,27 @@ class AuditTest {
     throw new AssertionError("no page holds those bytes");
   }
 
-  /** Mends every checksum, link and the head, by the formats in docs/history.md. */
+  /** Mends every checksum, link, the head and the seal, by the layouts in docs/formats.md. */
   private void rechain() {
     for (int i = 0; i < pages().size() - 1; i++) {
       Page.seal(pages().get(i));
       System.arraycopy(Sha256.newDigest().digest(pages().get(i)), 0, pages().get(i + 1), 9, 32);
     }
-    byte[] last = export.getLast();
+    byte[] last = pages().getLast();
     MessageDigest head = Sha256.newDigest();
     head.update(last, 9, 32);
     head.update(last, 43, last.length - 43);
     byte[] digits = HexFormat.of().formatHex(head.digest()).getBytes(StandardCharsets.UTF_8);
     System.arraycopy(
         digits, 0, export.getFirst(), export.getFirst().length - digits.length, digits.length);
+    reseal();
+  }
+
+  private void reseal() {
+    MessageDigest seal = Sha256.newDigest();
+    for (byte[] block : export.subList(0, export.size() - 1)) {
+      seal.update(new ByteWriter().writeBytes(block).toArray());
+    }
+    export.set(export.size() - 1, seal.digest());
   }
 }

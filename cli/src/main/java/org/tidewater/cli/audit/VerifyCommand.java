@@ -106,6 +106,9 @@ final class VerifyCommand extends Subcommand {
           Json.name(check), verdict, faults > 0 ? faults + " found" : extent(check, auditor));
       findings.firstFaults(check).forEach(fault -> out.println("    " + fault));
     }
+    if (!heading.isSealed()) {
+      out.println("An export of 0.1 has no seal, so the name and times above are not checked.");
+    }
     String caveat =
         unreconciled.isEmpty()
             ? ""

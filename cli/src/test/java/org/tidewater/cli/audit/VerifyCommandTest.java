@@ -3,6 +3,7 @@ package org.tidewater.cli.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -55,6 +56,24 @@ class VerifyCommandTest {
     assertThat(verify(earlier).out())
         .contains("lie outside its period")
         .endsWith("VERIFIED, but not wholly reconciled with harbor\n");
+  }
+
+  @Test
+  void anExportWithNoSealSaysSoAndHasItsLastPagesNumberChecked() throws IOException {
+    Path sample = SAMPLES.resolve("alder.twa");
+    assertThat(CommandRun.of(List.of("audit", "verify", sample.toString())).out())
+        .contains("has no seal", "VERIFIED");
+
+    ByteBuffer export = ByteBuffer.wrap(Files.readAllBytes(sample));
+    int lastPage = 0;
+    for (int at = 0; at < export.limit(); at = lastPage + export.getInt(at)) {
+      lastPage = at + Integer.BYTES;
+    }
+    export.array()[lastPage + 1] ^= 1;
+    Path changed = Files.write(folder.resolve("changed.twa"), export.array());
+    assertThat(CommandRun.of(List.of("audit", "verify", changed.toString())).out())
+        .contains("damaged or out of place")
+        .endsWith("FAILED\n");
   }
 
   private CommandRun verifyWith(String part, String changed) throws IOException {

@@ -73,7 +73,9 @@ public final class Export implements Iterable<byte[]> {
     Stream<byte[]> pages =
         LongStream.rangeClosed(tape.pageOf(start.address()), tape.pageOf(tape.end()))
             .mapToObj(tape.pages());
-    return Stream.concat(Stream.concat(heading, balances), pages).iterator();
+    return Stream.concat(Stream.concat(heading, balances), pages)
+        .gather(Seal.appended())
+        .iterator();
   }
 
   private byte[] heading(Checkpoint start) {
@@ -81,7 +83,8 @@ public final class Export implements Iterable<byte[]> {
     ChainHead head =
         ChainHead.of(tape.end(), tape.pages().apply(tape.pageOf(tape.end())), tape.pageBytes());
     int blocks = Math.toIntExact(Math.ceilDiv(balances().count(), BALANCES_PER_BLOCK));
-    return new Heading(ledger, nowMillis, parents, blocks, tape.pageBytes(), start, head).toBytes();
+    return new Heading(true, ledger, nowMillis, parents, blocks, tape.pageBytes(), start, head)
+        .toBytes();
   }
 
   private Stream<Line.Carried> balances() {

@@ -19,6 +19,7 @@ import org.tidewater.protocol.wire.MalformedException;
 final class ExportReader {
   private final Iterator<byte[]> blocks;
   private final Findings findings;
+  private final Seal seal = new Seal();
   private final List<ChainHead> heads;
   private final Heading heading;
   private final FrozenTape tape;
@@ -54,11 +55,14 @@ final class ExportReader {
     return new Lines(tape, heading.start());
   }
 
-  /** Checks the pages that no line has needed, and that nothing follows them. */
+  /** Checks the pages that no line has needed, then the seal, and that nothing follows them. */
   void finish() {
     turnTo(tape.pageOf(tape.end()));
+    if (heading.isSealed() && !Arrays.equals(seal.toBytes(), nextBlock())) {
+      findings.fault(Findings.Check.CHAIN, "the export has changed since it was written");
+    }
     if (blocks.hasNext()) {
-      findings.fault(Findings.Check.CHAIN, "something follows the last page");
+      findings.fault(Findings.Check.CHAIN, "something follows the export's end");
     }
   }
 
@@ -77,7 +81,9 @@ final class ExportReader {
     if (next.length != (isLast ? lastBytes : tape.pageBytes())) {
       throw new MalformedException("page " + nextPage + " has the wrong size");
     }
-    if (!isLast && !Page.isSound(nextPage, next, tape.pageBytes())) {
+    if (isLast
+        ? !Page.isNumbered(nextPage, next)
+        : !Page.isSound(nextPage, next, tape.pageBytes())) {
       findings.fault(Findings.Check.CHAIN, "page " + nextPage + " is damaged or out of place");
     }
     if (page != null && !Arrays.equals(Page.link(next), Page.digest(page))) {
@@ -96,6 +102,8 @@ final class ExportReader {
     if (!blocks.hasNext()) {
       throw new MalformedException("it is cut short");
     }
-    return blocks.next();
+    byte[] block = blocks.next();
+    seal.add(block);
+    return block;
   }
 }

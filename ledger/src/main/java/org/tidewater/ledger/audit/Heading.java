@@ -10,12 +10,15 @@ import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
 
 /**
- * An export's first block. Blocks of balances follow it, and then the journal's pages.
+ * An export's first block. Blocks of balances follow it, then the journal's pages, and a {@link
+ * Seal}.
  *
+ * @param isSealed false for an export of version 1, which ends with its last page
  * @param takenMillis the log's time
  * @param start the checkpoint at which the pages begin
  */
 public record Heading(
+    boolean isSealed,
     LedgerName ledger,
     long takenMillis,
     List<Parent> parents,
@@ -36,7 +39,7 @@ public record Heading(
   }
 
   byte[] toBytes() {
-    ByteWriter out = new ByteWriter().writeInt(MAGIC).writeByte(VERSION);
+    ByteWriter out = new ByteWriter().writeInt(MAGIC).writeByte(isSealed ? VERSION : 1);
     ledger.write(out);
     out.writeLong(takenMillis)
         .writeList(
@@ -53,9 +56,9 @@ public record Heading(
     if (in.readInt() != MAGIC) {
       throw new MalformedException("it is not an audit export");
     }
-    in.readVersion(VERSION, "the audit export");
     Heading heading =
         new Heading(
+            in.readVersion(VERSION, "the audit export") > 1,
             LedgerName.read(in),
             in.readLong(),
             in.readList(

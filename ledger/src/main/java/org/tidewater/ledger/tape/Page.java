@@ -27,11 +27,14 @@ public final class Page {
 
   /** Whether these bytes are the whole, undamaged page of that number. */
   public static boolean isSound(long number, byte[] page, int pageBytes) {
-    ByteBuffer fields = ByteBuffer.wrap(page);
     return page.length == pageBytes
-        && fields.getInt(pageBytes - Integer.BYTES) == checksum(page)
-        && page[0] == VERSION
-        && fields.getLong(NUMBER_AT) == number;
+        && ByteBuffer.wrap(page).getInt(pageBytes - Integer.BYTES) == checksum(page)
+        && isNumbered(number, page);
+  }
+
+  /** Whether a page, sealed or not, begins with this release's version and that number. */
+  public static boolean isNumbered(long number, byte[] page) {
+    return page[0] == VERSION && ByteBuffer.wrap(page).getLong(NUMBER_AT) == number;
   }
 
   /** The digest of a page, sealed or not, which stands for it and for all before it. */

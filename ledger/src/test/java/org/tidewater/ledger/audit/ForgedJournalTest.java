@@ -196,11 +196,12 @@ class ForgedJournalTest {
     balances().forEach(line -> Export.writeBalance(line, stated));
     List<byte[]> blocks = new ArrayList<>();
     blocks.add(
-        new Heading(LEDGER, nowMillis, parents, 1, tape.pageBytes(), start, head()).toBytes());
+        new Heading(true, LEDGER, nowMillis, parents, 1, tape.pageBytes(), start, head())
+            .toBytes());
     blocks.add(stated.toArray());
     for (long page = tape.pageOf(start.address()); page <= tape.pageOf(tape.end()); page++) {
       blocks.add(tape.pages().apply(page));
     }
-    return blocks;
+    return blocks.stream().gather(Seal.appended()).toList();
   }
 }
