@@ -33,8 +33,8 @@ The savings are estimates from the fields' sizes.
 
 ## Processor time
 
-History was 17.7% of the samples in applying entries before these changes, and 16.4% after them, on a busy machine with one run of each. Other parts changed in between.
-Of that, SHA-256 of pages is 9%, the index of outcomes 16% and the running digest 2%. Most of the rest waits for memory.
+History was 17.7% of the samples in applying entries before these changes, and 16.4% after them, on a busy machine with one run of each. Other parts changed in between, and so did the collector.
+Of that, SHA-256 of pages is 9%, the index of outcomes 18% and the running digest 5%. Most of the rest waits for memory.
 
 | Change | Result | Kept |
 |---|---|---|
