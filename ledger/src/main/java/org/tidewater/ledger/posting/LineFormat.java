@@ -19,6 +19,10 @@ final class LineFormat {
   static final int ENDED = 4;
   static final int THROUGH = 5;
   static final int POSTING = 6;
+
+  /** A posting whose asset and balance follow from the last one of its account. */
+  static final int CONTINUED = 7;
+
   static final int DEBIT = 0x08;
   static final int HAS_ORIGIN = 0x10;
   static final int NEW_PROOF = 0x20;
@@ -41,21 +45,17 @@ final class LineFormat {
 
   static final int SLOTS = 256;
 
-  /** A hash follows from its secret. Only its start is kept, by which to tell a wrong secret. */
-  private static final int UNCHECKED_BITS = 48;
+  private static final int BELOW_FIRST_BYTE = Long.SIZE - Byte.SIZE;
 
   private LineFormat() {}
 
-  static int checkOf(HashLock hash) {
-    return (int) (hash.word0() >>> UNCHECKED_BITS);
-  }
-
+  /** A hash follows from its secret. Only its first byte is kept, by which to tell a wrong secret. */
   static int slotOf(HashLock hash) {
-    return checkOf(hash) >>> Byte.SIZE;
+    return (int) (hash.word0() >>> BELOW_FIRST_BYTE);
   }
 
-  static HashLock withCheck(HashLock hash, int check) {
-    long word0 = hash.word0() ^ (long) (checkOf(hash) ^ check) << UNCHECKED_BITS;
+  static HashLock withFirstByte(HashLock hash, int first) {
+    long word0 = hash.word0() ^ (long) (slotOf(hash) ^ first) << BELOW_FIRST_BYTE;
     return new HashLock(word0, hash.word1(), hash.word2(), hash.word3());
   }
 

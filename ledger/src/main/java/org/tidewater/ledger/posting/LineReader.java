@@ -28,6 +28,10 @@ final class LineReader {
   /** For each slot of proofs, the reference that was last given with it. */
   private final @Nullable Reference[] references = new Reference[SLOTS];
 
+  /** For each slot of accounts, the asset and balance of its last posting. */
+  private final @Nullable Asset[] lastAssets = new Asset[SLOTS];
+
+  private final long[] lastBalances = new long[SLOTS];
   private final long[] childPositions = new long[SLOTS];
   private final long[] parentPositions = new long[2];
   private long sequence;
@@ -38,7 +42,7 @@ final class LineReader {
   Line read(ByteReader in) {
     int first = in.readByte();
     return switch (first & LineFormat.TYPE) {
-      case LineFormat.POSTING -> readPosting(first, in.readByte(), in);
+      case LineFormat.POSTING, LineFormat.CONTINUED -> readPosting(first, in.readByte(), in);
       case LineFormat.VERSION_ONE_POSTING -> readVersionOnePosting(first, in);
       case LineFormat.BEGUN -> beginCheckpoint(in);
       case LineFormat.CARRIED ->
@@ -71,14 +75,14 @@ final class LineReader {
     if (has(news, LineFormat.NEW_ACCOUNT)) {
       accounts[accountSlot] = readPath(in);
       childPositions[accountSlot] = 0;
+      lastAssets[accountSlot] = null;
     }
-    int assetSlot = in.readByte();
-    if (has(news, LineFormat.NEW_ASSET)) {
-      assets[assetSlot] = Asset.read(in);
-    }
-    Asset asset = known(assets[assetSlot]);
+    boolean continued = (flags & LineFormat.TYPE) == LineFormat.CONTINUED;
+    Asset asset = continued ? known(lastAssets[accountSlot]) : readAsset(news, in);
     long amount = readAmount(flags, in);
-    long balance = Compact.readNumber(in);
+    long balance = continued ? lastBalances[accountSlot] + amount : Compact.readNumber(in);
+    lastAssets[accountSlot] = asset;
+    lastBalances[accountSlot] = balance;
     long parentPosition =
         has(news, LineFormat.HAS_PARENT)
             ? readPosition(in, parentPositions, LineFormat.treeOf(asset))
@@ -99,12 +103,19 @@ final class LineReader {
         ++sequence, timeMillis, known(accounts[accountSlot]), asset, amount, balance, cause);
   }
 
+  private Asset readAsset(int news, ByteReader in) {
+    int slot = in.readByte();
+    if (has(news, LineFormat.NEW_ASSET)) {
+      assets[slot] = Asset.read(in);
+    }
+    return known(assets[slot]);
+  }
+
   private Cause.Proof readProof(int flags, ByteReader in) {
     int slot = in.readByte();
     if (!has(flags, LineFormat.SAME_PROOF)) {
-      int check = slot << Byte.SIZE | in.readByte();
       Secret secret = Secret.read(in);
-      proofs[slot] = new Cause.Proof(LineFormat.withCheck(hasher.hash(secret), check), secret);
+      proofs[slot] = new Cause.Proof(LineFormat.withFirstByte(hasher.hash(secret), slot), secret);
       references[slot] = null;
     }
     return known(proofs[slot]);

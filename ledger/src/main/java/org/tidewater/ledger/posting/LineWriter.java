@@ -23,13 +23,19 @@ import org.tidewater.protocol.wire.ByteWriter;
 final class LineWriter {
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
+  // A slot of accounts is its account's id plus one, and then these, from its last postings.
+  private static final int CHILD_POSITION = 1;
+  private static final int ASSET = 2;
+  private static final int BALANCE = 3;
+  private static final int ACCOUNT_WORDS = 4;
+
   private final Book book;
   private final Tape tape;
   private final boolean booksBothLegs;
   private final ByteWriter line = new ByteWriter();
   private final long[] parentPositions = new long[2];
 
-  /** For each slot, its account's id plus one and its last child position. Empty until wanted. */
+  /** Empty until wanted, as is the next. */
   private long[] accounts = {};
 
   private long[] assets = {};
@@ -52,31 +58,35 @@ final class LineWriter {
   void post(long nowMillis, Account account, Asset asset, long amount, long balance, Cause cause) {
     makeSlots();
     int accountSlot = slotOf(account.pathHash());
-    int assetSlot = slotOf(asset.packed());
+    int at = ACCOUNT_WORDS * accountSlot;
+    boolean known = accounts[at] == account.id() + 1L;
+    // A balance that does not add up is spelt out, so an audit still finds it.
+    boolean continued =
+        known && accounts[at + ASSET] == asset.packed() && accounts[at + BALANCE] + amount == balance;
+    boolean newAsset = !continued && assets[slotOf(asset.packed())] != asset.packed();
     int flags = flags(nowMillis, amount, cause);
-    int news =
-        news(cause)
-            | (accounts[2 * accountSlot] == account.id() + 1L ? 0 : LineFormat.NEW_ACCOUNT)
-            | (assets[assetSlot] == asset.packed() ? 0 : LineFormat.NEW_ASSET);
-    line.writeByte(flags).writeByte(news);
+    int news = news(cause) | (known ? 0 : LineFormat.NEW_ACCOUNT) | (newAsset ? LineFormat.NEW_ASSET : 0);
+    line.writeByte(flags | (continued ? LineFormat.CONTINUED : LineFormat.POSTING)).writeByte(news);
     if ((flags & LineFormat.LATER) != 0) {
       Compact.writeNumber(nowMillis - timeMillis, line);
     }
     line.writeByte(accountSlot);
-    if ((news & LineFormat.NEW_ACCOUNT) != 0) {
-      accounts[2 * accountSlot] = account.id() + 1L;
-      accounts[2 * accountSlot + 1] = 0;
+    if (!known) {
+      accounts[at] = account.id() + 1L;
+      accounts[at + CHILD_POSITION] = 0;
       account.writePath(line);
     }
-    line.writeByte(assetSlot);
-    if ((news & LineFormat.NEW_ASSET) != 0) {
-      assets[assetSlot] = asset.packed();
-      asset.write(line);
+    if (!continued) {
+      writeAsset(asset, newAsset);
     }
     Compact.writeNumber(Math.abs(amount), line);
-    Compact.writeNumber(balance, line);
+    if (!continued) {
+      Compact.writeNumber(balance, line);
+    }
+    accounts[at + ASSET] = asset.packed();
+    accounts[at + BALANCE] = balance;
     writePosition(cause.parentPosition(), parentPositions, LineFormat.treeOf(asset));
-    writePosition(cause.childPosition(), accounts, 2 * accountSlot + 1);
+    writePosition(cause.childPosition(), accounts, at + CHILD_POSITION);
     writeProof(cause.proof(), flags);
     writeOrigin(cause, news);
     sequence++;
@@ -85,8 +95,7 @@ final class LineWriter {
   }
 
   private int flags(long nowMillis, long amount, Cause cause) {
-    return LineFormat.POSTING
-        | (nowMillis == timeMillis ? 0 : LineFormat.LATER)
+    return (nowMillis == timeMillis ? 0 : LineFormat.LATER)
         | (amount < 0 ? LineFormat.DEBIT : 0)
         | (cause.origin() == null ? 0 : LineFormat.HAS_ORIGIN)
         | (cause.proof() == null ? 0 : flagsOf(cause.proof().hash()));
@@ -108,6 +117,14 @@ final class LineWriter {
         | (cause.childPosition() == 0 ? 0 : LineFormat.HAS_CHILD);
   }
 
+  private void writeAsset(Asset asset, boolean isNew) {
+    line.writeByte(slotOf(asset.packed()));
+    if (isNew) {
+      assets[slotOf(asset.packed())] = asset.packed();
+      asset.write(line);
+    }
+  }
+
   private void writePosition(long position, long[] lasts, int at) {
     if (position != 0) {
       Compact.writeNear(position, lasts[at], line);
@@ -123,7 +140,7 @@ final class LineWriter {
     proven.set(0, hash);
     line.writeByte(LineFormat.slotOf(hash));
     if ((flags & LineFormat.SAME_PROOF) == 0) {
-      proof.secret().write(line.writeByte(LineFormat.checkOf(hash)));
+      proof.secret().write(line);
       if (booksBothLegs) {
         recent().add(hash);
       }
@@ -163,7 +180,7 @@ final class LineWriter {
 
   private void makeSlots() {
     if (assets.length == 0) {
-      accounts = new long[2 * SLOTS];
+      accounts = new long[ACCOUNT_WORDS * SLOTS];
       assets = new long[SLOTS];
     }
   }
@@ -206,10 +223,12 @@ final class LineWriter {
     out.writeNullable(client, ClientId::write).writeNullable(recent, RecentProofs::write);
     out.writeLong(parentPositions[0]).writeLong(parentPositions[1]);
     out.writeList(
-        IntStream.range(0, assets.length).filter(slot -> accounts[2 * slot] != 0).boxed().toList(),
-        (slot, to) -> {
-          book.account((int) accounts[2 * slot] - 1).path().write(to);
-          to.writeLong(accounts[2 * slot + 1]);
+        IntStream.range(0, assets.length).map(slot -> ACCOUNT_WORDS * slot).filter(at -> accounts[at] != 0).boxed().toList(),
+        (at, to) -> {
+          book.account((int) accounts[at] - 1).path().write(to);
+          for (int word = 1; word < ACCOUNT_WORDS; word++) {
+            Compact.writeNumber(accounts[at + word], to);
+          }
         });
     out.writeList(
         Arrays.stream(assets).filter(packed -> packed != 0).mapToObj(Asset::new).toList(),
@@ -235,8 +254,11 @@ final class LineWriter {
     for (int left = in.readCount(); left > 0; left--) {
       makeSlots();
       Account account = book.get(AccountPath.read(in));
-      accounts[2 * slotOf(account.pathHash())] = account.id() + 1L;
-      accounts[2 * slotOf(account.pathHash()) + 1] = in.readLong();
+      int at = ACCOUNT_WORDS * slotOf(account.pathHash());
+      accounts[at] = account.id() + 1L;
+      for (int word = 1; word < ACCOUNT_WORDS; word++) {
+        accounts[at + word] = Compact.readNumber(in);
+      }
     }
     in.readList(Asset::read).forEach(asset -> assets[slotOf(asset.packed())] = asset.packed());
   }

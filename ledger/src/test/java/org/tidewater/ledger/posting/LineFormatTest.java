@@ -72,7 +72,8 @@ class LineFormatTest {
     journal.add(relayed(1));
     long first = journal.freeze().end();
     journal.add(relayed(2));
-    assertThat(journal.freeze().end() - first).isEqualTo(48);
+    assertThat(journal.freeze().end() - first).isEqualTo(42);
+    assertThat(read(journal, 0)).containsExactly(relayed(1), relayed(2));
   }
 
   @Test
@@ -80,7 +81,7 @@ class LineFormatTest {
     journal.add(own(1, 1), own(2, 2));
     long first = journal.freeze().end();
     journal.add(own(3, 1));
-    assertThat(journal.freeze().end() - first).isEqualTo(11);
+    assertThat(journal.freeze().end() - first).isEqualTo(9);
     assertThat(read(journal, 0)).containsExactly(own(1, 1), own(2, 2), own(3, 1));
   }
 
@@ -105,7 +106,7 @@ class LineFormatTest {
     Cause.Proof proof = new Cause.Proof(secret.hash(), secret);
     Cause cause = new Cause(Cause.Kind.TRADE, null, proof, 9_000_000 + number, 5_000_000 + number);
     return new Line.Posting(
-        number, 5, new AccountPath("a-child"), EURO, 100_000, 10_000_000, cause);
+        number, 5, new AccountPath("a-child"), EURO, 100_000, 10_000_000 + 100_000 * number, cause);
   }
 
   private static List<Line> read(WrittenJournal from, long address) {
