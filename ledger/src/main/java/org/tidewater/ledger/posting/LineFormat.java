@@ -49,7 +49,9 @@ final class LineFormat {
 
   private LineFormat() {}
 
-  /** A hash follows from its secret. Only its first byte is kept, by which to tell a wrong secret. */
+  /**
+   * A hash follows from its secret. Only its first byte is kept, by which to tell a wrong secret.
+   */
   static int slotOf(HashLock hash) {
     return (int) (hash.word0() >>> BELOW_FIRST_BYTE);
   }

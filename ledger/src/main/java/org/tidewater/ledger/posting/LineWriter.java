@@ -62,10 +62,13 @@ final class LineWriter {
     boolean known = accounts[at] == account.id() + 1L;
     // A balance that does not add up is spelt out, so an audit still finds it.
     boolean continued =
-        known && accounts[at + ASSET] == asset.packed() && accounts[at + BALANCE] + amount == balance;
+        known
+            && accounts[at + ASSET] == asset.packed()
+            && accounts[at + BALANCE] + amount == balance;
     boolean newAsset = !continued && assets[slotOf(asset.packed())] != asset.packed();
     int flags = flags(nowMillis, amount, cause);
-    int news = news(cause) | (known ? 0 : LineFormat.NEW_ACCOUNT) | (newAsset ? LineFormat.NEW_ASSET : 0);
+    int news =
+        news(cause) | (known ? 0 : LineFormat.NEW_ACCOUNT) | (newAsset ? LineFormat.NEW_ASSET : 0);
     line.writeByte(flags | (continued ? LineFormat.CONTINUED : LineFormat.POSTING)).writeByte(news);
     if ((flags & LineFormat.LATER) != 0) {
       Compact.writeNumber(nowMillis - timeMillis, line);
@@ -223,7 +226,11 @@ final class LineWriter {
     out.writeNullable(client, ClientId::write).writeNullable(recent, RecentProofs::write);
     out.writeLong(parentPositions[0]).writeLong(parentPositions[1]);
     out.writeList(
-        IntStream.range(0, assets.length).map(slot -> ACCOUNT_WORDS * slot).filter(at -> accounts[at] != 0).boxed().toList(),
+        IntStream.range(0, assets.length)
+            .map(slot -> ACCOUNT_WORDS * slot)
+            .filter(at -> accounts[at] != 0)
+            .boxed()
+            .toList(),
         (at, to) -> {
           book.account((int) accounts[at] - 1).path().write(to);
           for (int word = 1; word < ACCOUNT_WORDS; word++) {

@@ -36,7 +36,7 @@ import org.tidewater.protocol.value.Tree;
  * short steps.
  */
 public final class Blotter {
-  private static final int WEIGHT_A_STEP = 5_000;
+  private static final int WEIGHT_A_STEP = 2_500;
 
   private final Parties parties;
   private final PartyViews views;

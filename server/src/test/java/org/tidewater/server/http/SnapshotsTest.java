@@ -103,6 +103,10 @@ class SnapshotsTest {
     }
     BalancePage all =
         client.snapshots().balances(BalanceRequest.TOTALS.withAccount("f").withLevels(5));
+    BalanceRequest largestPage =
+        BalanceRequest.TOTALS.withAccount("f").withLevels(5).withLimit(10_000);
+    assertThat(client.balances(largestPage).join().accounts())
+        .isEqualTo(all.accounts().subList(0, Math.min(accounts, 5_000)));
     assertThat(all.next()).isNull();
     assertThat(all.accounts()).hasSize(accounts);
     assertThat(

@@ -142,7 +142,10 @@ public final class LargeLedger extends Subcommand {
     check(client.status(false).join().term() == term, "there was no election");
   }
 
-  /** Of instructions, and of balances at each level, since small groups are summed when read. */
+  /**
+   * Of instructions, of events, and of balances at each level, since small groups are summed when
+   * read.
+   */
   private static void readLargestPages(LedgerClient client) {
     for (int levels = 0; levels <= AccountPath.MAX_SEGMENTS; levels++) {
       client
@@ -150,6 +153,7 @@ public final class LargeLedger extends Subcommand {
           .join();
     }
     client.desk().open(InstructionFilter.ALL, null, Wire.MAX_PAGE_SIZE).join();
+    client.events(0, Wire.MAX_PAGE_SIZE).join();
   }
 
   /** Two, since the first may have been frozen before this began. */

@@ -94,7 +94,10 @@ public final class DeskEndpoints {
                   ? sendAll(request, reply, ledger.allOpenInstructions(query, nowMillis), view)
                   : ledger
                       .openInstructions(query, nowMillis)
-                      .map(page -> () -> reply.ok(view.apply(page))));
+                      .map(page ->
+                          () ->
+                              WholeListing.sendPage(
+                                  request, reply, rowsOf(page), view.apply(page))));
         },
         reply,
         scan -> lister.finish(scan, reply, Runnable::run));
@@ -108,14 +111,17 @@ public final class DeskEndpoints {
     Supplier<WholeListing> whole =
         () -> {
           OpenInstructions all = snapshot.get();
-          long rows =
-              all.rows().stream()
-                  .limit(Wire.MAX_PAGE_SIZE + 1)
-                  .mapToLong(row -> row.instruction().order().weight())
-                  .sum();
-          return WholeListing.json(rows, "instructions", view.apply(all));
+          return WholeListing.json(rowsOf(all), "instructions", view.apply(all));
         };
     return () -> Optional.of(() -> WholeListing.send(request, reply, whole));
+  }
+
+  /** Stops counting once they are more than a page. */
+  private static long rowsOf(OpenInstructions listing) {
+    return listing.rows().stream()
+        .limit(Wire.MAX_PAGE_SIZE + 1)
+        .mapToLong(row -> row.instruction().order().weight())
+        .sum();
   }
 
   public static void locks(Request request, Reply reply) {

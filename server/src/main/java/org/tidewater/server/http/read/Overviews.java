@@ -54,7 +54,10 @@ public final class Overviews {
         ledger -> queries.stream().map(ledger::balances).toList(),
         reply,
         answers ->
-            reply.ok(
+            WholeListing.sendPage(
+                request,
+                reply,
+                answers.stream().mapToLong(WholeListing::rowsOf).sum(),
                 new BalanceTree(
                     IntStream.range(0, queries.size())
                         .mapToObj(i -> read.page(queries.get(i), answers.get(i)))

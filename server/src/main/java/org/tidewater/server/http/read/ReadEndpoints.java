@@ -21,6 +21,7 @@ import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.route.HealthChecks;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.http.side.SideJob;
+import org.tidewater.server.translate.ConvertedList;
 import org.tidewater.server.translate.Fields;
 import org.tidewater.server.translate.InstructionViews;
 import org.tidewater.server.translate.LedgerViews;
@@ -59,9 +60,12 @@ public final class ReadEndpoints {
     long after = request.number("after", 0, Long.MAX_VALUE, 0);
     new EventPage(request, "after", after, request.pageSize(), reply)
         .read(events ->
-            reply.ok(
+            WholeListing.sendPage(
+                request,
+                reply,
+                events.outcomes().stream().mapToLong(one -> one.order().weight()).sum(),
                 new Outcome.Page(
-                    events.outcomes().stream().map(InstructionViews::outcome).toList(),
+                    new ConvertedList<>(events.outcomes(), InstructionViews::outcome),
                     events.last())));
   }
 
@@ -96,7 +100,12 @@ public final class ReadEndpoints {
             levels,
             request.parameter("cursor", AccountPath::new),
             request.pageSize());
-    read.run(ledger -> ledger.balances(query), reply, found -> reply.ok(read.page(query, found)));
+    read.run(
+        ledger -> ledger.balances(query),
+        reply,
+        found ->
+            WholeListing.sendPage(
+                request, reply, WholeListing.rowsOf(found), read.page(query, found)));
   }
 
   private static WholeListing whole(BalancePage balances) {

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Wire;
+import org.tidewater.ledger.view.Balances;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.http.side.ByteChunks;
@@ -28,6 +29,10 @@ import tools.jackson.databind.ObjectWriter;
 public record WholeListing(
     long rows, String contentType, String fileName, DownloadReply.Source source) {
   static final int ROW_BYTES = 1_000;
+
+  /** A page of the default size may run over by its last row's holdings, or its last block. */
+  private static final int MOST_ROWS_ON_THE_LOOP = 2 * Wire.DEFAULT_PAGE_SIZE;
+
   private static final ObjectWriter JSON =
       Json.MAPPER.writer().without(StreamWriteFeature.AUTO_CLOSE_TARGET);
 
@@ -64,10 +69,30 @@ public record WholeListing(
         .sum();
   }
 
+  static long rowsOf(Balances answer) {
+    return answer instanceof Balances.Page page
+        ? page.accounts().stream().mapToLong(account -> 1 + account.holdings().size()).sum()
+        : 0;
+  }
+
   /** {@code making} runs off the loop. Meanwhile it counts against the credential as a page. */
   public static void send(Request request, Reply reply, Supplier<WholeListing> making) {
     reply.expect(Wire.DEFAULT_PAGE_SIZE * ROW_BYTES);
     new SideJob(request.caller(), reply).write(() -> making.get().sending(request, reply));
+  }
+
+  /**
+   * Sends one page of a listing. Writing out the largest would hold the loop for a tenth of a
+   * second, so any thread must be able to read the document.
+   */
+  public static void sendPage(Request request, Reply reply, long rows, Object document) {
+    if (rows <= MOST_ROWS_ON_THE_LOOP) {
+      reply.ok(document);
+    } else {
+      int counted = (int) Math.min(rows, Wire.MAX_PAGE_SIZE);
+      send(request, reply, () -> json(counted, "page", document));
+      reply.expect(counted * ROW_BYTES);
+    }
   }
 
   private Runnable sending(Request request, Reply reply) {
