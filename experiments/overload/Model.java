@@ -28,6 +28,7 @@ public final class Model {
           case "spikes85" -> standingSpikes(model, capacity);
           case "busy-date" -> busyDate(model, capacity);
           case "buyer" -> slowBuyer(model, capacity);
+          case "halved" -> halved(model, capacity);
           case "date" -> date(model, capacity, 1);
           case "dates" -> date(model, capacity, institutions / 2);
           default -> throw new IllegalArgumentException("no such case: " + args[0]);
@@ -114,6 +115,17 @@ public final class Model {
   private static String slowBuyer(LoadModel model, int capacity) {
     model.offerTo("i1", 2 * capacity, 60_000);
     return "%d%% of capacity".formatted(100 * model.settledASecond(2_000, 60_000) / capacity);
+  }
+
+  /** At 90% of capacity the machine stalls for 3 s, and comes back at half its speed. */
+  private static String halved(LoadModel model, int capacity) {
+    int rate = capacity * 9 / 10;
+    model.offer(rate, 4_000);
+    model.stallAll(rate, 3_000);
+    model.halveCapacity();
+    model.offer(rate, 30_000);
+    return "%d%% of the new capacity, %d lapsed"
+        .formatted(200 * model.settledASecond(7_000, 37_000) / capacity, model.net.health("C").attempts().lapsed());
   }
 
   private static String date(LoadModel model, int capacity, int pairs) {

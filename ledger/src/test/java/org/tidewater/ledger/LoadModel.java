@@ -91,7 +91,7 @@ final class LoadModel {
 
   private final int institutions;
   private final Bottleneck bottleneck;
-  private final long inputsABeat;
+  private long inputsABeat;
   private final long beatMillis;
   private final long zeroMillis;
   private final Random random = new Random(3);
@@ -155,6 +155,10 @@ final class LoadModel {
     return Stream.concat(Stream.of("i0", "i1"), net.hops.stream().map(TestNetwork.Hop::to))
         .filter(bottleneck::limits)
         .count();
+  }
+
+  void halveCapacity() {
+    inputsABeat /= 2;
   }
 
   long now() {

@@ -18,6 +18,7 @@ import org.tidewater.harness.workload.Trade;
 import org.tidewater.protocol.value.LedgerName;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /**
  * Opens one settlement date for a crowd of funded trades, or releases it, and watches other
@@ -47,13 +48,14 @@ final class DueAtOnce implements Callable<Integer> {
 
   private static final int RELEASES_IN_FLIGHT = 4_000;
 
-  /** What keeps a crowd from settling until its time. */
-  private enum Gate {
-    DATE,
-    HOLD
-  }
+  private static final int WARM_UP_RELEASES = 30_000;
 
   @Mixin ScenarioRun scenario;
+
+  @Option(
+      names = "--release",
+      description = "The sellers hold the crowd and release it, with no date.")
+  boolean release;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -65,26 +67,32 @@ final class DueAtOnce implements Callable<Integer> {
         flood,
         List.of(),
         day -> {
+          if (release) {
+            // Releasing is code too, and has to be compiled.
+            play(day, flood, _ -> true, WARM_UP_RELEASES);
+          }
           scenario.say("A crowd among all the institutions");
-          open(day, flood, Gate.DATE, _ -> true);
+          open(day, flood, _ -> true);
           scenario.say("A crowd that " + seller + " sells to " + buyer);
           open(
               day,
               flood,
-              Gate.DATE,
               one -> one.seller().ledger().equals(seller) && one.buyer().ledger().equals(buyer));
-          scenario.say("A crowd among all the institutions, whose sellers release it");
-          open(day, flood, Gate.HOLD, _ -> true);
         });
     return scenario.verdict();
   }
 
-  private void open(TradingDay day, Flood flood, Gate gate, Predicate<Trade> route)
+  private void open(TradingDay day, Flood flood, Predicate<Trade> route)
       throws IOException, InterruptedException {
     TradingDay.Capacity capacity = day.capacity(route);
     scenario.say("  " + capacity);
-    int seconds = gate == Gate.DATE ? MOST_SECONDS_OF_WORK : MOST_SECONDS_RELEASED;
+    int seconds = release ? MOST_SECONDS_RELEASED : MOST_SECONDS_OF_WORK;
     int crowd = (int) Math.min(MOST_TRADES, seconds * capacity.rate());
+    judge(play(day, flood, route, crowd), crowd, capacity);
+  }
+
+  private TradingDay.Round play(TradingDay day, Flood flood, Predicate<Trade> route, int crowd)
+      throws IOException, InterruptedException {
     List<Trade> trades =
         Stream.concat(
                 flood.trades(route, crowd, INSTRUCTING_MILLIS, 0).stream()
@@ -93,15 +101,9 @@ final class DueAtOnce implements Callable<Integer> {
                     .trades((int) (OTHERS_A_SECOND * END_MILLIS / 1_000), END_MILLIS, TERM_MILLIS)
                     .stream())
             .toList();
-    TradingDay.Round round =
-        gate == Gate.DATE
-            ? day.play(trades, replay -> replay.datingFirst(crowd, DATE_MILLIS), () -> {})
-            : playReleasing(day, trades, crowd);
-    judge(round, crowd, capacity);
-  }
-
-  private TradingDay.Round playReleasing(TradingDay day, List<Trade> trades, int crowd)
-      throws IOException, InterruptedException {
+    if (!release) {
+      return day.play(trades, replay -> replay.datingFirst(crowd, DATE_MILLIS), () -> {});
+    }
     CompletableFuture<Replay> playing = new CompletableFuture<>();
     return day.play(
         trades,
@@ -109,10 +111,10 @@ final class DueAtOnce implements Callable<Integer> {
           playing.complete(replay);
           return replay.holdingFirst(crowd);
         },
-        () -> release(playing.join(), crowd));
+        () -> releaseAll(playing.join(), crowd));
   }
 
-  private void release(Replay replay, int crowd) throws InterruptedException {
+  private void releaseAll(Replay replay, int crowd) throws InterruptedException {
     Thread.sleep(INSTRUCTING_MILLIS);
     Thread.sleep(Math.max(0, DATE_MILLIS - replay.now()));
     Queue<CompletableFuture<?>> inFlight = new ArrayDeque<>();
