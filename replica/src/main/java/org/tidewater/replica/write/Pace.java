@@ -122,8 +122,8 @@ public final class Pace {
 
   public void proposed(long messages, boolean full, long nowMillis) {
     int speedUp = distanceMillis.getAsLong() < DISTANT_MILLIS ? 1 : DISTANT_SPEED_UP;
-    long beat = place.beatMillis / speedUp;
-    holdMillis = nearHoldMillis / speedUp;
+    long beat = Math.max(1, place.beatMillis / speedUp);
+    holdMillis = Math.max(1, nearHoldMillis / speedUp);
     nextBeatMillis = nowMillis + beat - nowMillis % beat;
     leftSomeOut = full;
     hadPlenty = messages >= place.plenty;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class PaceTest {
   @Test
@@ -58,6 +59,12 @@ class PaceTest {
       assertThat(pace.dueMillis(0, 1, nowMillis)).isLessThanOrEqualTo(nowMillis);
       pace.proposed(1, false, nowMillis);
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everyPlaceHasABeatWhenItIsFarFromItsFollowers(Pace.Place place) {
+    assertThat(entriesInThreeSeconds(new Pace(place, 6, () -> 20), 1, false)).isBetween(90, 3_000);
   }
 
   private static Pace near() {
