@@ -75,14 +75,16 @@ final class Leadership {
   }
 
   private static Pace.Place place(Ledger ledger, Loop loop) {
-    if (loop.config().replicas().size() > 1) {
-      return Pace.Place.SHARED_HOST;
-    }
     LedgerConfig config = ledger.config();
-    if (config.otherRoot() != null) {
+    boolean root = config.otherRoot() != null;
+    boolean leaf = !root && config.neighbours().stream().allMatch(config::trusts);
+    if (loop.config().replicas().size() > 1) {
+      return leaf ? Pace.Place.SHARED_LEAF : Pace.Place.SHARED_HUB;
+    }
+    if (root) {
       return Pace.Place.ROOT;
     }
-    if (config.neighbours().stream().allMatch(config::trusts)) {
+    if (leaf) {
       return Pace.Place.LEAF;
     }
     return config.role() == Role.INSTITUTION ? Pace.Place.FUND_PARENT : Pace.Place.HUB;

@@ -25,8 +25,9 @@ public final class Pace {
     /** An institution with funds, whose trades pass it five times. */
     FUND_PARENT(50, 20, 32, 1_024),
     LEAF(125, 65, 64, 256),
-    /** Ledgers on one host split a turn's fixed cost, and a busy host's turns are long anyway. */
-    SHARED_HOST(3, 3, 8, 2_048);
+    /** Ledgers on one host split a sync and its packets, so their entries cost less. */
+    SHARED_HUB(6, 6, 8, 2_048),
+    SHARED_LEAF(30, 30, 8, 1_024);
 
     private final int beatMillis;
 
