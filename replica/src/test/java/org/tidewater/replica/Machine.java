@@ -9,13 +9,14 @@ import java.util.SplittableRandom;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.port.Background;
 import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.port.Ports;
 
 /** One host of a {@link Rig}, with its disk and clock. */
-final class Machine implements Clock, Observer {
+final class Machine implements Background, Clock, Observer {
   final HostConfig config;
   final List<String> warnings = new ArrayList<>();
   final List<String> notices = new ArrayList<>();
@@ -26,6 +27,11 @@ final class Machine implements Clock, Observer {
   int stolenPercent;
   boolean paused;
   boolean backgroundHeld;
+
+  /** A sync beside the loop then ends only when the loop waits for it. */
+  boolean syncsHeld;
+
+  int syncsAwaited;
 
   private final Rig rig;
   private final ArrayDeque<Runnable> background = new ArrayDeque<>();
@@ -44,7 +50,7 @@ final class Machine implements Clock, Observer {
             (to, packet) -> rig.carry(this, to, packet),
             disk,
             purpose -> new SplittableRandom(seed + purpose.hashCode()),
-            (work, completion) -> background.addAll(List.of(work, completion)),
+            this,
             this);
     try {
       host = Host.open(config, ports);
@@ -107,6 +113,30 @@ final class Machine implements Clock, Observer {
     if (dueMillis <= monotonicMillis()) {
       dueMillis = host.turn();
     }
+  }
+
+  @Override
+  public void execute(Runnable work, Runnable completion) {
+    background.addAll(List.of(work, completion));
+  }
+
+  @Override
+  public Job beginAtOnce(Runnable work) {
+    if (!syncsHeld) {
+      return Background.super.beginAtOnce(work);
+    }
+    return new Job() {
+      @Override
+      public boolean isDone() {
+        return false;
+      }
+
+      @Override
+      public void await() {
+        syncsAwaited++;
+        work.run();
+      }
+    };
   }
 
   @Override

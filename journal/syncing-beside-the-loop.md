@@ -1,0 +1,61 @@
+# The stall after a minute, and syncing beside the loop
+
+**Decision: a busy host syncs its log on another thread, and logs reuse their segments sooner.** The stall was the virtual disk, which slows to a third
+once about 30 GB of new blocks have been written. A burst now writes about 40% fewer, and a slow spell costs a loop no processor time.
+
+## The problem
+
+Long runs of `full-spikes` on one machine fell behind after about a minute, at rates that the processors carried with ease ([earlier guesses](flat-ledger.md#around-the-ledger)).
+
+## Finding it
+
+`experiments/speed/timeline` prints the disk and the processors beside each five seconds. Each row is one run of 80 s at 52,000 a second, on 32 cores.
+
+| Build | Data on | Taken by other tenants | p99 | What the timeline showed |
+|---|---|---|---|---|
+| `c408b31` | Disk | 0% | 5,372 ms | 600 to 790 MB/s. From 70 s a flush took up to 4.8 ms, not 0.2, and the processors waited for the disk 46% of the time |
+| `c408b31` | Memory | 0 to 1% | 692 ms | Steady throughout, so it is the disk |
+| `dd29229` | Disk | 18 to 30% | For ever | A flush took 7.5 ms at 65 s |
+| `dd29229` | Disk, with the kernel's timed write-back put off | 9 to 24% | 3,694 ms | The same spell at 65 s, so it is not that write-back |
+
+Then the disk alone, with plain writers that sync after each write:
+
+| Writers | Rate |
+|---|---|
+| 32, overwriting 4 GB for 90 s | 1.4 to 1.5 GB/s throughout, 130 GB in all |
+| 16, appending | 1.1 to 1.4 GB/s for 30 GB, and then 370 to 430 MB/s |
+
+So what counts is new blocks, not bytes. At 80 s a run held 9.3 GB of history and 11.5 GB of log, and its logs were still growing towards 32 times their snapshots.
+Each new segment is also written twice, first blank.
+
+**Wrong guesses.** That the trades' deadlines fell due then: they are 25 s. That the heaps were full: no pause passed 300 ms, and the run in memory had the same heaps.
+That the kernel's 30 s write-back made a rush of small files.
+
+## What changed
+
+| Change | Alone |
+|---|---|
+| The log's budget is 8 times the snapshots, not 32 | The logs stop at 7.6 GB. Snapshots take about 3% of the nodes' time |
+| History is [smaller](history-on-disk.md) | 2.6 KB a trade, from 3.3 |
+| Syncs beside the loop | Not timed alone on a quiet machine: both tries met other tenants that took a fifth of the cores |
+
+With all three (`ca9024c`), 58,000 a second ran for 120 s with no slow spell, and every trade settled. Its p99 was 2.8 s, for want of processors, of which other tenants took 7%.
+
+## Syncing beside the loop
+
+A loop that is busy for a share ρ of the time, and blocks for S at each sync, has turns of S / (1 − ρ). At 70% a sync of 15 ms makes turns of 50, and a trade waits for some thirty turns.
+With the sync on another thread it waits for one and a half syncs at each commit, whatever the load.
+
+| Question | Answer | Why |
+|---|---|---|
+| What may leave before a sync? | Appends and link frames, as before. Answers to clients too | A result is of a committed entry, which a majority holds already |
+| When does a leader count itself? | Once its own sync has ended | A follower can now answer first. `planted/count-an-unsynced-leader.patch` takes this out |
+| Could two followers commit without it? | Raft allows that, but we did not | The rules for rejoining were model-checked with a leader that holds what it commits |
+| What if the disk hangs? | After 100 ms the loop waits for it | A leader that went on sending heartbeats would never be replaced |
+| Which hosts? | Those with several replicas, or a batch of 16 KiB | A quiet host would pay two more wake-ups a commit, and has nothing else to do |
+| When may a snapshot start, or a segment go? | When all that was logged before is durable | Otherwise a restart could find entries that the snapshot does not continue, or lose a tail that was logged again |
+
+The simulator's rule that a replica forgets no term or applied entry counted from the end of each turn. It now counts from the end of the sync that the turn began,
+since nothing that rests on the disk has left before then. Under the old rule 10 of 136 seeds failed. The three that we read were for a term or an entry whose sync had not ended, and all ten pass now.
+
+**Not built.** Compressing the log: half of it is hashes, and searches of a disk for secrets would no longer see through it. A third replica that logs nothing: it would need a snapshot before it could stand in.
