@@ -1,29 +1,34 @@
 # Cheap history
 
-**Decision: an order has one compact encoding, for the log, open instructions and outcomes, and a trade's second leg refers to its first.**
-That took 1.2 KB off the 9.9 KB that a trade wrote over all replicas. It saved little processor time, because history's cost is spread thin.
+**Decision: an order has one compact encoding, for the log, open instructions and outcomes, and a posting leaves out what earlier ones say.**
+That took 1.4 KB off the 9.9 KB that a trade wrote over all replicas. It saved little processor time, because history's cost is spread thin.
 
 ## The problem
 
 A trade was to write 6 KB, and wrote about 10. We counted each tape's growth in `experiments/ledger/run` on `full`, seed 7, at 50,000 trades a second.
 The counts are exact, and are for one replica of every ledger.
 
-| Bytes a trade | Log | Outcomes | Postings: institutions | Custodians and banks | Roots | History, three replicas |
-|---|---|---|---|---|---|---|
-| `daf203f`, on `medium` | | | | | | 5,800 |
-| With [slots for accounts and assets](flat-book.md#postings) | 2,230 | 377 | 265 | 319 | 123 | 3,250 |
-| With compact orders and outcomes | 2,053 | 224 | 265 | 319 | 123 | 2,790 |
-| With second legs that refer to the first | 2,053 | 224 | 198 | 319 | 123 | 2,590 |
+| Bytes a trade | Log | Outcomes | Postings | History, three replicas |
+|---|---|---|---|---|
+| `daf203f`, on `medium` | | | | 5,800 |
+| With [slots for accounts and assets](flat-book.md#postings) | 2,230 | 377 | 707 | 3,250 |
+| With compact orders and outcomes | 2,053 | 224 | 707 | 2,790 |
+| With second legs that refer to the first | 2,053 | 224 | 640 | 2,590 |
+| With balances that follow, and one byte of the hash in place of two | | 223 | 577 | 2,400 |
 
 An order had fixed-width numbers, named the same account for both legs, and carried a ticket that repeated its terms. An outcome gave its times as distances from one moment, and now gives each from the nearest.
 
+A posting omits its asset and balance only when they follow from its account's last one. So a balance that does not add up is still written, and an audit still finds it.
+The recent secrets are state, and add about 4% to snapshots.
+
 **The floor is about 1,200 bytes:** a secret at each of the ten or so ledgers that a trade passes, and a hash in each outcome. Those are random, so nothing compresses them.
+The log is now over two thirds of what is written, so the goal of 6 KB cannot be met here.
 
 ## What was not built
 
-| Option | Would save, of 2,590 | Why not |
+| Option | Would save, of 2,400 | Why not |
 |---|---|---|
-| Derive each balance from the postings before | About 150 | A statement would need every balance that it passes, and an audit could no longer say at which posting the books went wrong |
+| Derive every balance, and not only those that follow at once | About 80 | A statement would need every balance that it passes |
 | Accounts and assets by number | About 300 | Account numbers differ between replicas. A table of names would have to be read before any statement, and be in every export |
 | An outcome that points to its posting for the hash | 190 | Postings may be lost without stopping a ledger, and outcomes may not |
 | An outcome's event and time as distances from the one before | About 30 | A record would depend on where its page begins |

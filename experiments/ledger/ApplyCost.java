@@ -213,6 +213,8 @@ public final class ApplyCost {
   private void measure(List<Trade> trades, TreeMap<Long, List<Runnable>> buyers) {
     costs.clear();
     logged = 0;
+    long postingsBefore = postingBytes();
+    long outcomesBefore = outcomeBytes();
     offer(trades, buyers);
     double count = trades.size();
     Cost all = new Cost();
@@ -225,7 +227,18 @@ public final class ApplyCost {
       all.entries += cost.entries;
     });
     print("all", all, count);
-    System.out.printf("%.0f bytes logged a trade%n", logged / count);
+    System.out.printf(
+        "bytes a trade: %.0f logged, %.0f of postings, %.0f of outcomes%n",
+        logged / count, (postingBytes() - postingsBefore) / count, (outcomeBytes() - outcomesBefore) / count);
+  }
+
+  private long postingBytes() {
+    return nodes.values().stream().mapToLong(node -> node.ledger.postings().tape().end()).sum();
+  }
+
+  private long outcomeBytes() {
+    return nodes.values().stream().mapToLong(node -> node.ledger.extents().getFirst().end()).sum()
+        * Limits.DEFAULT.pageBytes();
   }
 
   private static void print(String name, Cost cost, double trades) {
