@@ -70,6 +70,9 @@ final class LargeInstitution implements AutoCloseable {
   private final Path folder = Files.createTempDirectory("tidewater-large-");
   private final Connector connector = new Connector(2);
 
+  /** A client's thread that is parsing a large page would look like a loop that is held. */
+  private final Connector probeConnector = new Connector(1);
+
   LargeInstitution(int heapMib) throws IOException {
     network =
         LocalNetwork.create(
@@ -97,7 +100,15 @@ final class LargeInstitution implements AutoCloseable {
   }
 
   LedgerClient clientOf(NodeProcess replica) {
-    return connector.client(
+    return pinned(connector, replica);
+  }
+
+  LatencyProbe probe(NodeProcess replica) {
+    return new LatencyProbe(pinned(probeConnector, replica));
+  }
+
+  private LedgerClient pinned(Connector through, NodeProcess replica) {
+    return through.client(
         network.profile(NAME),
         ClientOptions.DEFAULT.withTimeout(PATIENCE).pinnedTo(replica.plan().replica()));
   }
@@ -208,6 +219,7 @@ final class LargeInstitution implements AutoCloseable {
   public void close() throws IOException {
     try (network) {
       connector.close();
+      probeConnector.close();
     }
   }
 }

@@ -245,7 +245,7 @@ public final class LargeLedger extends Subcommand {
       throws IOException, InterruptedException {
     Instant start = Instant.now();
     NodeProcess leader = large.leader();
-    try (LatencyProbe latencyProbe = new LatencyProbe(large.clientOf(leader))) {
+    try (LatencyProbe latencyProbe = large.probe(leader)) {
       work.run();
       LatencyProbe.Slowest slowest = latencyProbe.stop(large.collectorLog(leader.plan()));
       check(
