@@ -26,6 +26,9 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 |---|---|---|
 | Two short payers at a root, with funds for one and no EXPECT there yet, each failed and woke the other for ever inside one command, which hung every replica. Joining a line had erased the back-off. | The simulator, as a seed that never ended; `WaitingTest` | `1804e57` |
 | A fund's read during an internal trade made its institution send a SYNC to its custodian or bank, if it had an unrelated record open there. That was a trace of the trade outside. | Reading the code against the model; `TradeTest` | `1057757` |
+| A stall of two seconds near capacity refused sales for long after it, and lost some. Failed bids kept the queue standing. | The load model; `OverloadTest` | [Windows](pacing-by-window.md) |
+| A buyer behind a bank that was past its capacity settled nothing at all after 20 s. | The load model; `OverloadTest` | [Windows](pacing-by-window.md#a-buyer-behind-a-slow-bank) |
+| One child that filled the cash root's attempts delayed all others until they lapsed. 0.1.0 did not. | Reading; `AdmissionTest` | `match.Admission` |
 | Three times its capacity collapsed the network: most attempts lapsed, and parties were told after their deadlines ([timeout squeeze](timeout-squeeze.md)). | `scenario squeeze` | `f6829f3` |
 | Attempts into a stalled branch could latch the cash root's narrowed window shut. | `scenario stalled-custodian`, then reading | `8765710` |
 | A ledger with no trade near the front of the cash root's queue heard no READY, and so was never paced. | `scenario squeeze`, with each pacer traced; `AdmissionTest` | `b99c22a` |

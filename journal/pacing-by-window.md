@@ -1,0 +1,93 @@
+# Windows, not rates
+
+**Decision: while there is a queue, a ledger limits how many of its sales are open, and not how fast they come.** A date's crowd has a window too, and the roots wait longer for a late EXPECT.
+[The manual](../docs/overload.md) has the rules. The [rates](pacing-by-lag.md) were last in the parent of `0d11172`.
+
+## The problem
+
+One run of `full-spikes` at 44,000 a second was behind from its 15th second to its 65th, and lost 1.2% of its trades with a third of the machine to spare. We taught the model to stop every ledger for 2 s, and to bring refused sales back as
+the benchmark's driver does. At 85% of capacity it then took 16 s to recover, and lost 145 trades.
+
+| Suspect | Finding |
+|---|---|
+| The rate learnt in a stall | It started from the sales settled in the last second, which was none. So 4,420 sales were refused that could have waited |
+| `Retry-After` of a second | By reading: credit was saved for only 250 ms. A client that rests for a second loses three quarters of the spare capacity, and the busiest seller holds most of the backlog |
+| Refused sales lose their turn | The driver brings back the newest first, so the oldest expire. It stops mattering once nothing is refused, and we left it |
+| The replica's backlog rule | By reading: after 1.5 s it refused every sale, however near the backlog was to draining |
+| **Failed bids**, which we had not suspected | A root takes from each link in turn, so the queue gathers on the busiest link. Bids from other links overtake their sellers' EXPECTs, fail, and come back through READY. Over a quarter of the trades did, which kept the queue standing |
+
+## Sales
+
+Model figures are from `experiments/overload/model JAR CASE 9 ALL_PROCESSORS 2000 15`, with `restsTogether` and 4% absent buyers. Each row adds to the one above.
+
+| Version | 2 s stall at 85%: recovery; refused; lost | Spikes at 85%: p99; refused | Three times capacity |
+|---|---|---|---|
+| Rates | 16.2 s; 4,420; 145 | 2,490 ms; 1,210 | 97% |
+| A window of the best recent second's sales, times 4 if calm and 2 if not | Over 24 s; 2,315; 835 | 1,665 ms; 0 (12 institutions) | 84% |
+| C waits for twice the lag below it | 7.4 s; 960; 0 | 1,140 ms; 0 | 98% |
+| 5 s if calm, a mean in place of the best second, and no shrinking unless full (chosen) | 7.3 s; 0; 0 | 1,140 ms; 0 | 99% |
+
+That stall's backlog needs 11.3 s to drain altogether. At 67% recovery took 2.3 s with none refused, against 1.9 s with 1,533 refused, and p99 fell from 4.5 to 3.2 s.
+`Throttle`, `Meter` and the replica's standing-backlog rule are gone.
+
+| What failed | Figures |
+|---|---|
+| The best second under overload | Long turns settle in bursts, which earned larger windows and so larger bursts: 8.3 s of work open, against 1.9 s with a mean |
+| Shrinking whenever there is a queue | A draining backlog lost its window: about 800 refused |
+| No limit while the lag is under 62 ms | A light link let its whole backlog in: 1,523 attempts lapsed |
+| 1.5 s in place of 2 | As good, except that with long turns the lag dipped, pacing let go, and 7.5 s got in. A full window now holds on down to 125 ms |
+| Holding a sale's answer until there is room | Not built. Batches mix buyers with sellers, so it would hold the buyers too |
+| Credit returned link by link | Not built. It shows a parent how traffic divides below its child |
+
+**The price is a deeper queue.** If the machine stalls for 3 s and comes back at half speed, the model settles 90% and 96% of the new capacity, with 647 and 49 attempts lapsed. Rates gave 92% and 98%, with none.
+
+### On real processes
+
+We meant to run `medium` with spikes and a 2 s pause at 85% of capacity. The host took 10% to 38% of the processors, capacity fell below the offer, and all four runs were overloads. They do not tell the versions apart.
+
+| Offered a second | Rates: share of the ideal count; stolen | The first windows |
+|---|---|---|
+| 19,000 | 56%; 30% to 38% | 71%; 22% to 29% |
+| 22,000 | 81%; 11% to 13% | 80%, as `0d11172`; 7% to 38% |
+
+The first of them failed a check through a fault of the driver's. It gave up sales whose first copy had gone unanswered, and then heard their outcomes.
+
+## A buyer behind a slow bank
+
+Its seller sees no queue. Offered twice what that bank carries, the model settled at capacity for 20 s, and then **nothing at all**: every lock was too late. Now such a buyer takes turns as a crowd does.
+Over a minute that gave 86% from a lag of 3 s (chosen) and 81% from 2 s, against 34%. It holds at about 70%, because those who have waited go through READY.
+
+## Crowds
+
+A rate reaches the lag through a queue that adds it up, so it swung. A window sets the queue itself.
+
+| Model: rate; bystanders' p99 | Rates | Windows |
+|---|---|---|
+| A date between two ledgers | 82%; 705 ms | 91%; 555 ms |
+| Among eight | 80%; 690 ms | 88%; 600 ms |
+| Between two, with the buyers in another order | 85%; 1,530 ms | 83%; 1,170 ms |
+| Among 200, with the usual pings; with more | | 88%; 1,710 ms, and 84%; 585 ms |
+| On a network offered twice its capacity: settled, of 4,000 | 1 | 231, and all once a crowd stops giving way |
+
+Every run of `due-at-once` before the manual's, on eight cores:
+
+| Version | Stolen | Among all: capacity; rate; bystanders' p99 | A pair | Released, among all |
+|---|---|---|---|---|
+| `0d11172`, with an aim of 63 ms | 0% | 36,265; 82%; 530 ms | 32,462; 90%; 967 ms | |
+| 84 ms, and retries pass the date's timers | 0% to 3% | 56,478; **66%**; 687 ms | 37,872; 91%; 684 ms | **58%**; 626 ms |
+| A first window from all open instructions | 0% to 7% | 41,083; 89%; 610 ms | 39,408; **78%**; **1,168 ms** | **59%**; **1,285 ms** |
+| `ca9024c3`: M waits for a buyer's EXPECT | 0% to 13% | 35,548; **59%**; 780 ms | 25,548; **77%**; 809 ms | **61%**; **1,108 ms** |
+
+- Nearly all bystanders that took over a second had the shallowest seller. We inferred that its lock beat the deep buyer's EXPECT to M. With M waiting, a date's slowest bystander took 981 ms, against 1.4 to 2.1 s.
+- Capacity is measured once, before the crowd, so a host that takes more meanwhile lowers the share.
+- At 56,000 a second the whole crowd is 3.5 s of work, so starting and the last trade's wait take most of the fifth that is allowed.
+- A crowd makes no bids. Where its two sides are in different orders they would nearly all fail.
+- A release is a request of its own, on the same cores, and sending them took 4 to 6 s. A batch of releases is the missing piece.
+
+Two other runs: `brief-stall` on the second of those versions passed, with the last slow trade due 1.5 s after the stall and nothing refused. A `squeeze` of 120 s at `ca9024c3` **failed**, with 20% to 40% stolen:
+it took the capacity for 4,311 a second, then settled all of three times that, and so refused nothing.
+
+## Attempts at the cash root
+
+Counting every attempt by child and by age would add to the busiest loop's work on every trade. A limit for each child would multiply the operator's bound by 25. So half of the limit is left uncounted, and only the other half is shared.
+0.1.0 also ended a queued trade that had too little time to finish. That has not come back.
