@@ -1,7 +1,7 @@
 package org.tidewater.simulator;
 
-import static org.tidewater.simulator.layout.Sketch.CASH;
-import static org.tidewater.simulator.layout.Sketch.SHARES;
+import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
+import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,10 +26,10 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.simulator.client.BalanceReading;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.client.DealSide;
-import org.tidewater.simulator.client.Reading;
 import org.tidewater.simulator.client.SimulatedClients;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.fault.Faults;
@@ -37,7 +37,7 @@ import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.oracle.Oracle;
 import org.tidewater.simulator.oracle.Sent;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Violation.Promise;
 import org.tidewater.simulator.world.World;
 
@@ -89,7 +89,7 @@ public final class Simulation {
 
   /** Starts every machine, and runs until each ledger has a leader and its main account. */
   public void boot() {
-    cluster.machines().forEach(Machine::start);
+    cluster.machines().forEach(SimulatedMachine::start);
     runUntil("every ledger has a leader", cluster::isWhole);
     Map<LedgerName, List<AccountPath>> accounts = new TreeMap<>();
     cluster.topology().names().forEach(name -> accounts.put(name, List.of(mainAccount(name))));
@@ -124,15 +124,15 @@ public final class Simulation {
     return cluster.topology().member(new LedgerName(name)).name();
   }
 
-  public List<Machine> group(String ledger) {
+  public List<SimulatedMachine> group(String ledger) {
     return cluster.group(ledger(ledger));
   }
 
-  public Machine leader(String ledger) {
+  public SimulatedMachine leader(String ledger) {
     return cluster.leader(ledger(ledger)).orElseThrow();
   }
 
-  public List<Machine> followers(String ledger) {
+  public List<SimulatedMachine> followers(String ledger) {
     return group(ledger).stream().filter(machine -> !machine.equals(leader(ledger))).toList();
   }
 
@@ -232,8 +232,8 @@ public final class Simulation {
   }
 
   /** Runs until a fresh read at this machine is answered, with balances or with a failure. */
-  public Reading read(String ledger, Machine at) {
-    Reading reading = clients.read(ledger(ledger), at, null);
+  public BalanceReading read(String ledger, SimulatedMachine at) {
+    BalanceReading reading = clients.read(ledger(ledger), at, null);
     runUntil(reading + " is answered", () -> reading.answer().isPresent());
     return reading;
   }
@@ -303,7 +303,7 @@ public final class Simulation {
       runUntil("all that was planned has happened", () -> plannedActions == 0);
       heal();
     }
-    List<Reading> closing =
+    List<BalanceReading> closing =
         cluster.topology().names().stream()
             .filter(oracle.trust()::protects)
             .map(name -> clients.read(name, leader(name.value()), null))

@@ -1,8 +1,8 @@
 package org.tidewater.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tidewater.simulator.layout.Sketch.CASH;
-import static org.tidewater.simulator.layout.Sketch.SHARES;
+import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
+import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
 import java.util.List;
 import java.util.Map;
@@ -21,7 +21,7 @@ import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.client.DealSide;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.world.Dice;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.WireConditions;
 
 /** Sizes that seeds never reach: entries, packets, copies and snapshots of many parts. */
@@ -73,7 +73,7 @@ class BulkTest {
     deals.forEach(sim.clients()::instruct);
     sim.runFor(dice.between(20, 1_000));
     away.heal();
-    for (Machine machine : dice.shuffled(sim.group(victim))) {
+    for (SimulatedMachine machine : dice.shuffled(sim.group(victim))) {
       sim.runUntil("all have caught up", sim.cluster()::isWhole);
       sim.faults().emptyDisk(machine).heal();
       sim.runFor(dice.between(1, 100));

@@ -2,8 +2,8 @@ package org.tidewater.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.tidewater.simulator.layout.Sketch.CASH;
-import static org.tidewater.simulator.layout.Sketch.SHARES;
+import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
+import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +17,7 @@ import org.tidewater.replica.answer.ReplicaStatus.Phase;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.layout.Layout;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 
 /** One replica's books stop following from the log, as bad memory or a bug could make them. */
 class DivergenceTest {
@@ -31,7 +31,7 @@ class DivergenceTest {
   void theOneThatDiffersStopsAndTheLedgerGoesOn(int replicas, boolean leader) {
     start(replicas);
     sim.oracle().expectDigestsToDiffer();
-    Machine odd = leader ? sim.leader(ALICE) : sim.followers(ALICE).getFirst();
+    SimulatedMachine odd = leader ? sim.leader(ALICE) : sim.followers(ALICE).getFirst();
     tamperWith(odd);
 
     Deal trade = Scripts.sell(sim);
@@ -41,7 +41,7 @@ class DivergenceTest {
     assertThat(log).filteredOn(line -> line.contains("has diverged")).hasSize(1);
     assertThat(sim.read(ALICE, odd).page()).isEmpty();
     sim.runUntil("the trade settles", () -> trade.deliverer().isSettled());
-    assertThat(sim.group(ALICE)).filteredOn(Machine::isCaughtUp).hasSize(replicas - 1);
+    assertThat(sim.group(ALICE)).filteredOn(SimulatedMachine::isCaughtUp).hasSize(replicas - 1);
 
     sim.faults().emptyDisk(odd).heal();
     sim.finish();
@@ -53,14 +53,14 @@ class DivergenceTest {
   void twoThatDisagreeServeNobodyUntilTheThirdDecides(boolean leader) {
     start(3);
     sim.oracle().expectDigestsToDiffer();
-    Machine odd = leader ? sim.leader(ALICE) : sim.followers(ALICE).getFirst();
-    Machine sound = leader ? sim.followers(ALICE).getFirst() : sim.leader(ALICE);
+    SimulatedMachine odd = leader ? sim.leader(ALICE) : sim.followers(ALICE).getFirst();
+    SimulatedMachine sound = leader ? sim.followers(ALICE).getFirst() : sim.leader(ALICE);
     Fault absence = sim.faults().kill(sim.followers(ALICE).getLast());
     tamperWith(odd);
     Scripts.sell(sim);
     sim.runFor(2_000);
 
-    for (Machine machine : List.of(odd, sound)) {
+    for (SimulatedMachine machine : List.of(odd, sound)) {
       assertThat(phase(machine)).isEqualTo(Phase.CATCHING_UP);
       assertThat(sim.read(ALICE, machine).page()).isEmpty();
     }
@@ -87,21 +87,21 @@ class DivergenceTest {
     sim = Scripts.funded(new Simulation(layout, 1));
     sim.cluster()
         .watch(
-            new Machine.Watcher() {
+            new SimulatedMachine.Watcher() {
               @Override
-              public void logged(Machine machine, String line) {
+              public void logged(SimulatedMachine machine, String line) {
                 log.add(line);
               }
             });
     sim.runFor(1_000);
   }
 
-  private void tamperWith(Machine machine) {
+  private void tamperWith(SimulatedMachine machine) {
     Ledger books = machine.replica(sim.ledger(ALICE)).orElseThrow().inspect();
     books.apply(books.nowMillis(), new Command.Open(new AccountPath("unlogged")));
   }
 
-  private Phase phase(Machine machine) {
+  private Phase phase(SimulatedMachine machine) {
     return machine.replica(sim.ledger(ALICE)).orElseThrow().status().phase();
   }
 }

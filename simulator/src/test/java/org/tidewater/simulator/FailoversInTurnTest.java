@@ -16,22 +16,29 @@ import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.fault.Faults;
 import org.tidewater.simulator.layout.Layout;
-import org.tidewater.simulator.layout.Sketch;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.layout.TopologyBuilder;
+import org.tidewater.simulator.world.SimulatedMachine;
 
 /**
  * Every ledger between the cash root and the deepest fund loses its leader, at the worst moment.
  */
 class FailoversInTurnTest {
   private static final List<String> DESCENT =
-      List.of(Sketch.CENTRAL_BANK, Sketch.DEPOSITORY, "upper", "middle", "lower", "alice", "fund");
+      List.of(
+          TopologyBuilder.CENTRAL_BANK,
+          TopologyBuilder.DEPOSITORY,
+          "upper",
+          "middle",
+          "lower",
+          "alice",
+          "fund");
 
   enum Failure {
     PAUSE,
     POWER_CUT,
     ISOLATION;
 
-    Fault strike(Faults faults, Machine machine) {
+    Fault strike(Faults faults, SimulatedMachine machine) {
       return switch (this) {
         case PAUSE -> faults.pause(machine);
         case POWER_CUT -> faults.cutPower(machine);
@@ -54,7 +61,7 @@ class FailoversInTurnTest {
     Attempt attempt = Scripts.awaitAttempt(sim);
     // A bid's cash is locked already, so there it is the claim that never arrives.
     Fault unpaid = Scripts.clog(sim, bids ? "alice" : "bob", "bob-bank");
-    sim.runUntilSent(Sketch.DEPOSITORY, Message.Locked.class);
+    sim.runUntilSent(TopologyBuilder.DEPOSITORY, Message.Locked.class);
     Scripts.runTo(sim, attempt.cutoff().epochMillis() - 1);
     assertThat(DESCENT.subList(1, DESCENT.size())).allMatch(name -> sim.health(name).locks() > 0);
 
@@ -64,7 +71,7 @@ class FailoversInTurnTest {
       sim.runUntil(
           ledger + " has refunded",
           () ->
-              ledger.equals(Sketch.CENTRAL_BANK)
+              ledger.equals(TopologyBuilder.CENTRAL_BANK)
                   ? sim.cluster().books(sim.ledger(ledger)).nowMillis()
                       >= attempt.cutoff().epochMillis()
                   : sim.health(ledger).locks() == 0);
@@ -95,24 +102,24 @@ class FailoversInTurnTest {
 
   /** A round trip of zero leaves the wires as they are, at a few milliseconds. */
   private static Simulation deepest(int roundTripMillis) {
-    Sketch sketch =
-        Sketch.ofInstitutions("bob")
-            .custodian("upper", Sketch.DEPOSITORY)
+    TopologyBuilder sketch =
+        TopologyBuilder.ofInstitutions("bob")
+            .custodian("upper", TopologyBuilder.DEPOSITORY)
             .custodian("middle", "upper")
             .custodian("lower", "middle")
             .institution("alice", "lower", "bob-bank")
             .fund("fund", "alice");
     Simulation sim = new Simulation(Layout.of(sketch), 1);
-    for (Machine from : sim.cluster().machines()) {
-      for (Machine to : sim.cluster().machines()) {
+    for (SimulatedMachine from : sim.cluster().machines()) {
+      for (SimulatedMachine to : sim.cluster().machines()) {
         if (roundTripMillis > 0 && !from.equals(to)) {
           sim.world().wires().between(from.id(), to.id()).setLatency(500 * roundTripMillis, 500);
         }
       }
     }
     sim.boot();
-    sim.fund("fund", Sketch.SHARES, QUANTITY);
-    sim.fund("bob", Sketch.CASH, PRICE);
+    sim.fund("fund", TopologyBuilder.SHARES, QUANTITY);
+    sim.fund("bob", TopologyBuilder.CASH, PRICE);
     sim.runFor(15_000);
     sim.oracle().demandDeadlines();
     return sim;

@@ -1,7 +1,7 @@
 package org.tidewater.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tidewater.simulator.layout.Sketch.SHARES;
+import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -13,15 +13,15 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.layout.Layout;
-import org.tidewater.simulator.layout.Sketch;
+import org.tidewater.simulator.layout.TopologyBuilder;
 
 /** The closing reads are compared with every outcome, so nothing may be sent after they begin. */
 class FinishTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 5_000})
   void aPlannedRepeatOfARefusedRequestIsSentAndJudged(long delayMillis) {
-    Simulation sim = Simulation.start(Layout.of(Sketch.ofInstitutions("alice", "bob")), 1);
-    LedgerName root = sim.ledger(Sketch.DEPOSITORY);
+    Simulation sim = Simulation.start(Layout.of(TopologyBuilder.ofInstitutions("alice", "bob")), 1);
+    LedgerName root = sim.ledger(TopologyBuilder.DEPOSITORY);
     AccountPath account = Simulation.mainAccount(root);
     Leg leg = new Leg(SHARES, new Amount(100));
     SimulatedParty redemption = sim.clients().prepare(root, new Order.Redeem(account, leg));

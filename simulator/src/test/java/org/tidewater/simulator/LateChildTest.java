@@ -1,8 +1,8 @@
 package org.tidewater.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tidewater.simulator.layout.Sketch.CASH;
-import static org.tidewater.simulator.layout.Sketch.SHARES;
+import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
+import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -13,8 +13,8 @@ import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.layout.Layout;
-import org.tidewater.simulator.layout.Sketch;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.layout.TopologyBuilder;
+import org.tidewater.simulator.world.SimulatedMachine;
 
 /** An institution joins two parents that are in the middle of a trade, and are losing machines. */
 class LateChildTest {
@@ -23,12 +23,13 @@ class LateChildTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void replicasThatMissedTheAdmissionServeTheChild(int seed) {
-    Sketch sketch =
-        Sketch.ofInstitutions("alice", "bob").institution("carol", "alice-custodian", "bob-bank");
+    TopologyBuilder sketch =
+        TopologyBuilder.ofInstitutions("alice", "bob")
+            .institution("carol", "alice-custodian", "bob-bank");
     Simulation sim = Simulation.start(Layout.of(sketch).joiningLate(List.of(CAROL)), seed);
     sim.fund("alice", SHARES, 100);
     sim.fund("bob", CASH, 5_000);
-    Machine away = sim.followers("alice-custodian").getFirst();
+    SimulatedMachine away = sim.followers("alice-custodian").getFirst();
     sim.faults().emptyDisk(away);
     Deal underWay = sim.trade("alice", "bob", 10, 500);
     BooleanSupplier admitted = sim.admit(CAROL);
@@ -43,7 +44,7 @@ class LateChildTest {
     Deal first = sim.trade("alice", "carol", 20, 700);
     sim.runUntil("the newcomer's trade settles", first::isSettled);
     sim.heal();
-    sim.cluster().machines().forEach(Machine::cutPower);
+    sim.cluster().machines().forEach(SimulatedMachine::cutPower);
     sim.finish();
 
     assertThat(sim.balance("carol", SHARES)).isEqualTo(20);
@@ -54,8 +55,9 @@ class LateChildTest {
 
   @Test
   void aChildThatIsNotAdmittedIsNotHeardUntilItIs() {
-    Sketch sketch =
-        Sketch.ofInstitutions("alice").institution("carol", "alice-custodian", "alice-bank");
+    TopologyBuilder sketch =
+        TopologyBuilder.ofInstitutions("alice")
+            .institution("carol", "alice-custodian", "alice-bank");
     Simulation sim = Simulation.start(Layout.of(sketch).joiningLate(List.of(CAROL)), 1);
     sim.fund("alice", SHARES, 100);
     Deal gift = sim.transfer("alice", "carol", SHARES, 5);

@@ -12,7 +12,7 @@ import org.tidewater.protocol.value.Tree;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.client.SimulatedParty;
-import org.tidewater.simulator.layout.Sketch;
+import org.tidewater.simulator.layout.TopologyBuilder;
 
 /** What the buyer is shown while its custodian is cut off, and the seller knows the outcome. */
 class LookUpTest {
@@ -31,7 +31,7 @@ class LookUpTest {
             });
     Deal trade = Scripts.sell(sim);
     sim.runUntilSent("alice", Message.Claim.class);
-    Scripts.clog(sim, Sketch.DEPOSITORY, "bob-custodian");
+    Scripts.clog(sim, TopologyBuilder.DEPOSITORY, "bob-custodian");
     sim.runUntil("the seller is told", trade.deliverer()::isSettled);
 
     lookUp(trade.receiver());

@@ -2,7 +2,7 @@ package org.tidewater.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.tidewater.simulator.layout.Sketch.SHARES;
+import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -14,14 +14,14 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
-import org.tidewater.simulator.client.Reading;
+import org.tidewater.simulator.client.BalanceReading;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.fault.Faults;
 import org.tidewater.simulator.layout.Layout;
-import org.tidewater.simulator.layout.Sketch;
+import org.tidewater.simulator.layout.TopologyBuilder;
 import org.tidewater.simulator.world.Drive;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 
 /**
  * A write is held by a bare majority, and then all of that majority but one lose it from their
@@ -35,12 +35,12 @@ class OldDiskTest {
     LAST_BATCH
   }
 
-  private static final String ROOT = Sketch.DEPOSITORY;
+  private static final String ROOT = TopologyBuilder.DEPOSITORY;
 
   private Simulation sim;
   private Runnable write = () -> sim.fund(ROOT, SHARES, 7);
-  private Machine witness;
-  private List<Machine> forgetful;
+  private SimulatedMachine witness;
+  private List<SimulatedMachine> forgetful;
 
   @ParameterizedTest
   @CsvSource({
@@ -52,10 +52,10 @@ class OldDiskTest {
     sim.runFor(20_000);
 
     assertThat(sim.cluster().leader(sim.ledger(ROOT))).isEmpty();
-    for (Machine machine : forgetful) {
+    for (SimulatedMachine machine : forgetful) {
       assertThat(machine.isCaughtUp()).isFalse();
       assertThat(sim.read(ROOT, machine).page()).isEmpty();
-      Reading asItStands = sim.clients().readAsItStands(sim.ledger(ROOT), machine);
+      BalanceReading asItStands = sim.clients().readAsItStands(sim.ledger(ROOT), machine);
       sim.runFor(10);
       assertThat(asItStands.answer()).contains(new Answer.Failed<>(Failure.UNAVAILABLE));
     }
@@ -108,9 +108,9 @@ class OldDiskTest {
     loseAWrite(3, Loss.OLD, false);
     List<String> said = new ArrayList<>();
     witness.watch(
-        new Machine.Watcher() {
+        new SimulatedMachine.Watcher() {
           @Override
-          public void logged(Machine machine, String line) {
+          public void logged(SimulatedMachine machine, String line) {
             said.add(line);
           }
         });
@@ -138,12 +138,12 @@ class OldDiskTest {
   private void loseAWrite(int replicas, Loss loss, boolean powerCutToAll) {
     sim =
         Simulation.start(
-            Layout.of(new Sketch()).placing(ROOT, Layout.hostsCalled(ROOT, replicas)), 1);
+            Layout.of(new TopologyBuilder()).placing(ROOT, Layout.hostsCalled(ROOT, replicas)), 1);
     Faults faults = sim.faults();
     sim.fund(ROOT, SHARES, 1);
     witness = sim.leader(ROOT);
     forgetful = sim.followers(ROOT).subList(0, replicas / 2);
-    List<Machine> behind = sim.followers(ROOT).subList(replicas / 2, replicas - 1);
+    List<SimulatedMachine> behind = sim.followers(ROOT).subList(replicas / 2, replicas - 1);
     List<Drive.Moment> moments =
         forgetful.stream().map(machine -> machine.drive().remember()).toList();
     Fault partition = Fault.allOf(behind.stream().map(faults::isolate).toList());
@@ -154,7 +154,7 @@ class OldDiskTest {
       behind.forEach(machine -> faults.cutPower(machine).heal());
     }
     for (int i = 0; i < forgetful.size(); i++) {
-      Machine machine = forgetful.get(i);
+      SimulatedMachine machine = forgetful.get(i);
       Fault lost =
           switch (loss) {
             case OLD -> faults.oldDisk(machine, moments.get(i));

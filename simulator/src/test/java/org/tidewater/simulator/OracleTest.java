@@ -6,7 +6,7 @@ import static org.tidewater.simulator.Scripts.ONE_ATTEMPT_MILLIS;
 import static org.tidewater.simulator.Scripts.funded;
 import static org.tidewater.simulator.Scripts.sell;
 import static org.tidewater.simulator.Scripts.sellInOneAttempt;
-import static org.tidewater.simulator.layout.Sketch.SHARES;
+import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;

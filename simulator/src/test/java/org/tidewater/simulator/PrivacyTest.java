@@ -1,8 +1,8 @@
 package org.tidewater.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tidewater.simulator.layout.Sketch.CASH;
-import static org.tidewater.simulator.layout.Sketch.SHARES;
+import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
+import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,8 +44,8 @@ import org.tidewater.simulator.client.DealSide;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.world.Dice;
-import org.tidewater.simulator.world.Machine;
 import org.tidewater.simulator.world.Scheduler;
+import org.tidewater.simulator.world.SimulatedMachine;
 
 /**
  * The same trades, reads and faults, with Alice's holdings split in different ways. Everything that
@@ -119,13 +119,13 @@ class PrivacyTest {
     Simulation sim = new Simulation(Scripts.aliceAndBob(), seed);
     holdTimingEqual(sim);
     leak.accept(sim);
-    List<Machine> strangers = new ArrayList<>(sim.cluster().machines());
+    List<SimulatedMachine> strangers = new ArrayList<>(sim.cluster().machines());
     strangers.removeAll(sim.group("alice"));
     Recorder recorder = new Recorder(sim.world().timeline());
     strangers.forEach(machine -> machine.watch(recorder));
 
     act(sim, inside, new Dice(seed));
-    for (Machine machine : strangers) {
+    for (SimulatedMachine machine : strangers) {
       machine.drive().contents().forEach((name, text) -> recorder.add(machine, name + " " + text));
     }
     return recorder.lines;
@@ -133,7 +133,7 @@ class PrivacyTest {
 
   /** Response time is a stated limit, so Alice's machines take none, and her wires never vary. */
   private static void holdTimingEqual(Simulation sim) {
-    for (Machine from : sim.group("alice")) {
+    for (SimulatedMachine from : sim.group("alice")) {
       from.setSyncMicros(0);
       sim.group("alice")
           .forEach(to -> sim.world().wires().between(from.id(), to.id()).setLatency(500, 0));
@@ -249,7 +249,7 @@ class PrivacyTest {
         0);
   }
 
-  private static final class Recorder implements Machine.Watcher {
+  private static final class Recorder implements SimulatedMachine.Watcher {
     private final Scheduler timeline;
     private final List<String> lines = new ArrayList<>();
 
@@ -258,18 +258,18 @@ class PrivacyTest {
     }
 
     @Override
-    public void received(Machine machine, HostId from, byte[] packet) {
+    public void received(SimulatedMachine machine, HostId from, byte[] packet) {
       add(machine, "packet from " + from + " " + HexFormat.of().formatHex(packet));
     }
 
     @Override
-    public void logged(Machine machine, String line) {
+    public void logged(SimulatedMachine machine, String line) {
       add(machine, "log " + line);
     }
 
     /** These three are all that a node's metrics and health are made from. */
     @Override
-    public void turned(Machine machine, Host host) {
+    public void turned(SimulatedMachine machine, Host host) {
       for (Replica replica : host.replicas()) {
         add(
             machine,
@@ -281,7 +281,7 @@ class PrivacyTest {
       }
     }
 
-    void add(Machine machine, String what) {
+    void add(SimulatedMachine machine, String what) {
       lines.add(timeline.micros() + " " + machine + " " + what);
     }
   }

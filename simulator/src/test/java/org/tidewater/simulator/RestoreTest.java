@@ -3,8 +3,8 @@ package org.tidewater.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.simulator.Scripts.PRICE;
 import static org.tidewater.simulator.Scripts.QUANTITY;
-import static org.tidewater.simulator.layout.Sketch.CASH;
-import static org.tidewater.simulator.layout.Sketch.SHARES;
+import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
+import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -29,12 +29,12 @@ import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.backup.BackupReader;
+import org.tidewater.simulator.client.BalanceReading;
 import org.tidewater.simulator.client.Deal;
-import org.tidewater.simulator.client.Reading;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.Drive;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 
 /**
  * A whole ledger goes back in time, at a seeded moment among trades. The oracle watches throughout,
@@ -46,7 +46,7 @@ class RestoreTest {
   private Simulation sim;
   private Dice dice;
   private LedgerName victim;
-  private List<Machine> group;
+  private List<SimulatedMachine> group;
 
   static IntStream seeds() {
     return IntStream.rangeClosed(1, Integer.getInteger("restoreSeeds", 40));
@@ -112,7 +112,7 @@ class RestoreTest {
       group.get(replica).drive().rollBack(copies.get(replica));
     }
     sim.faults().healAll();
-    List<Reading> readings = new ArrayList<>();
+    List<BalanceReading> readings = new ArrayList<>();
     while (books().recovery().isServing() && readings.size() < 5_000) {
       readings.add(sim.clients().read(victim, dice.pick(group), null));
       sim.runFor(1);
@@ -193,7 +193,8 @@ class RestoreTest {
   private void restore(byte[] backup) throws IOException {
     Fault outage = sim.faults().cutPower(victim);
     group.forEach(machine -> machine.drive().wipe());
-    for (Machine machine : dice.shuffled(group).subList(0, dice.between(1, group.size()))) {
+    for (SimulatedMachine machine :
+        dice.shuffled(group).subList(0, dice.between(1, group.size()))) {
       new BackupReader(new ByteArrayInputStream(backup))
           .restore(sim.cluster().layout().config(victim), machine.mount());
     }

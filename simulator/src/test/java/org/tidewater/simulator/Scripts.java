@@ -1,7 +1,7 @@
 package org.tidewater.simulator;
 
-import static org.tidewater.simulator.layout.Sketch.CASH;
-import static org.tidewater.simulator.layout.Sketch.SHARES;
+import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
+import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
 import java.util.List;
 import org.tidewater.protocol.message.Message;
@@ -9,7 +9,7 @@ import org.tidewater.protocol.value.Attempt;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.layout.Layout;
-import org.tidewater.simulator.layout.Sketch;
+import org.tidewater.simulator.layout.TopologyBuilder;
 import org.tidewater.simulator.oracle.Sent;
 
 /** The opening that most scripts share. */
@@ -23,7 +23,7 @@ final class Scripts {
   private Scripts() {}
 
   static Layout aliceAndBob() {
-    return Layout.of(Sketch.ofInstitutions("alice", "bob"));
+    return Layout.of(TopologyBuilder.ofInstitutions("alice", "bob"));
   }
 
   /** Alice has the shares for one trade, and Bob the cash. */
@@ -60,7 +60,7 @@ final class Scripts {
   static Attempt awaitAttempt(Simulation sim) {
     Message first =
         sim.runUntilSent(sent ->
-                sent.from().equals(sim.ledger(Sketch.CENTRAL_BANK))
+                sent.from().equals(sim.ledger(TopologyBuilder.CENTRAL_BANK))
                     && (sent.message() instanceof Message.Ready
                         || sent.message() instanceof Message.Locked))
             .message();

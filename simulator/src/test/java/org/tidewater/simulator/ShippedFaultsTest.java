@@ -12,8 +12,8 @@ import static org.tidewater.simulator.Scripts.runTo;
 import static org.tidewater.simulator.Scripts.sell;
 import static org.tidewater.simulator.Scripts.sellInOneAttempt;
 import static org.tidewater.simulator.Scripts.sent;
-import static org.tidewater.simulator.layout.Sketch.CASH;
-import static org.tidewater.simulator.layout.Sketch.SHARES;
+import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
+import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
 import java.util.HashSet;
 import java.util.List;
@@ -37,19 +37,19 @@ import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.simulator.cheat.Cheater;
+import org.tidewater.simulator.client.BalanceReading;
 import org.tidewater.simulator.client.Deal;
-import org.tidewater.simulator.client.Reading;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.fault.Faults;
 import org.tidewater.simulator.layout.Layout;
-import org.tidewater.simulator.layout.Sketch;
-import org.tidewater.simulator.world.Machine;
-import org.tidewater.simulator.world.Operation;
+import org.tidewater.simulator.layout.TopologyBuilder;
+import org.tidewater.simulator.world.CrashPoint;
+import org.tidewater.simulator.world.SimulatedMachine;
 
 /** Faults that other settlement systems shipped. Each is named for the report that describes it. */
 class ShippedFaultsTest {
-  private static final String M = Sketch.DEPOSITORY;
-  private static final String C = Sketch.CENTRAL_BANK;
+  private static final String M = TopologyBuilder.DEPOSITORY;
+  private static final String C = TopologyBuilder.CENTRAL_BANK;
 
   private final Simulation sim = funded();
   private final Faults faults = sim.faults();
@@ -146,7 +146,8 @@ class ShippedFaultsTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void eclair3357_unrelatedLocksUnderALiveHashAreNeverTakenForTheTrade(boolean bids) {
-    Simulation net = new Simulation(Layout.of(Sketch.ofInstitutions("alice", "bob", "mallory")), 1);
+    Simulation net =
+        new Simulation(Layout.of(TopologyBuilder.ofInstitutions("alice", "bob", "mallory")), 1);
     Cheater mallory = new Cheater(net, net.ledger("mallory"));
     funded(net).fund("mallory", SHARES, QUANTITY);
     net.fund("mallory", CASH, PRICE);
@@ -262,13 +263,13 @@ class ShippedFaultsTest {
 
   @Test
   void etcd20418_aPausedLeaderNeverReturnsTheOldBalance() {
-    Machine deposed = sim.leader("bob");
+    SimulatedMachine deposed = sim.leader("bob");
     Fault pause = faults.pause(deposed);
     Fault partition = faults.isolate(deposed);
     Deal trade = sell(sim);
     sim.runUntil("its successor has settled", trade::isSettled);
 
-    Reading whileAlone = sim.clients().read(sim.ledger("bob"), deposed, null);
+    BalanceReading whileAlone = sim.clients().read(sim.ledger("bob"), deposed, null);
     pause.heal();
     sim.runFor(500);
     assertThat(whileAlone.page()).isEmpty();
@@ -333,8 +334,8 @@ class ShippedFaultsTest {
 
   /** Cuts the power to every replica at the leader's n-th operation, and restarts them. */
   private void crashWholeGroup(String ledger, int operation) {
-    Machine leader = sim.leader(ledger);
-    Fault crash = faults.crashAt(leader, operation, Operation.ANY, sim.group(ledger), true);
+    SimulatedMachine leader = sim.leader(ledger);
+    Fault crash = faults.crashAt(leader, operation, CrashPoint.ANY, sim.group(ledger), true);
     sim.runUntil(ledger + " has crashed", () -> !leader.isUp());
     sim.runFor(200);
     crash.heal();

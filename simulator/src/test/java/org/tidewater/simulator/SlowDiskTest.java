@@ -2,7 +2,7 @@ package org.tidewater.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.simulator.Scripts.funded;
-import static org.tidewater.simulator.layout.Sketch.CASH;
+import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -10,14 +10,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.fault.Fault;
-import org.tidewater.simulator.layout.Sketch;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.layout.TopologyBuilder;
+import org.tidewater.simulator.world.SimulatedMachine;
 
 class SlowDiskTest {
-  private static final String C = Sketch.CENTRAL_BANK;
+  private static final String C = TopologyBuilder.CENTRAL_BANK;
 
   private final Simulation sim = funded();
-  private final Machine first = sim.leader(C);
+  private final SimulatedMachine first = sim.leader(C);
 
   @ParameterizedTest
   @ValueSource(ints = {120, 300, 900})

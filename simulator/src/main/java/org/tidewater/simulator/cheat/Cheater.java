@@ -15,7 +15,7 @@ import org.tidewater.replica.wire.PacketCodec;
 import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.fault.FaultKind;
 import org.tidewater.simulator.layout.Cluster;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.World;
 
 /**
@@ -71,7 +71,7 @@ public final class Cheater {
   public void sendPacket(LedgerName to, byte[] packet) {
     World world = simulation.world();
     HostId from = cluster.group(name).get(speaker()).id();
-    for (Machine machine : cluster.group(to)) {
+    for (SimulatedMachine machine : cluster.group(to)) {
       world.wires().between(from, machine.id()).inject(packet, world.timeline().micros());
     }
   }

@@ -1,7 +1,7 @@
 package org.tidewater.simulator.cheat;
 
-import static org.tidewater.simulator.layout.Sketch.CASH;
-import static org.tidewater.simulator.layout.Sketch.SHARES;
+import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
+import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
 import java.util.List;
 import org.tidewater.protocol.message.Message;

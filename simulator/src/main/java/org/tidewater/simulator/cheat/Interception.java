@@ -7,7 +7,7 @@ import org.tidewater.replica.wire.Frame;
 import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.replica.wire.PacketCodec;
 import org.tidewater.simulator.layout.Cluster;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 
 /** Rewrites one direction of a link on the wire. The oracle is not told. */
 public final class Interception {
@@ -23,8 +23,8 @@ public final class Interception {
                 : envelope;
     UnaryOperator<byte[]> step =
         packet -> PacketCodec.encode(PacketCodec.decode(packet).stream().map(edit).toList());
-    for (Machine sender : cluster.group(from)) {
-      for (Machine receiver : cluster.group(to)) {
+    for (SimulatedMachine sender : cluster.group(from)) {
+      for (SimulatedMachine receiver : cluster.group(to)) {
         cluster.world().wires().between(sender.id(), receiver.id()).tamper(step);
       }
     }

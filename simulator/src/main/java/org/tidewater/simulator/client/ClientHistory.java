@@ -37,7 +37,7 @@ public final class ClientHistory {
     /** A fresh look-up or listing, which began at that time, showed the party's instruction so. */
     default void shown(SimulatedParty party, Instruction instruction, long beganMicros) {}
 
-    default void read(Reading reading) {}
+    default void read(BalanceReading reading) {}
   }
 
   public static final String MARKER_PREFIX = "inside-";
@@ -46,7 +46,7 @@ public final class ClientHistory {
   private final Map<Reference, SimulatedParty> parties = new LinkedHashMap<>();
   private final Map<LedgerName, Integer> counts = new HashMap<>();
   private final List<Deal> deals = new ArrayList<>();
-  private final List<Reading> readings = new ArrayList<>();
+  private final List<BalanceReading> readings = new ArrayList<>();
   private final List<Listener> listeners = new ArrayList<>();
 
   private int openCalls;
@@ -77,7 +77,7 @@ public final class ClientHistory {
   }
 
   /** Those that have been answered, in that order. */
-  public List<Reading> readings() {
+  public List<BalanceReading> readings() {
     return Collections.unmodifiableList(readings);
   }
 
@@ -142,7 +142,7 @@ public final class ClientHistory {
     found.ifPresent(this::tell);
   }
 
-  void answer(Reading reading, Answer<Balances> answer) {
+  void answer(BalanceReading reading, Answer<Balances> answer) {
     reading.answered(answer, world.timeline().micros());
     world.trace().note(() -> reading + (reading.page().isPresent() ? " is done" : ": " + answer));
     readings.add(reading);

@@ -11,14 +11,14 @@ import org.tidewater.ledger.view.Events;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /**
  * Follows every replica's events with no delay, so that a client learns each outcome as early as
  * any could. After a restart it starts again from the first event.
  */
-final class EventFollower implements Machine.Watcher {
+final class EventFollower implements SimulatedMachine.Watcher {
   private final ClientHistory history;
   private final IdentityHashMap<Replica, Long> cursors = new IdentityHashMap<>();
 
@@ -27,7 +27,7 @@ final class EventFollower implements Machine.Watcher {
   }
 
   @Override
-  public void turned(Machine machine, Host host) {
+  public void turned(SimulatedMachine machine, Host host) {
     try {
       followAll(machine, host);
     } catch (UncheckedIOException e) {
@@ -38,7 +38,7 @@ final class EventFollower implements Machine.Watcher {
     }
   }
 
-  private void followAll(Machine machine, Host host) {
+  private void followAll(SimulatedMachine machine, Host host) {
     for (Replica replica : host.replicas()) {
       long cursor = cursors.getOrDefault(replica, 0L);
       // Each ledger has one client, so its count of outcomes is that client's last event.

@@ -9,7 +9,7 @@ import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Dice;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 
 /** One batch of requests, sent to one replica after another until one of them answers it. */
 final class SimulatedCall {
@@ -57,8 +57,8 @@ final class SimulatedCall {
 
   private void send() {
     int thisTry = ++tries;
-    List<Machine> group = cluster.group(ledger);
-    Machine machine = group.get((firstReplica + thisTry) % group.size());
+    List<SimulatedMachine> group = cluster.group(ledger);
+    SimulatedMachine machine = group.get((firstReplica + thisTry) % group.size());
     if (!machine.isUp()) {
       retry(thisTry, RETRY_MILLIS);
       return;

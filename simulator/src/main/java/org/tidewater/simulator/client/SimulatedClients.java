@@ -30,8 +30,8 @@ import org.tidewater.replica.LookUp;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Dice;
-import org.tidewater.simulator.world.Machine;
 import org.tidewater.simulator.world.Scheduler;
+import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /** Every ledger's client. Calls return at once; answers go to the {@link ClientHistory}. */
@@ -171,8 +171,8 @@ public final class SimulatedClients {
   }
 
   /** One try at a fresh read of one tree, or of both if that is null. */
-  public Reading read(LedgerName ledger, Machine at, @Nullable Tree tree) {
-    Reading reading = new Reading(ledger, tree, true, timeline.micros());
+  public BalanceReading read(LedgerName ledger, SimulatedMachine at, @Nullable Tree tree) {
+    BalanceReading reading = new BalanceReading(ledger, tree, true, timeline.micros());
     Set<Tree> trees = EnumSet.allOf(Tree.class);
     trees.removeIf(t -> !reading.query().touches(t) || cluster.topology().depth(ledger, t) == 0);
     at.call(
@@ -185,8 +185,8 @@ public final class SimulatedClients {
     return reading;
   }
 
-  public Reading readAsItStands(LedgerName ledger, Machine at) {
-    Reading reading = new Reading(ledger, null, false, timeline.micros());
+  public BalanceReading readAsItStands(LedgerName ledger, SimulatedMachine at) {
+    BalanceReading reading = new BalanceReading(ledger, null, false, timeline.micros());
     at.call(
         ledger,
         replica -> {
@@ -198,7 +198,7 @@ public final class SimulatedClients {
   }
 
   /** One try at looking up a party that has been accepted. */
-  public void lookUp(SimulatedParty party, Machine at) {
+  public void lookUp(SimulatedParty party, SimulatedMachine at) {
     Instruction before = party.known().orElseThrow();
     long beganMicros = timeline.micros();
     ClientId client = ClientHistory.client(party.ledger());
@@ -231,7 +231,7 @@ public final class SimulatedClients {
   }
 
   /** One try at a fresh listing of a ledger's open instructions. */
-  public void list(LedgerName ledger, Machine at) {
+  public void list(LedgerName ledger, SimulatedMachine at) {
     long beganMicros = timeline.micros();
     var query =
         new OpenInstructions.Query(

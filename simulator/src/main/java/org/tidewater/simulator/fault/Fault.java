@@ -1,15 +1,15 @@
 package org.tidewater.simulator.fault;
 
 import java.util.List;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 
 /** Something that has gone wrong, and stays so until it is healed. */
 public final class Fault {
-  private final List<Machine> victims;
+  private final List<SimulatedMachine> victims;
   private final Runnable cure;
   private boolean healed;
 
-  Fault(List<Machine> victims, Runnable cure) {
+  Fault(List<SimulatedMachine> victims, Runnable cure) {
     this.victims = victims;
     this.cure = cure;
   }
@@ -27,7 +27,7 @@ public final class Fault {
     }
   }
 
-  boolean afflicts(Machine machine) {
+  boolean afflicts(SimulatedMachine machine) {
     return !healed && victims.contains(machine);
   }
 }

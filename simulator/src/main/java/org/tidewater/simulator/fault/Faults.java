@@ -9,10 +9,10 @@ import java.util.stream.Stream;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
 import org.tidewater.simulator.layout.Cluster;
+import org.tidewater.simulator.world.CrashPoint;
 import org.tidewater.simulator.world.Drive;
-import org.tidewater.simulator.world.Machine;
 import org.tidewater.simulator.world.OneWayWire;
-import org.tidewater.simulator.world.Operation;
+import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.WireConditions;
 import org.tidewater.simulator.world.World;
 
@@ -29,32 +29,36 @@ public final class Faults {
   }
 
   /** Ends the process. What it wrote but did not sync is still at the mercy of a power cut. */
-  public Fault kill(Machine machine) {
+  public Fault kill(SimulatedMachine machine) {
     machine.kill();
     return down(FaultKind.KILL, List.of(machine));
   }
 
-  public Fault cutPower(Machine machine) {
+  public Fault cutPower(SimulatedMachine machine) {
     machine.cutPower();
     return down(FaultKind.POWER_CUT, List.of(machine));
   }
 
   /** To all of a ledger's replicas in the same instant. */
   public Fault cutPower(LedgerName ledger) {
-    cluster.group(ledger).forEach(Machine::cutPower);
+    cluster.group(ledger).forEach(SimulatedMachine::cutPower);
     return down(FaultKind.GROUP_POWER_CUT, cluster.group(ledger));
   }
 
   /** Crashes the victims just before one machine's n-th such operation from now. */
   public Fault crashAt(
-      Machine machine, int n, Operation operation, List<Machine> victims, boolean powerCut) {
+      SimulatedMachine machine,
+      int n,
+      CrashPoint operation,
+      List<SimulatedMachine> victims,
+      boolean powerCut) {
     machine.at(
         n,
         operation,
         () -> {
           world.trace().note(() -> machine + " reached the fatal operation");
           count(FaultKind.CRASH_AT_OPERATION);
-          victims.forEach(powerCut ? Machine::cutPower : Machine::kill);
+          victims.forEach(powerCut ? SimulatedMachine::cutPower : SimulatedMachine::kill);
           if (powerCut && victims.size() > 1) {
             count(FaultKind.GROUP_POWER_CUT);
           }
@@ -64,17 +68,17 @@ public final class Faults {
         victims,
         () -> {
           machine.at(0, operation, () -> {});
-          victims.forEach(Machine::start);
+          victims.forEach(SimulatedMachine::start);
         });
   }
 
-  public Fault pause(Machine machine) {
+  public Fault pause(SimulatedMachine machine) {
     machine.pause();
     return open(FaultKind.PAUSE, machine, machine::resume);
   }
 
   /** The process halts at its next write. */
-  public Fault fillDisk(Machine machine) {
+  public Fault fillDisk(SimulatedMachine machine) {
     machine.drive().setFull(true);
     return open(
         FaultKind.FULL_DISK,
@@ -85,7 +89,7 @@ public final class Faults {
         });
   }
 
-  public Fault slowDisk(Machine machine, int extraMicros) {
+  public Fault slowDisk(SimulatedMachine machine, int extraMicros) {
     machine.setSyncMicros(machine.syncMicros() + extraMicros);
     return open(
         FaultKind.SLOW_DISK,
@@ -93,42 +97,43 @@ public final class Faults {
         () -> machine.setSyncMicros(machine.syncMicros() - extraMicros));
   }
 
-  public Fault corruptDisk(Machine machine) {
+  public Fault corruptDisk(SimulatedMachine machine) {
     return damage(FaultKind.CORRUPT_DISK, machine, Drive::corrupt);
   }
 
-  public Fault corruptLastBatch(Machine machine) {
+  public Fault corruptLastBatch(SimulatedMachine machine) {
     return damage(FaultKind.CORRUPT_LAST_BATCH, machine, Drive::corruptLastBatch);
   }
 
   /** An operator's word for a machine's disk. For an old or empty one, it can lose entries. */
-  public void vouch(Machine machine, LedgerName ledger) {
+  public void vouch(SimulatedMachine machine, LedgerName ledger) {
     count(FaultKind.VOUCH);
     world.trace().note(() -> "FAULT a vouch for " + ledger + " at " + machine);
     machine.call(ledger, Replica::vouchForDisk);
   }
 
-  public Fault emptyDisk(Machine machine) {
+  public Fault emptyDisk(SimulatedMachine machine) {
     // To its peers this is a replacement, whose predecessor they then stop counting.
     cluster.machines().forEach(other -> other.hearOfReplacement(machine.id()));
     return damage(FaultKind.EMPTY_DISK, machine, Drive::wipe);
   }
 
-  public Fault oldDisk(Machine machine, Drive.Moment moment) {
+  public Fault oldDisk(SimulatedMachine machine, Drive.Moment moment) {
     return damage(FaultKind.OLD_DISK, machine, drive -> drive.rollBack(moment));
   }
 
   /** From every other machine, in both directions. Its clients still reach it. */
-  public Fault isolate(Machine machine) {
+  public Fault isolate(SimulatedMachine machine) {
     List<OneWayWire> wires = bothWays(List.of(machine), cluster.machines());
     return cut(FaultKind.REPLICA_PARTITION, machine, List.of(machine), wires);
   }
 
   /** Parts a machine from those outsiders, in either direction or both, but not from its peers. */
-  public Fault cutUplink(Machine machine, List<Machine> outsiders, boolean out, boolean in) {
-    List<Machine> others = new ArrayList<>(outsiders);
+  public Fault cutUplink(
+      SimulatedMachine machine, List<SimulatedMachine> outsiders, boolean out, boolean in) {
+    List<SimulatedMachine> others = new ArrayList<>(outsiders);
     machine.config().replicas().forEach(replica -> others.removeAll(cluster.group(replica.name())));
-    List<Machine> victim = List.of(machine);
+    List<SimulatedMachine> victim = List.of(machine);
     List<OneWayWire> wires = new ArrayList<>(out ? wires(victim, others) : List.of());
     wires.addAll(in ? wires(others, victim) : List.of());
     String arrow = (in ? " <" : " ") + "-" + (out ? "> " : " ");
@@ -137,7 +142,7 @@ public final class Faults {
 
   /** From its neighbours. Its replicas still reach each other. */
   public Fault isolate(LedgerName ledger) {
-    List<Machine> others = new ArrayList<>(cluster.machines());
+    List<SimulatedMachine> others = new ArrayList<>(cluster.machines());
     others.removeAll(cluster.group(ledger));
     List<OneWayWire> wires = bothWays(cluster.group(ledger), others);
     return cut(FaultKind.LEDGER_PARTITION, ledger, cluster.group(ledger), wires);
@@ -155,14 +160,14 @@ public final class Faults {
   }
 
   /** Loses what one set of machines sends to another. The smaller set counts as failed. */
-  public Fault cutOneWay(List<Machine> from, List<Machine> to) {
-    List<Machine> victims = from.size() < to.size() ? from : to;
+  public Fault cutOneWay(List<SimulatedMachine> from, List<SimulatedMachine> to) {
+    List<SimulatedMachine> victims = from.size() < to.size() ? from : to;
     String what = (from.size() < to.size() ? "from " : "to ") + victims;
     return cut(FaultKind.ONE_WAY_PARTITION, what, victims, wires(from, to));
   }
 
   /** Holds what one set of machines sends to another, and delivers it all on healing. */
-  public Fault clog(List<Machine> from, List<Machine> to) {
+  public Fault clog(List<SimulatedMachine> from, List<SimulatedMachine> to) {
     List<OneWayWire> wires = wires(from, to);
     wires.forEach(OneWayWire::clog);
     count(FaultKind.CLOGGED_LINK);
@@ -171,7 +176,7 @@ public final class Faults {
   }
 
   /** On the wires to and from these machines, until this or other weather there is healed. */
-  public Fault spoil(List<Machine> machines, WireConditions weather) {
+  public Fault spoil(List<SimulatedMachine> machines, WireConditions weather) {
     List<OneWayWire> wires = bothWays(machines, cluster.machines());
     wires.forEach(wire -> wire.setWeather(weather));
     count(FaultKind.LOSS_DELAY_AND_DUPLICATES);
@@ -182,7 +187,7 @@ public final class Faults {
   }
 
   /** Moves a wall clock, and moves it back on healing. Past the ladder's skew, it has failed. */
-  public Fault shiftClock(Machine machine, long millis) {
+  public Fault shiftClock(SimulatedMachine machine, long millis) {
     machine.setClockErrorMillis(machine.clockErrorMillis() + millis);
     boolean jump = Math.abs(millis) > cluster.layout().ladder().skewMillis() / 2;
     count(jump ? FaultKind.CLOCK_JUMP : FaultKind.CLOCK_SKEW);
@@ -195,11 +200,11 @@ public final class Faults {
   public void healAll() {
     faults.forEach(Fault::heal);
     faults.clear();
-    cluster.machines().forEach(Machine::start);
+    cluster.machines().forEach(SimulatedMachine::start);
   }
 
   /** Whether a machine has a fault, or is still catching up after one. */
-  public boolean hasFailed(Machine machine) {
+  public boolean hasFailed(SimulatedMachine machine) {
     return !machine.isCaughtUp() || faults.stream().anyMatch(fault -> fault.afflicts(machine));
   }
 
@@ -216,30 +221,32 @@ public final class Faults {
     return all;
   }
 
-  private Fault damage(FaultKind kind, Machine machine, Consumer<Drive> damage) {
+  private Fault damage(FaultKind kind, SimulatedMachine machine, Consumer<Drive> damage) {
     machine.cutPower();
     damage.accept(machine.drive());
     machine.suspectDisk();
     return down(kind, List.of(machine));
   }
 
-  private Fault down(FaultKind kind, List<Machine> machines) {
+  private Fault down(FaultKind kind, List<SimulatedMachine> machines) {
     count(kind);
-    return track(kind.label() + ": " + machines, machines, () -> machines.forEach(Machine::start));
+    return track(
+        kind.label() + ": " + machines, machines, () -> machines.forEach(SimulatedMachine::start));
   }
 
-  private Fault open(FaultKind kind, Machine machine, Runnable cure) {
+  private Fault open(FaultKind kind, SimulatedMachine machine, Runnable cure) {
     count(kind);
     return track(kind.label() + ": " + machine, List.of(machine), cure);
   }
 
-  private Fault cut(FaultKind kind, Object what, List<Machine> victims, List<OneWayWire> wires) {
+  private Fault cut(
+      FaultKind kind, Object what, List<SimulatedMachine> victims, List<OneWayWire> wires) {
     wires.forEach(OneWayWire::cut);
     count(kind);
     return track(kind.label() + ": " + what, victims, () -> wires.forEach(OneWayWire::mend));
   }
 
-  private Fault track(String what, List<Machine> victims, Runnable cure) {
+  private Fault track(String what, List<SimulatedMachine> victims, Runnable cure) {
     world.trace().note(() -> "FAULT " + what);
     faults.add(
         new Fault(
@@ -251,14 +258,14 @@ public final class Faults {
     return faults.getLast();
   }
 
-  private List<OneWayWire> bothWays(List<Machine> side, List<Machine> other) {
+  private List<OneWayWire> bothWays(List<SimulatedMachine> side, List<SimulatedMachine> other) {
     return Stream.concat(wires(side, other).stream(), wires(other, side).stream()).toList();
   }
 
-  private List<OneWayWire> wires(List<Machine> senders, List<Machine> receivers) {
+  private List<OneWayWire> wires(List<SimulatedMachine> senders, List<SimulatedMachine> receivers) {
     List<OneWayWire> wires = new ArrayList<>();
-    for (Machine from : senders) {
-      for (Machine to : receivers) {
+    for (SimulatedMachine from : senders) {
+      for (SimulatedMachine to : receivers) {
         if (!from.equals(to)) {
           wires.add(world.wires().between(from.id(), to.id()));
         }

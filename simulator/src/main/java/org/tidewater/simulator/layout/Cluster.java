@@ -15,7 +15,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.port.HostId;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.World;
 
 /** A layout's machines, running in one world. */
@@ -25,14 +25,15 @@ public final class Cluster {
 
   private final World world;
   private final Layout layout;
-  private final List<Machine> machines;
-  private final Map<LedgerName, List<Machine>> groups = new HashMap<>();
+  private final List<SimulatedMachine> machines;
+  private final Map<LedgerName, List<SimulatedMachine>> groups = new HashMap<>();
 
   public Cluster(World world, Layout layout) {
     this.world = world;
     this.layout = layout;
-    this.machines = layout.hostConfigs().stream().map(host -> new Machine(world, host)).toList();
-    Map<HostId, Machine> byId = new HashMap<>();
+    this.machines =
+        layout.hostConfigs().stream().map(host -> new SimulatedMachine(world, host)).toList();
+    Map<HostId, SimulatedMachine> byId = new HashMap<>();
     machines.forEach(machine -> byId.put(machine.id(), machine));
     layout.hosts().forEach((name, ids) -> groups.put(name, ids.stream().map(byId::get).toList()));
   }
@@ -49,16 +50,16 @@ public final class Cluster {
     return layout.topology();
   }
 
-  public List<Machine> machines() {
+  public List<SimulatedMachine> machines() {
     return machines;
   }
 
-  public void watch(Machine.Watcher watcher) {
+  public void watch(SimulatedMachine.Watcher watcher) {
     machines.forEach(machine -> machine.watch(watcher));
   }
 
   /** The machines of a ledger's replicas, in order. */
-  public List<Machine> group(LedgerName ledger) {
+  public List<SimulatedMachine> group(LedgerName ledger) {
     return requireNonNull(groups.get(ledger), () -> "no ledger is named " + ledger);
   }
 
@@ -68,7 +69,7 @@ public final class Cluster {
   }
 
   /** The machine that leads in the highest term. */
-  public Optional<Machine> leader(LedgerName ledger) {
+  public Optional<SimulatedMachine> leader(LedgerName ledger) {
     return replicas(ledger).stream()
         .map(Replica::status)
         .filter(ReplicaStatus::isLeader)
@@ -85,7 +86,7 @@ public final class Cluster {
   }
 
   /** Whether each group on this machine would have only a minority failed if it failed too. */
-  public boolean tolerates(Machine machine, Predicate<Machine> failed) {
+  public boolean tolerates(SimulatedMachine machine, Predicate<SimulatedMachine> failed) {
     return machine.config().replicas().stream()
         .map(replica -> group(replica.name()))
         .allMatch(
@@ -94,7 +95,7 @@ public final class Cluster {
 
   /** Whether every replica is caught up and every ledger has a leader. */
   public boolean isWhole() {
-    return machines.stream().allMatch(Machine::isCaughtUp)
+    return machines.stream().allMatch(SimulatedMachine::isCaughtUp)
         && topology().names().stream().allMatch(ledger -> leader(ledger).isPresent());
   }
 

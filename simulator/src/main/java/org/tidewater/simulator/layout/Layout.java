@@ -37,7 +37,7 @@ public record Layout(
   public static final Tuning SMALL = new Tuning(32_768, 131_072, 32, 200);
 
   /** Three replicas a ledger, each on a machine of its own, such as "alice/0". */
-  public static Layout of(Sketch sketch) {
+  public static Layout of(TopologyBuilder sketch) {
     Topology topology = sketch.topology();
     Map<LedgerName, List<HostId>> hosts = new TreeMap<>();
     topology.names().forEach(ledger -> hosts.put(ledger, hostsCalled(ledger.value(), 3)));

@@ -15,7 +15,7 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
-import org.tidewater.simulator.client.Reading;
+import org.tidewater.simulator.client.BalanceReading;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.world.Violation.Promise;
 
@@ -51,7 +51,7 @@ final class BalanceJudge {
   }
 
   /** The last read of a run must show exactly what its clients were told. */
-  void judgeClosing(Reading reading) {
+  void judgeClosing(BalanceReading reading) {
     for (ExpectedPostings.Pocket pocket : pockets(reading)) {
       List<ExpectedPostings.Posting> all =
           postings.at(reading.ledger()).getOrDefault(pocket, List.of());
@@ -73,7 +73,7 @@ final class BalanceJudge {
     }
   }
 
-  void judge(Reading reading) {
+  void judge(BalanceReading reading) {
     for (ExpectedPostings.Pocket pocket : pockets(reading)) {
       List<ExpectedPostings.Posting> all =
           postings.at(reading.ledger()).getOrDefault(pocket, List.of());
@@ -84,7 +84,7 @@ final class BalanceJudge {
   }
 
   private void explain(
-      Reading reading, ExpectedPostings.Pocket pocket, List<ExpectedPostings.Posting> all) {
+      BalanceReading reading, ExpectedPostings.Pocket pocket, List<ExpectedPostings.Posting> all) {
     long certain = 0;
     List<Long> possible = new ArrayList<>();
     for (ExpectedPostings.Posting posting : all) {
@@ -114,14 +114,14 @@ final class BalanceJudge {
         && party.hash().filter(decidedMicros::containsKey).isPresent();
   }
 
-  private static Balances.Holding shown(Reading reading, ExpectedPostings.Pocket pocket) {
+  private static Balances.Holding shown(BalanceReading reading, ExpectedPostings.Pocket pocket) {
     return pocket.account().equals(ExpectedPostings.IN_ISSUE)
         ? reading.total(pocket.asset())
         : reading.holding(pocket.account(), pocket.asset());
   }
 
   /** Every pocket that the read shows or should show. */
-  private Set<ExpectedPostings.Pocket> pockets(Reading reading) {
+  private Set<ExpectedPostings.Pocket> pockets(BalanceReading reading) {
     Set<ExpectedPostings.Pocket> pockets =
         new LinkedHashSet<>(postings.at(reading.ledger()).keySet());
     for (Balances.Row row : reading.page().orElseThrow().accounts()) {

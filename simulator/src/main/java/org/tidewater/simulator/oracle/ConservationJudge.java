@@ -14,8 +14,8 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
+import org.tidewater.simulator.client.BalanceReading;
 import org.tidewater.simulator.client.ClientHistory;
-import org.tidewater.simulator.client.Reading;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /** Promise 4: every read adds up, inside itself and against the parent's figure. */
@@ -31,7 +31,7 @@ final class ConservationJudge implements ClientHistory.Listener {
   }
 
   @Override
-  public void read(Reading reading) {
+  public void read(BalanceReading reading) {
     if (!trust.protects(reading.ledger())) {
       return;
     }
@@ -41,7 +41,7 @@ final class ConservationJudge implements ClientHistory.Listener {
     reading.page().ifPresent(page -> judge(reading, page));
   }
 
-  void judge(Reading reading, Balances.Page page) {
+  void judge(BalanceReading reading, Balances.Page page) {
     checkRollUp(reading, page, null, page.totals());
     for (Balances.Row row : page.accounts()) {
       if (!row.leaf()) {
@@ -60,7 +60,7 @@ final class ConservationJudge implements ClientHistory.Listener {
     }
   }
 
-  private void checkLinks(Reading reading, Balances.Page page, Tree tree) {
+  private void checkLinks(BalanceReading reading, Balances.Page page, Tree tree) {
     if (topology.depth(reading.ledger(), tree) > 1) {
       long position = page.parentPositions().getOrDefault(tree, 0L);
       checkOmnibus(reading, reading.ledger(), tree, position, page.totals());
@@ -75,7 +75,11 @@ final class ConservationJudge implements ClientHistory.Listener {
   }
 
   private void checkOmnibus(
-      Reading reading, LedgerName child, Tree tree, long position, List<Balances.Holding> shown) {
+      BalanceReading reading,
+      LedgerName child,
+      Tree tree,
+      long position,
+      List<Balances.Holding> shown) {
     Map<Asset, Long> found = sums(shown.stream(), holding -> holding.balance().units());
     found.keySet().removeIf(asset -> asset.tree() != tree);
     Map<Asset, Long> expected = new TreeMap<>();
@@ -93,7 +97,7 @@ final class ConservationJudge implements ClientHistory.Listener {
   }
 
   private static void checkRollUp(
-      Reading reading,
+      BalanceReading reading,
       Balances.Page page,
       @Nullable AccountPath group,
       List<Balances.Holding> shown) {

@@ -8,7 +8,7 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.layout.Cluster;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /** Promise 3: what a client was told is on a majority's disks, and is never taken back. */
@@ -56,8 +56,8 @@ final class DurabilityJudge implements ClientHistory.Listener {
 
   /** A reference is stored as plain text, so it can be found without the log's own reader. */
   private void checkDisks(SimulatedParty party) {
-    List<Machine> group = cluster.group(party.ledger());
-    List<Machine> holders =
+    List<SimulatedMachine> group = cluster.group(party.ledger());
+    List<SimulatedMachine> holders =
         group.stream()
             .filter(m -> m.isDiskSuspect() || m.drive().holdsDurably(party.reference().value()))
             .toList();

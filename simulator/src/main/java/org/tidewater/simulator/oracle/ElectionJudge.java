@@ -6,18 +6,18 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.ReplicaStatus;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /** No term has two leaders. That would lose a write only by bad luck, so it is caught earlier. */
-final class ElectionJudge implements Machine.Watcher {
+final class ElectionJudge implements SimulatedMachine.Watcher {
   private record Term(LedgerName ledger, int number) {}
 
   /** A restarted replica is another object, and must not lead its old term again. */
   private final Map<Term, Replica> leaders = new HashMap<>();
 
   @Override
-  public void turned(Machine machine, Host host) {
+  public void turned(SimulatedMachine machine, Host host) {
     for (Replica replica : host.replicas()) {
       ReplicaStatus status = replica.status();
       if (status.isLeader()) {

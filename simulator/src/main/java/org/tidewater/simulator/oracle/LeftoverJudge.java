@@ -18,7 +18,7 @@ import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.layout.Cluster;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /** Runs a healed network until it is at rest, and demands that nothing is left over. */
@@ -137,7 +137,7 @@ final class LeftoverJudge {
     return cluster.topology().names().stream()
         .filter(ledger ->
             cluster.leader(ledger).isEmpty()
-                || !cluster.group(ledger).stream().allMatch(Machine::isCaughtUp))
+                || !cluster.group(ledger).stream().allMatch(SimulatedMachine::isCaughtUp))
         .map(ledger -> cluster.replicas(ledger).stream().map(Replica::status).toList())
         .toList();
   }

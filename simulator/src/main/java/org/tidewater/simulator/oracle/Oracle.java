@@ -2,8 +2,8 @@ package org.tidewater.simulator.oracle;
 
 import java.util.List;
 import org.tidewater.network.topology.Topology;
+import org.tidewater.simulator.client.BalanceReading;
 import org.tidewater.simulator.client.ClientHistory;
-import org.tidewater.simulator.client.Reading;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.layout.Cluster;
 
@@ -70,7 +70,7 @@ public final class Oracle {
   }
 
   /** The checks that need every outcome, given a last read of each protected ledger. */
-  public void judge(List<Reading> closing) {
+  public void judge(List<BalanceReading> closing) {
     ending.compareReplicas();
     for (SimulatedParty party : history.parties()) {
       if (trust.protects(party.ledger())) {
@@ -80,7 +80,7 @@ public final class Oracle {
     }
     BalanceJudge balances = new BalanceJudge(topology, trust, history.parties(), transcript.all());
     closing.forEach(balances::judgeClosing);
-    for (Reading reading : history.readings()) {
+    for (BalanceReading reading : history.readings()) {
       if (reading.page().isPresent() && trust.protects(reading.ledger())) {
         balances.judge(reading);
       }

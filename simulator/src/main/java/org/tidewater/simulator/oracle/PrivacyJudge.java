@@ -11,26 +11,26 @@ import org.tidewater.replica.port.HostId;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.layout.Layout;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /**
  * Promise 6: no packet, file or log line at a machine holds another ledger's marker, or the name of
  * a ledger that is not a neighbour.
  */
-final class PrivacyJudge implements Machine.Watcher {
+final class PrivacyJudge implements SimulatedMachine.Watcher {
   /** A shorter name would turn up by chance among hashes and checksums. */
   private static final int SHORTEST_NAME = 7;
 
-  private final Map<Machine, List<String>> forbidden = new LinkedHashMap<>();
+  private final Map<SimulatedMachine, List<String>> forbidden = new LinkedHashMap<>();
 
   PrivacyJudge(Cluster cluster) {
-    for (Machine machine : cluster.machines()) {
+    for (SimulatedMachine machine : cluster.machines()) {
       forbidden.put(machine, forbiddenAt(machine, cluster.layout()));
     }
   }
 
-  private static List<String> forbiddenAt(Machine machine, Layout layout) {
+  private static List<String> forbiddenAt(SimulatedMachine machine, Layout layout) {
     List<String> allowed = new ArrayList<>();
     for (ReplicaConfig replica : machine.config().replicas()) {
       allowed.add(ClientHistory.marker(replica.name()));
@@ -51,12 +51,12 @@ final class PrivacyJudge implements Machine.Watcher {
   }
 
   @Override
-  public void received(Machine machine, HostId from, byte[] packet) {
+  public void received(SimulatedMachine machine, HostId from, byte[] packet) {
     check(machine, "a packet", new String(packet, StandardCharsets.ISO_8859_1));
   }
 
   @Override
-  public void logged(Machine machine, String line) {
+  public void logged(SimulatedMachine machine, String line) {
     check(machine, "a log line", line);
     if (line.contains(ClientHistory.MARKER_PREFIX)) {
       throw Promise.PRIVACY.broken(machine + " logged an account or a reference: " + line);
@@ -64,12 +64,12 @@ final class PrivacyJudge implements Machine.Watcher {
   }
 
   void judgeDisks() {
-    for (Machine machine : forbidden.keySet()) {
+    for (SimulatedMachine machine : forbidden.keySet()) {
       machine.drive().contents().forEach((name, text) -> check(machine, "file " + name, text));
     }
   }
 
-  private void check(Machine machine, String where, String text) {
+  private void check(SimulatedMachine machine, String where, String text) {
     for (String secret : forbidden.getOrDefault(machine, List.of())) {
       if (text.contains(secret)) {
         throw Promise.PRIVACY.broken(where + " at " + machine + " holds \"" + secret + "\"");

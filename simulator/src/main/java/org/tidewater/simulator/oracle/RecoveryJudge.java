@@ -8,7 +8,7 @@ import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.port.Background;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /**
@@ -16,8 +16,8 @@ import org.tidewater.simulator.world.Violation.Promise;
  * drive may. Peers would nearly always mend the loss unseen, so it is caught earlier. Where a sync
  * runs beside the loop, that holds from when the host sees it end, for all that came before it.
  */
-final class RecoveryJudge implements Machine.Watcher {
-  private record Memory(Machine machine, LedgerName ledger, int damages) {}
+final class RecoveryJudge implements SimulatedMachine.Watcher {
+  private record Memory(SimulatedMachine machine, LedgerName ledger, int damages) {}
 
   private record Reached(int term, long appliedIndex) {}
 
@@ -25,10 +25,10 @@ final class RecoveryJudge implements Machine.Watcher {
   private record Sealed(Host host, Background.Job sync, List<ReplicaStatus> statuses) {}
 
   private final Map<Memory, Reached> reached = new HashMap<>();
-  private final Map<Machine, Sealed> sealed = new HashMap<>();
+  private final Map<SimulatedMachine, Sealed> sealed = new HashMap<>();
 
   @Override
-  public void turned(Machine machine, Host host) {
+  public void turned(SimulatedMachine machine, Host host) {
     // A host that died during this turn ran on in memory, with no disk.
     if (machine.host().filter(host::equals).isEmpty()) {
       return;
@@ -51,14 +51,14 @@ final class RecoveryJudge implements Machine.Watcher {
     }
   }
 
-  void judge(Machine machine, ReplicaStatus now) {
+  void judge(SimulatedMachine machine, ReplicaStatus now) {
     Reached before = requireNothingForgotten(machine, now);
     reached.put(
         memory(machine, now),
         new Reached(now.term(), Math.max(before.appliedIndex(), now.appliedIndex())));
   }
 
-  private Reached requireNothingForgotten(Machine machine, ReplicaStatus now) {
+  private Reached requireNothingForgotten(SimulatedMachine machine, ReplicaStatus now) {
     Reached before = reached.getOrDefault(memory(machine, now), new Reached(0, 0));
     if (now.term() < before.term() || now.lastIndex() < before.appliedIndex()) {
       throw Promise.SAVED_ON_A_MAJORITY.broken(
@@ -67,7 +67,7 @@ final class RecoveryJudge implements Machine.Watcher {
     return before;
   }
 
-  private static Memory memory(Machine machine, ReplicaStatus status) {
+  private static Memory memory(SimulatedMachine machine, ReplicaStatus status) {
     return new Memory(machine, status.ledger(), machine.drive().damages());
   }
 }

@@ -14,7 +14,7 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Violation.Promise;
 import org.tidewater.simulator.world.World;
 
@@ -22,7 +22,7 @@ import org.tidewater.simulator.world.World;
  * Every message on every link, taken from the first replica to commit it. Every other replica must
  * then commit the same message at that position.
  */
-public final class Transcript implements Machine.Watcher {
+public final class Transcript implements SimulatedMachine.Watcher {
   private record Ends(LedgerName from, LedgerName to) {}
 
   private final World world;
@@ -49,7 +49,7 @@ public final class Transcript implements Machine.Watcher {
   }
 
   @Override
-  public void turned(Machine machine, Host host) {
+  public void turned(SimulatedMachine machine, Host host) {
     for (Replica replica : host.replicas()) {
       Collection<Link> outboxes = replica.inspect().links().all();
       long[] positions = cursors.computeIfAbsent(replica, _ -> new long[0]);

@@ -18,7 +18,7 @@ import org.tidewater.simulator.client.DealSide;
 import org.tidewater.simulator.client.SimulatedClients;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.world.Dice;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 
 /** Draws what clients do in a seeded run, and schedules it. */
 final class ClientTraffic {
@@ -84,7 +84,7 @@ final class ClientTraffic {
     Tree tree = topology.depth(ledger, Tree.CASH) > 0 ? Tree.CASH : Tree.SECURITIES;
     for (int left = dice.between(30, 250); left > 0; left--) {
       bookEntry(ledger, tree, dice.nextInt(2 * BUSY_MILLIS));
-      Machine machine = dice.pick(simulation.cluster().group(ledger));
+      SimulatedMachine machine = dice.pick(simulation.cluster().group(ledger));
       simulation.after(dice.nextInt(2 * BUSY_MILLIS), () -> clients.read(ledger, machine, tree));
     }
   }

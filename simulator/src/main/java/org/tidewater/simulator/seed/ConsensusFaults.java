@@ -6,7 +6,7 @@ import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.fault.Faults;
 import org.tidewater.simulator.world.Dice;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 
 /**
  * Faults inside one group, timed for consensus: wires and pauses last about an election, and a
@@ -17,7 +17,7 @@ final class ConsensusFaults {
   private final Faults faults;
   private final FaultDraws draws;
   private final LedgerName ledger;
-  private final List<Machine> group;
+  private final List<SimulatedMachine> group;
   private final Dice dice;
 
   ConsensusFaults(Simulation simulation, FaultDraws draws, LedgerName ledger, Dice dice) {
@@ -38,11 +38,11 @@ final class ConsensusFaults {
 
   /** Splits the group around a bridge, which then forgets what it told either side. */
   private void round() {
-    List<Machine> others = dice.shuffled(group);
-    Machine leader = simulation.cluster().leader(ledger).orElse(others.getFirst());
+    List<SimulatedMachine> others = dice.shuffled(group);
+    SimulatedMachine leader = simulation.cluster().leader(ledger).orElse(others.getFirst());
     others.remove(leader);
-    List<Machine> bridge = others.subList(0, group.size() / 2);
-    List<Machine> far = others.subList(bridge.size(), others.size());
+    List<SimulatedMachine> bridge = others.subList(0, group.size() / 2);
+    List<SimulatedMachine> far = others.subList(bridge.size(), others.size());
     int splitMillis = dice.between(1_000, 3_500);
     block(List.of(leader), far, splitMillis);
     block(far, List.of(leader), splitMillis);
@@ -54,7 +54,7 @@ final class ConsensusFaults {
       default ->
           simulation.after(turnMillis, () -> block(List.of(leader), bridge, dice.nextInt(2_000)));
     }
-    for (Machine machine : bridge) {
+    for (SimulatedMachine machine : bridge) {
       simulation.after(turnMillis + dice.between(-30, 30), () -> restart(machine));
     }
     if (dice.nextBoolean()) {
@@ -68,7 +68,7 @@ final class ConsensusFaults {
   }
 
   private void meddle() {
-    List<Machine> pair = dice.shuffled(group);
+    List<SimulatedMachine> pair = dice.shuffled(group);
     if (dice.percent(70)) {
       block(pair.subList(0, 1), pair.subList(1, 2), dice.nextInt(3_000));
     } else {
@@ -76,12 +76,12 @@ final class ConsensusFaults {
     }
   }
 
-  private void restart(Machine machine) {
+  private void restart(SimulatedMachine machine) {
     Fault fault = dice.percent(80) ? draws.loseDisk(machine) : faults.cutPower(machine);
     simulation.after(dice.anyScale(1, 50), fault::heal);
   }
 
-  private void block(List<Machine> from, List<Machine> to, int millis) {
+  private void block(List<SimulatedMachine> from, List<SimulatedMachine> to, int millis) {
     simulation.after(
         millis, (dice.nextBoolean() ? faults.clog(from, to) : faults.cutOneWay(from, to))::heal);
   }

@@ -7,7 +7,7 @@ import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Dice;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 
 /**
  * A leader hears nothing while it is replaced. It is asked for a read, and only then gets the
@@ -23,7 +23,7 @@ final class DeafLeader {
   static void stage(Simulation simulation, ClientTraffic traffic, Dice dice) {
     Cluster cluster = simulation.cluster();
     LedgerName root = cluster.topology().root(Tree.CASH);
-    Machine leader = cluster.leader(root).orElse(cluster.group(root).getFirst());
+    SimulatedMachine leader = cluster.leader(root).orElse(cluster.group(root).getFirst());
     for (int at = 0; at < BUSY_MILLIS; at += ENTRY_GAP_MILLIS) {
       traffic.bookEntry(root, Tree.CASH, at);
     }

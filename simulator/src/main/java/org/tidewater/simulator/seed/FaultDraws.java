@@ -16,10 +16,10 @@ import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.fault.Faults;
 import org.tidewater.simulator.layout.Cluster;
+import org.tidewater.simulator.world.CrashPoint;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.Drive;
-import org.tidewater.simulator.world.Machine;
-import org.tidewater.simulator.world.Operation;
+import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.WireConditions;
 
 /** The faults that a seeded run draws from, each with sizes of its own drawing. */
@@ -29,10 +29,10 @@ final class FaultDraws {
   private final Cluster cluster;
   private final Faults faults;
   private final Dice dice;
-  private final Map<Machine, Drive.Moment> moments = new HashMap<>();
+  private final Map<SimulatedMachine, Drive.Moment> moments = new HashMap<>();
 
   /** Clocks that have been wrong by minutes or years, which only a minority's ever are. */
-  private final Set<Machine> wildClocks = new HashSet<>();
+  private final Set<SimulatedMachine> wildClocks = new HashSet<>();
 
   /** A log follows a majority of clocks forward and never back, so these errors are bounded. */
   private int groupJumpMillisLeft = 40_000;
@@ -42,7 +42,7 @@ final class FaultDraws {
     this.cluster = simulation.cluster();
     this.faults = simulation.faults();
     this.dice = dice;
-    for (Machine machine : cluster.machines()) {
+    for (SimulatedMachine machine : cluster.machines()) {
       Runnable remember = () -> moments.put(machine, machine.drive().remember());
       remember.run();
       for (int left = dice.between(0, 4); left > 0; left--) {
@@ -51,7 +51,7 @@ final class FaultDraws {
     }
   }
 
-  List<Function<Machine, Fault>> onOneMachine() {
+  List<Function<SimulatedMachine, Fault>> onOneMachine() {
     return List.of(
         faults::kill,
         faults::cutPower,
@@ -111,7 +111,7 @@ final class FaultDraws {
   }
 
   /** The reads are the first thing that it sees on waking, when it may still think it leads. */
-  Fault pauseUnderReader(Machine machine) {
+  Fault pauseUnderReader(SimulatedMachine machine) {
     Fault pause = faults.pause(machine);
     LedgerName ledger = dice.pick(machine.config().replicas()).name();
     for (int left = 3; left > 0; left--) {
@@ -121,7 +121,7 @@ final class FaultDraws {
   }
 
   /** No protocol survives a majority's disks, so past a minority this only cuts the power. */
-  Fault loseDisk(Machine machine) {
+  Fault loseDisk(SimulatedMachine machine) {
     if (!maySpoilDisk(machine)) {
       return faults.cutPower(machine);
     }
@@ -134,16 +134,16 @@ final class FaultDraws {
   }
 
   /** Leaves the rest of a disk, so that recovery has the most to get wrong. */
-  Fault corruptDisk(Machine machine) {
+  Fault corruptDisk(SimulatedMachine machine) {
     return maySpoilDisk(machine) ? faults.corruptDisk(machine) : faults.cutPower(machine);
   }
 
-  private boolean maySpoilDisk(Machine machine) {
-    return cluster.tolerates(machine, Machine::isDiskSuspect);
+  private boolean maySpoilDisk(SimulatedMachine machine) {
+    return cluster.tolerates(machine, SimulatedMachine::isDiskSuspect);
   }
 
   private Fault cutPowerMidWrite(LedgerName ledger) {
-    List<Machine> group = cluster.group(ledger);
+    List<SimulatedMachine> group = cluster.group(ledger);
     return dice.nextBoolean()
         ? crashSoon(member(ledger), group, true)
         : Fault.allOf(
@@ -160,9 +160,9 @@ final class FaultDraws {
 
   /** The operator tells the truth: it is the same disk, though its last batch may have rotted. */
   private Fault vouchWithLeaderDown(LedgerName ledger) {
-    Machine gone = cluster.leader(ledger).orElseGet(() -> member(ledger));
+    SimulatedMachine gone = cluster.leader(ledger).orElseGet(() -> member(ledger));
     // The follower that is furthest on may hold the only other copy of an entry.
-    Machine machine =
+    SimulatedMachine machine =
         cluster.group(ledger).stream()
             .filter(other -> !other.equals(gone))
             .max(
@@ -179,14 +179,14 @@ final class FaultDraws {
   }
 
   private Fault crashWhileRecovering(LedgerName ledger) {
-    Machine machine = member(ledger);
+    SimulatedMachine machine = member(ledger);
     Fault first = dice.nextBoolean() ? faults.kill(machine) : loseDisk(machine);
     Fault second = crashSoon(machine, List.of(machine), true);
     first.heal();
     return second;
   }
 
-  private Fault jumpClock(Machine machine) {
+  private Fault jumpClock(SimulatedMachine machine) {
     if (!cluster.tolerates(machine, wildClocks::contains)) {
       return faults.pause(machine);
     }
@@ -204,25 +204,26 @@ final class FaultDraws {
   }
 
   /** From every neighbour or from one. */
-  Fault cutUplink(Machine machine) {
+  Fault cutUplink(SimulatedMachine machine) {
     LedgerName ledger = dice.pick(machine.config().replicas()).name();
-    List<Machine> outsiders =
+    List<SimulatedMachine> outsiders =
         dice.percent(70) ? cluster.machines() : cluster.group(neighbour(ledger));
     boolean out = dice.percent(70);
     return faults.cutUplink(machine, outsiders, out, !out || dice.nextBoolean());
   }
 
-  private Fault oneWay(List<Machine> side, List<Machine> other) {
+  private Fault oneWay(List<SimulatedMachine> side, List<SimulatedMachine> other) {
     return dice.nextBoolean() ? faults.cutOneWay(side, other) : faults.cutOneWay(other, side);
   }
 
-  private Fault crashSoon(Machine machine, List<Machine> victims, boolean powerCut) {
+  private Fault crashSoon(
+      SimulatedMachine machine, List<SimulatedMachine> victims, boolean powerCut) {
     return dice.nextBoolean()
-        ? faults.crashAt(machine, (int) dice.anyScale(1, 80), Operation.ANY, victims, powerCut)
-        : faults.crashAt(machine, (int) dice.anyScale(1, 8), Operation.SYNC, victims, powerCut);
+        ? faults.crashAt(machine, (int) dice.anyScale(1, 80), CrashPoint.ANY, victims, powerCut)
+        : faults.crashAt(machine, (int) dice.anyScale(1, 8), CrashPoint.SYNC, victims, powerCut);
   }
 
-  private Machine member(LedgerName ledger) {
+  private SimulatedMachine member(LedgerName ledger) {
     return dice.pick(cluster.group(ledger));
   }
 

@@ -15,7 +15,7 @@ import org.tidewater.simulator.fault.Faults;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.oracle.Sent;
 import org.tidewater.simulator.world.Dice;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 
 /** Draws a seeded run's faults, and when each starts and ends. */
 final class FaultSchedule {
@@ -62,7 +62,7 @@ final class FaultSchedule {
       simulation.oracle().transcript().listen(sent -> silenceAhead(sent, endMicros));
       return lastDeadlineMillis;
     }
-    List<Function<Machine, Fault>> repertoire = someOf(draws.onOneMachine());
+    List<Function<SimulatedMachine, Fault>> repertoire = someOf(draws.onOneMachine());
     int gapMillis = WAVE_GAP_MILLIS + AMBUSH_MILLIS;
     int at = dice.nextInt(2_000);
     if (dice.percent(30)) {
@@ -70,7 +70,7 @@ final class FaultSchedule {
       ambush(at, ledger -> wave(ledger, draws::cutUplink));
       at += gapMillis;
     }
-    Consumer<Machine> brief =
+    Consumer<SimulatedMachine> brief =
         machine -> healAfter(dice.pick(repertoire).apply(machine), dice.anyScale(20, 10_000));
     for (; at < lastDeadlineMillis - gapMillis; at += gapMillis) {
       ambush(at, ledger -> wave(ledger, brief));
@@ -84,7 +84,7 @@ final class FaultSchedule {
         sent.message() instanceof Message.Decided
             || sent.message() instanceof Message.Settled
             || sent.message() instanceof Message.Refunded;
-    Machine leader = cluster.leader(sent.to()).orElse(null);
+    SimulatedMachine leader = cluster.leader(sent.to()).orElse(null);
     if (outcome
         && simulation.world().timeline().micros() < endMicros
         && leader != null
@@ -136,10 +136,10 @@ final class FaultSchedule {
     return dice.shuffled(kinds).subList(0, dice.between(2, kinds.size()));
   }
 
-  private void wave(LedgerName first, Consumer<Machine> strike) {
+  private void wave(LedgerName first, Consumer<SimulatedMachine> strike) {
     LedgerName ledger = first;
     for (int left = dice.between(1, 8); left > 0; left--) {
-      Machine machine = victim(ledger);
+      SimulatedMachine machine = victim(ledger);
       if (!faults.hasFailed(machine) && cluster.tolerates(machine, faults::hasFailed)) {
         strike.accept(machine);
       }
@@ -169,7 +169,7 @@ final class FaultSchedule {
   }
 
   private void skewClocks(int mostMillis) {
-    for (Machine machine : cluster.machines()) {
+    for (SimulatedMachine machine : cluster.machines()) {
       if (mostMillis > 0 && dice.nextBoolean()) {
         faults.shiftClock(machine, dice.between(-mostMillis, mostMillis));
       }
@@ -199,8 +199,8 @@ final class FaultSchedule {
     }
   }
 
-  private Machine victim(LedgerName ledger) {
-    Machine any = dice.pick(cluster.group(ledger));
+  private SimulatedMachine victim(LedgerName ledger) {
+    SimulatedMachine any = dice.pick(cluster.group(ledger));
     return dice.percent(60) ? cluster.leader(ledger).orElse(any) : any;
   }
 

@@ -1,8 +1,8 @@
 package org.tidewater.simulator.seed;
 
 import static java.util.Objects.requireNonNull;
-import static org.tidewater.simulator.layout.Sketch.CASH;
-import static org.tidewater.simulator.layout.Sketch.SHARES;
+import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
+import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -11,16 +11,16 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.config.Tuning;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.simulator.layout.Layout;
-import org.tidewater.simulator.layout.Sketch;
+import org.tidewater.simulator.layout.TopologyBuilder;
 import org.tidewater.simulator.world.Dice;
 
 /** Draws a network: its two trees, the placement of its replicas and the size of its logs. */
 final class RandomNetworks {
   private final Dice dice;
-  private final Sketch sketch = new Sketch();
+  private final TopologyBuilder sketch = new TopologyBuilder();
   private final Map<String, Integer> depths = new HashMap<>();
-  private final List<String> custodians = new ArrayList<>(List.of(Sketch.DEPOSITORY));
-  private final List<String> banks = new ArrayList<>(List.of(Sketch.CENTRAL_BANK));
+  private final List<String> custodians = new ArrayList<>(List.of(TopologyBuilder.DEPOSITORY));
+  private final List<String> banks = new ArrayList<>(List.of(TopologyBuilder.CENTRAL_BANK));
   private final List<String> institutions = new ArrayList<>();
 
   /** Whether each ledger goes under the last one, which gives the longest routes. */

@@ -8,8 +8,8 @@ import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Dice;
-import org.tidewater.simulator.world.Machine;
 import org.tidewater.simulator.world.Scheduler;
+import org.tidewater.simulator.world.SimulatedMachine;
 
 /** Reads at random, and at the worst moment: at one party just after the other has been told. */
 final class RandomReads implements ClientHistory.Listener {
@@ -48,7 +48,7 @@ final class RandomReads implements ClientHistory.Listener {
     if (party.isSettled() && other.toldMicros() >= party.toldMicros()) {
       List<LedgerName> route = cluster.topology().route(other.ledger(), tree());
       read(route.isEmpty() || dice.percent(70) ? other.ledger() : dice.pick(route));
-      Machine machine = dice.pick(cluster.group(other.ledger()));
+      SimulatedMachine machine = dice.pick(cluster.group(other.ledger()));
       if (dice.percent(30)) {
         simulation.clients().list(other.ledger(), machine);
       } else if (other.isAccepted()) {
@@ -58,7 +58,7 @@ final class RandomReads implements ClientHistory.Listener {
   }
 
   private void read(LedgerName ledger) {
-    Machine machine = dice.pick(cluster.group(ledger));
+    SimulatedMachine machine = dice.pick(cluster.group(ledger));
     if (dice.percent(10)) {
       simulation.clients().readAsItStands(ledger, machine);
     } else {

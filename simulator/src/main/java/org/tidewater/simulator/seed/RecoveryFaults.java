@@ -5,16 +5,16 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.fault.Faults;
+import org.tidewater.simulator.world.CrashPoint;
 import org.tidewater.simulator.world.Dice;
-import org.tidewater.simulator.world.Machine;
-import org.tidewater.simulator.world.Operation;
+import org.tidewater.simulator.world.SimulatedMachine;
 
 /** Faults timed for recovery: a replica loses data, and crashes again and again as it mends. */
 final class RecoveryFaults {
   private final Simulation simulation;
   private final Faults faults;
   private final FaultDraws draws;
-  private final List<Machine> group;
+  private final List<SimulatedMachine> group;
   private final Dice dice;
 
   RecoveryFaults(Simulation simulation, FaultDraws draws, LedgerName ledger, Dice dice) {
@@ -33,7 +33,7 @@ final class RecoveryFaults {
   }
 
   private void spoilOne() {
-    Machine machine = dice.pick(group);
+    SimulatedMachine machine = dice.pick(group);
     healSoon(dice.percent(70) ? draws.corruptDisk(machine) : draws.loseDisk(machine));
     int at = 0;
     for (int left = dice.between(1, 4); left > 0; left--) {
@@ -60,12 +60,12 @@ final class RecoveryFaults {
     simulation.after(dice.anyScale(1, 300), fault::heal);
   }
 
-  private void relapse(Machine machine) {
+  private void relapse(SimulatedMachine machine) {
     boolean power = dice.nextBoolean();
     Fault crash =
         dice.nextBoolean()
             ? faults.crashAt(
-                machine, (int) dice.anyScale(1, 12), Operation.SYNC, List.of(machine), power)
+                machine, (int) dice.anyScale(1, 12), CrashPoint.SYNC, List.of(machine), power)
             : power ? faults.cutPower(machine) : faults.kill(machine);
     simulation.after(dice.anyScale(1, 100), crash::heal);
   }

@@ -14,7 +14,7 @@ import org.tidewater.simulator.cheat.RandomCheating;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.world.Dice;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Trace;
 import org.tidewater.simulator.world.Violation.Promise;
 
@@ -88,7 +88,7 @@ public final class SeedRun {
     List<Deal> deals = simulation.history().deals().stream().skip(fundingDeals).toList();
 
     if (dice.percent(20)) {
-      simulation.cluster().machines().forEach(Machine::cutPower);
+      simulation.cluster().machines().forEach(SimulatedMachine::cutPower);
       simulation.heal();
     }
     tradeAgain(traffic);

@@ -19,7 +19,7 @@ final class HostProcess implements Clock, Network, Background, Observer {
   private static final long NEVER = Long.MAX_VALUE;
   private static final int TURN_MICROS = 20;
 
-  private final Machine machine;
+  private final SimulatedMachine machine;
   private final World world;
   private final Scheduler timeline;
   private final Dice dice;
@@ -38,7 +38,7 @@ final class HostProcess implements Clock, Network, Background, Observer {
 
   private long wakeMicros = NEVER;
 
-  HostProcess(Machine machine, World world, Dice dice) {
+  HostProcess(SimulatedMachine machine, World world, Dice dice) {
     this.machine = machine;
     this.world = world;
     this.timeline = world.timeline();
@@ -79,7 +79,7 @@ final class HostProcess implements Clock, Network, Background, Observer {
     wakeAt(timeline.micros());
   }
 
-  boolean survives(Operation operation) {
+  boolean survives(CrashPoint operation) {
     if (alive) {
       machine.count(operation);
     }
@@ -142,7 +142,7 @@ final class HostProcess implements Clock, Network, Background, Observer {
 
   @Override
   public void send(HostId to, byte[] packet) {
-    if (survives(Operation.ANY)) {
+    if (survives(CrashPoint.ANY)) {
       world.trace().absorb(packet);
       world.wires().between(machine.id(), to).send(packet, busyUntilMicros);
     }

@@ -21,19 +21,19 @@ final class MountedDisk implements Disk {
 
   @Override
   public List<String> list() throws IOException {
-    operate(Operation.ANY);
+    operate(CrashPoint.ANY);
     return drive.list();
   }
 
   @Override
   public Disk.File open(String name) throws IOException {
-    operate(Operation.ANY);
+    operate(CrashPoint.ANY);
     return new OpenFile(drive.open(name));
   }
 
   @Override
   public void rename(String from, String to) throws IOException {
-    operate(Operation.ANY);
+    operate(CrashPoint.ANY);
     if (!drive.rename(from, to)) {
       throw new NoSuchFileException(from);
     }
@@ -41,17 +41,17 @@ final class MountedDisk implements Disk {
 
   @Override
   public void delete(String name) throws IOException {
-    operate(Operation.ANY);
+    operate(CrashPoint.ANY);
     drive.delete(name);
   }
 
   @Override
   public void syncNames() throws IOException {
-    operate(Operation.ANY);
+    operate(CrashPoint.ANY);
     drive.syncNames();
   }
 
-  private void operate(Operation operation) throws IOException {
+  private void operate(CrashPoint operation) throws IOException {
     if (!process.survives(operation)) {
       throw new IOException("the process is dead");
     }
@@ -71,13 +71,13 @@ final class MountedDisk implements Disk {
 
     @Override
     public byte[] read(long offset, int length) throws IOException {
-      operate(Operation.ANY);
+      operate(CrashPoint.ANY);
       return file.read(Math.toIntExact(offset), length);
     }
 
     @Override
     public void write(long offset, ByteBuffer buffer) throws IOException {
-      operate(Operation.ANY);
+      operate(CrashPoint.ANY);
       byte[] bytes = new byte[buffer.remaining()];
       buffer.get(bytes);
       trace.absorb(bytes);
@@ -91,7 +91,7 @@ final class MountedDisk implements Disk {
 
     @Override
     public void sync() throws IOException {
-      operate(Operation.SYNC);
+      operate(CrashPoint.SYNC);
       file.sync();
       process.waitForSync();
     }

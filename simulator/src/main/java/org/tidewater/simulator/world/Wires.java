@@ -11,7 +11,7 @@ public final class Wires {
   private final Scheduler timeline;
   private final Dice dice;
   private final Map<Ends, OneWayWire> wires = new LinkedHashMap<>();
-  private final Map<HostId, Machine> machines = new LinkedHashMap<>();
+  private final Map<HostId, SimulatedMachine> machines = new LinkedHashMap<>();
 
   Wires(Scheduler timeline, Dice dice) {
     this.timeline = timeline;
@@ -19,7 +19,7 @@ public final class Wires {
   }
 
   public OneWayWire between(HostId from, HostId to) {
-    Machine receiver = machines.get(to);
+    SimulatedMachine receiver = machines.get(to);
     if (receiver == null) {
       throw new IllegalArgumentException("no machine is called " + to);
     }
@@ -41,7 +41,7 @@ public final class Wires {
     });
   }
 
-  void attach(Machine machine) {
+  void attach(SimulatedMachine machine) {
     machines.put(machine.id(), machine);
   }
 }

@@ -1,8 +1,8 @@
 package org.tidewater.simulator.oracle;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.tidewater.simulator.layout.Sketch.CASH;
-import static org.tidewater.simulator.layout.Sketch.SHARES;
+import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
+import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,12 +26,12 @@ import org.tidewater.replica.port.Disk;
 import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.cheat.Interception;
+import org.tidewater.simulator.client.BalanceReading;
 import org.tidewater.simulator.client.Deal;
-import org.tidewater.simulator.client.Reading;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.layout.Layout;
-import org.tidewater.simulator.layout.Sketch;
-import org.tidewater.simulator.world.Machine;
+import org.tidewater.simulator.layout.TopologyBuilder;
+import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Violation;
 
 /**
@@ -39,7 +39,7 @@ import org.tidewater.simulator.world.Violation;
  * alone, and must object in its own words.
  */
 class JudgesTest {
-  private static final Layout LAYOUT = Layout.of(Sketch.ofInstitutions("alice", "bob"));
+  private static final Layout LAYOUT = Layout.of(TopologyBuilder.ofInstitutions("alice", "bob"));
 
   private final Simulation sim = funded(new Simulation(LAYOUT, 1));
   private final Trust trust = sim.oracle().trust();
@@ -57,8 +57,8 @@ class JudgesTest {
   void aReadMustAddUpInsideItselfAndAgainstBothEndsOfEachLink() {
     ConservationJudge judge =
         new ConservationJudge(LAYOUT.topology(), trust, replay(UnaryOperator.identity()));
-    Reading alice = read("alice");
-    Reading root = read(Sketch.DEPOSITORY);
+    BalanceReading alice = read("alice");
+    BalanceReading root = read(TopologyBuilder.DEPOSITORY);
     judge.judge(alice, showing(alice, 100, 100, 0));
     judge.judge(root, showing(root, 100, 100, 0));
 
@@ -70,7 +70,7 @@ class JudgesTest {
 
   @Test
   void theLastReadMustShowWhatClientsWereTold() {
-    Reading before = read("bob");
+    BalanceReading before = read("bob");
     trade();
     BalanceJudge judge =
         new BalanceJudge(
@@ -115,16 +115,16 @@ class JudgesTest {
   @Test
   void aTermHasOneLeader() {
     ElectionJudge judge = new ElectionJudge();
-    Machine leader = sim.leader("alice");
+    SimulatedMachine leader = sim.leader("alice");
     judge.turned(leader, leader.host().orElseThrow());
-    Machine twin = funded(new Simulation(LAYOUT, 1)).leader("alice");
+    SimulatedMachine twin = funded(new Simulation(LAYOUT, 1)).leader("alice");
     assertObjects("second leader", () -> judge.turned(twin, twin.host().orElseThrow()));
   }
 
   @Test
   void onlyDamageExcusesForgettingATermOrAnAppliedEntry() {
     RecoveryJudge judge = new RecoveryJudge();
-    Machine machine = sim.leader("alice");
+    SimulatedMachine machine = sim.leader("alice");
     judge.judge(machine, status(3, 12, 10));
     judge.judge(machine, status(3, 10, 0));
 
@@ -220,7 +220,7 @@ class JudgesTest {
     return trade;
   }
 
-  private Reading read(String ledger) {
+  private BalanceReading read(String ledger) {
     return sim.read(ledger, sim.leader(ledger));
   }
 
@@ -228,7 +228,7 @@ class JudgesTest {
     return new LeftoverJudge(sim.cluster(), sim.history(), trust);
   }
 
-  private void applyBehindTheLog(Machine machine, long aheadMillis, Command command) {
+  private void applyBehindTheLog(SimulatedMachine machine, long aheadMillis, Command command) {
     machine
         .replica(sim.ledger("bob"))
         .orElseThrow()
@@ -259,7 +259,8 @@ class JudgesTest {
   }
 
   /** A real read of a ledger in which one account holds shares, with other figures. */
-  private static Balances.Page showing(Reading reading, long total, long inAccount, long locked) {
+  private static Balances.Page showing(
+      BalanceReading reading, long total, long inAccount, long locked) {
     Balances.Page real = reading.page().orElseThrow();
     List<Balances.Row> rows =
         real.accounts().stream()

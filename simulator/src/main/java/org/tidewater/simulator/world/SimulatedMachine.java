@@ -14,15 +14,15 @@ import org.tidewater.replica.port.Disk;
 import org.tidewater.replica.port.HostId;
 
 /** One simulated machine: a drive, a wall clock and at most one running host. */
-public final class Machine {
+public final class SimulatedMachine {
   /** Hears what happens on a machine. It is never called inside a turn. */
   public interface Watcher {
     /** The host may have died during this turn. */
-    default void turned(Machine machine, Host host) {}
+    default void turned(SimulatedMachine machine, Host host) {}
 
-    default void received(Machine machine, HostId from, byte[] packet) {}
+    default void received(SimulatedMachine machine, HostId from, byte[] packet) {}
 
-    default void logged(Machine machine, String line) {}
+    default void logged(SimulatedMachine machine, String line) {}
   }
 
   private final World world;
@@ -36,11 +36,11 @@ public final class Machine {
   private int syncMicros;
   private long clockErrorMillis;
   private int operationsLeft;
-  private Operation fatal = Operation.ANY;
+  private CrashPoint fatal = CrashPoint.ANY;
   private Runnable doom = () -> {};
   private boolean diskSuspect;
 
-  public Machine(World world, HostConfig config) {
+  public SimulatedMachine(World world, HostConfig config) {
     this.world = world;
     this.config = config;
     this.dice = world.dice().fork("machine " + config.id());
@@ -98,7 +98,7 @@ public final class Machine {
   }
 
   /** Runs {@code doom} just before the n-th such operation from now; 0 disarms it. */
-  public void at(int n, Operation operation, Runnable doom) {
+  public void at(int n, CrashPoint operation, Runnable doom) {
     this.fatal = operation;
     this.operationsLeft = n;
     this.doom = doom;
@@ -123,7 +123,7 @@ public final class Machine {
   }
 
   public boolean isCaughtUp() {
-    return host().filter(Machine::isCaughtUp).isPresent();
+    return host().filter(SimulatedMachine::isCaughtUp).isPresent();
   }
 
   private static boolean isCaughtUp(Host host) {
@@ -190,8 +190,8 @@ public final class Machine {
     host().ifPresent(host -> input(() -> host.lost(peer)));
   }
 
-  void count(Operation operation) {
-    boolean counts = fatal == Operation.ANY || fatal == operation;
+  void count(CrashPoint operation) {
+    boolean counts = fatal == CrashPoint.ANY || fatal == operation;
     if (counts && operationsLeft > 0 && --operationsLeft == 0) {
       doom.run();
     }

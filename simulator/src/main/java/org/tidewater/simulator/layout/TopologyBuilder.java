@@ -10,7 +10,7 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 
 /** Draws a topology one ledger at a time, starting from the two roots. */
-public final class Sketch {
+public final class TopologyBuilder {
   public static final String DEPOSITORY = "meridian";
   public static final String CENTRAL_BANK = "caldera";
   public static final Asset SHARES = Asset.of("US0378331005");
@@ -18,14 +18,14 @@ public final class Sketch {
 
   private final List<Member> members = new ArrayList<>();
 
-  public Sketch() {
+  public TopologyBuilder() {
     add(DEPOSITORY, LedgerKind.DEPOSITORY, null, null);
     add(CENTRAL_BANK, LedgerKind.CENTRAL_BANK, null, null);
   }
 
   /** Institutions such as "alice", each under its own "alice-custodian" and "alice-bank". */
-  public static Sketch ofInstitutions(String... names) {
-    Sketch sketch = new Sketch();
+  public static TopologyBuilder ofInstitutions(String... names) {
+    TopologyBuilder sketch = new TopologyBuilder();
     for (String name : names) {
       sketch
           .custodian(name + "-custodian", DEPOSITORY)
@@ -35,19 +35,19 @@ public final class Sketch {
     return sketch;
   }
 
-  public Sketch custodian(String name, String parent) {
+  public TopologyBuilder custodian(String name, String parent) {
     return add(name, LedgerKind.CUSTODIAN, new LedgerName(parent), null);
   }
 
-  public Sketch bank(String name, String parent) {
+  public TopologyBuilder bank(String name, String parent) {
     return add(name, LedgerKind.BANK, null, new LedgerName(parent));
   }
 
-  public Sketch institution(String name, String custodian, String bank) {
+  public TopologyBuilder institution(String name, String custodian, String bank) {
     return add(name, LedgerKind.INSTITUTION, new LedgerName(custodian), new LedgerName(bank));
   }
 
-  public Sketch fund(String name, String institution) {
+  public TopologyBuilder fund(String name, String institution) {
     return institution(name, institution, institution);
   }
 
@@ -55,7 +55,7 @@ public final class Sketch {
     return new Topology(members);
   }
 
-  private Sketch add(
+  private TopologyBuilder add(
       String name, LedgerKind kind, @Nullable LedgerName securities, @Nullable LedgerName cash) {
     members.add(new Member(new LedgerName(name), kind, securities, cash));
     return this;

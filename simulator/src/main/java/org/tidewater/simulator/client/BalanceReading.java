@@ -14,7 +14,7 @@ import org.tidewater.replica.answer.Answer;
 import org.tidewater.simulator.world.Trace;
 
 /** One read of a whole ledger's balances, and its answer once there is one. */
-public final class Reading {
+public final class BalanceReading {
   private final LedgerName ledger;
   private final BalanceQuery query;
   private final boolean fresh;
@@ -22,7 +22,7 @@ public final class Reading {
   private long endedMicros = SimulatedParty.NEVER;
   private @Nullable Answer<Balances> answer;
 
-  Reading(LedgerName ledger, @Nullable Tree tree, boolean fresh, long beganMicros) {
+  BalanceReading(LedgerName ledger, @Nullable Tree tree, boolean fresh, long beganMicros) {
     this.ledger = ledger;
     this.query = everything(tree);
     this.fresh = fresh;
