@@ -55,6 +55,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Large ledgers](large-ledgers.md) | How does a full ledger avoid stalls, catch up under load and stay within its heap, and what does the store cost? |
 | [First settlement](first-settlement.md) | Which commit is the baseline, and what did it do? |
 | [The client's path](client-path.md) | What does an instruction cost outside the ledger, and would a compact protocol pay? |
+| [The busiest loops](busy-loops.md) | What fills a root's loop and a dealer's, and would shorter or shared messages pay? |
 | [Noisy readers](noisy-readers.md) | How are reads kept from delaying the trades that share their loop? |
 | **The checks** | |
 | [The simulator](simulator.md) | Do its faults reach the dangerous states, and would its oracle notice? |
