@@ -43,7 +43,9 @@ final class Allowances {
     for (int level = 1; level < depth; level++) {
       most = mostOf(most);
     }
-    return child.expects < share(child.expects, most, children.size());
+    // The first test is the usual answer, and needs no division.
+    return (long) child.expects * children.size() < most
+        || child.expects < share(child.expects, most, children.size());
   }
 
   /** Whether one of this ledger's own instructions may send an EXPECT to the parent. */
@@ -68,8 +70,11 @@ final class Allowances {
 
   private void advise(Child child) {
     int held = child.expects;
-    int share = (int) share(held, room(), children.size() + 1);
     boolean advised = child.allowance != UNLIMITED;
+    if (!advised && 2L * held * (children.size() + 1) <= room()) {
+      return;
+    }
+    int share = (int) share(held, room(), children.size() + 1);
     // Both margins keep a count that hovers from filling the link with advice.
     if (held <= share / (advised ? 4 : 2)) {
       tell(child, UNLIMITED);

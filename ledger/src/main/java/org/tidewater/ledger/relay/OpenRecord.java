@@ -35,7 +35,6 @@ public final class OpenRecord extends Row {
     MATCHED
   }
 
-  private static final State[] STATES = State.values();
   private static final AtVenue[] AT_VENUE = AtVenue.values();
   private static final Kind[] KINDS = Kind.values();
 
@@ -97,10 +96,6 @@ public final class OpenRecord extends Row {
     return holds(HASH, hash);
   }
 
-  State state() {
-    return get(STATE, STATES);
-  }
-
   void lock(State state, Cutoff cutoff) {
     set(STATE, state);
     set(CUTOFF, cutoff.epochMillis());
@@ -108,16 +103,16 @@ public final class OpenRecord extends Row {
   }
 
   boolean isLock() {
-    return state() != State.EXPECT;
+    return !is(STATE, State.EXPECT);
   }
 
   /** Whether it locks accounts here. */
   public boolean isPayment() {
-    return state() == State.OUTGOING;
+    return is(STATE, State.OUTGOING);
   }
 
   Direction direction() {
-    return state() == State.OUTGOING ? Direction.OUT : Direction.IN;
+    return isPayment() ? Direction.OUT : Direction.IN;
   }
 
   /** Of a lock, or of an EXPECT that is {@link AtVenue#BOUND}. */

@@ -97,7 +97,7 @@ public final class Records {
   }
 
   private static long qualifierOf(OpenRecord record) {
-    return record.state() == State.OUTGOING ? record.cutoffMillis() : RECEIVER;
+    return record.isPayment() ? record.cutoffMillis() : RECEIVER;
   }
 
   /** The hash must have no receiver. */

@@ -15,6 +15,13 @@ public final class Layout {
   private int words;
   private int bitsLeft;
 
+  public Layout() {}
+
+  /** For the fields that follow so many words of another layout. */
+  public Layout(int words) {
+    this.words = words;
+  }
+
   public Field bits(int count) {
     if (count > bitsLeft) {
       words++;

@@ -49,6 +49,11 @@ public abstract class Row {
     set(field, value.ordinal());
   }
 
+  @SuppressWarnings("EnumOrdinal")
+  protected final boolean is(Layout.Field field, Enum<?> value) {
+    return get(field) == value.ordinal();
+  }
+
   protected final HashLock getHash(Layout.Wide field) {
     int at = start + field.word();
     return new HashLock(words[at], words[at + 1], words[at + 2], words[at + 3]);

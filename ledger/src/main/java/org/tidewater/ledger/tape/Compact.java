@@ -3,31 +3,18 @@ package org.tidewater.ledger.tape;
 import java.nio.charset.StandardCharsets;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.protocol.wire.MalformedException;
 
 /** Encodings for history, where most numbers are small and every byte is kept for long. */
 public final class Compact {
   private Compact() {}
 
-  /** Seven bits a byte, lowest first. The number is taken as unsigned. */
+  /** The number is taken as unsigned. */
   public static void writeNumber(long number, ByteWriter out) {
-    long rest = number;
-    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-      out.writeByte((int) rest | 0x80);
-    }
-    out.writeByte((int) rest);
+    out.writeVarint(number);
   }
 
   public static long readNumber(ByteReader in) {
-    long number = 0;
-    for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      int next = in.readByte();
-      number |= (next & 0x7FL) << shift;
-      if (next < 0x80) {
-        return number;
-      }
-    }
-    throw new MalformedException("a number is too long");
+    return in.readVarint();
   }
 
   /** Writes a number as its distance from another, with the sign in the lowest bit. */

@@ -100,6 +100,7 @@ public final class Parties {
     PartyRow row = table.blank();
     ClientId client = clients.computeIfAbsent(request.client(), Function.identity());
     row.fill(number, client, request, hash, book, scratch);
+    row.begin(((Order.Settle) request.order()).priority());
     return row;
   }
 

@@ -87,6 +87,18 @@ public final class ByteReader {
     return (long) ByteWriter.LONG.get(bytes, at);
   }
 
+  public long readVarint() {
+    long number = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = readByte();
+      number |= (next & 0x7FL) << shift;
+      if (next < 0x80) {
+        return number;
+      }
+    }
+    throw new MalformedException("a number is too long");
+  }
+
   public <E extends Enum<E>> E readEnum(E[] constants) {
     int index = readByte();
     if (index >= constants.length) {

@@ -18,6 +18,12 @@ public final class ByteWriter {
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+  private static final VarHandle LOW_FIRST =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** The bit of each byte of a varint that says that another follows. */
+  private static final long MORE = 0x8080808080808080L;
+
   private byte[] bytes;
   private int size;
   private @Nullable Consumer<byte[]> chunks;
@@ -59,6 +65,23 @@ public final class ByteWriter {
     int at = extend(Long.BYTES);
     LONG.set(bytes, at, value);
     return this;
+  }
+
+  /** Seven bits a byte, lowest first. The number is taken as unsigned. */
+  public ByteWriter writeVarint(long number) {
+    if (number >>> 56 == 0 && bytes.length - size >= Long.BYTES) {
+      // In one store, since a loop's end would be mispredicted for nearly every number.
+      int last = (Long.SIZE - 1 - Long.numberOfLeadingZeros(number | 1)) / 7;
+      LOW_FIRST.set(
+          bytes, size, Long.expand(number, ~MORE) | (MORE & ~(-1L << (Byte.SIZE * last))));
+      size += last + 1;
+      return this;
+    }
+    long rest = number;
+    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+      writeByte((int) rest | 0x80);
+    }
+    return writeByte((int) rest);
   }
 
   /** Writes the constant's position, so constants of a stored enum are only ever appended. */

@@ -1,0 +1,246 @@
+package org.tidewater.ledger.trade;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.archive.StoredOrder;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.book.Stake;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.table.Layout;
+import org.tidewater.ledger.table.Layout.Field;
+import org.tidewater.ledger.table.Row;
+import org.tidewater.ledger.table.Rows;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
+import org.tidewater.protocol.value.Terms;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/** The part of a {@link PartyRow} that its instruction gave it. */
+abstract sealed class OrderRow extends Row permits PartyRow {
+  /** One leg. A transfer's missing one has no units, and a block's accounts are in its brief. */
+  private record LegFields(Field asset, Field units, Field account, Field block) {
+    static LegFields next() {
+      return new LegFields(LAYOUT.word(), LAYOUT.word(), LAYOUT.bits(32), LAYOUT.flag());
+    }
+  }
+
+  private static final Layout LAYOUT = new Layout();
+  private static final Layout.Wide HASH = LAYOUT.wide();
+  private static final Layout.Wide SECRET = LAYOUT.wide();
+
+  /** A buyer has no secret, so its tag takes that place. */
+  private static final Field TAG = SECRET.firstWord();
+
+  private static final Field NUMBER = LAYOUT.word();
+  private static final Field NOT_BEFORE = LAYOUT.word();
+  private static final Field DEADLINE = LAYOUT.moment();
+  private static final Field STEPS_UP = LAYOUT.bits(3);
+  private static final Field HOLDS_SECRET = LAYOUT.flag();
+  private static final LegFields GIVES = LegFields.next();
+  private static final LegFields GETS = LegFields.next();
+  private static final Field WEIGHT = LAYOUT.bits(16);
+
+  static final int WORDS = LAYOUT.words();
+
+  private final Rows<Brief> rows;
+
+  OrderRow(Rows<Brief> rows, int slot) {
+    super(rows, slot);
+    this.rows = rows;
+  }
+
+  void fill(
+      long number,
+      ClientId client,
+      Command.Instruct request,
+      HashLock hash,
+      Book book,
+      ByteWriter scratch) {
+    Order.Settle order = (Order.Settle) request.order();
+    set(NUMBER, number);
+    set(HASH, hash);
+
+    set(NOT_BEFORE, order.notBeforeMillis());
+    set(DEADLINE, order.deadline().epochMillis());
+    set(STEPS_UP, order.scope().stepsUp() + 1);
+
+    set(WEIGHT, order.weight());
+
+    set(HOLDS_SECRET, order.holdsSecret());
+    if (order.holdsSecret()) {
+      set(SECRET, requireNonNull(request.secret()));
+    } else if (order.mayBid()) {
+      set(TAG, request.tag().bits());
+    }
+    rows.attach(
+        slot(),
+        new Brief(
+            Cause.Origin.of(client, request.reference(), order),
+            StoredOrder.encode(request.reference(), order, scratch),
+            fill(GIVES, order.gives(), book),
+            fill(GETS, order.gets(), book),
+            HoldState.NEVER_HELD));
+  }
+
+  /** Returns the stake if it is too large for the row. */
+  private @Nullable Stake fill(LegFields leg, @Nullable Split split, Book book) {
+    if (split == null) {
+      return null;
+    }
+    Stake stake = book.resolve(split);
+    set(leg.asset(), split.asset().packed());
+    set(leg.units(), split.leg().amount().units());
+    set(leg.account(), stake.account(0).id());
+    set(leg.block(), stake.shares() > 1);
+    return is(leg.block()) ? stake : null;
+  }
+
+  /** Greater for a younger party. It names this one in snapshots, and never leaves the ledger. */
+  long number() {
+    return get(NUMBER);
+  }
+
+  Brief brief() {
+    return rows.attached(slot());
+  }
+
+  void replace(Brief brief) {
+    rows.attach(slot(), brief);
+  }
+
+  ClientId client() {
+    return origin().client();
+  }
+
+  Reference reference() {
+    return origin().reference();
+  }
+
+  /** Decodes it, so it is not for a trade's usual path. */
+  Order.Settle order() {
+    return StoredOrder.order(brief().stored(), hash());
+  }
+
+  Cause.Origin origin() {
+    return brief().origin();
+  }
+
+  HashLock hash() {
+    return getHash(HASH);
+  }
+
+  boolean plays(HashLock hash, boolean holdsSecret) {
+    return holdsSecret() == holdsSecret && holds(HASH, hash);
+  }
+
+  boolean holdsSecret() {
+    return is(HOLDS_SECRET);
+  }
+
+  Secret secret() {
+    return getSecret(SECRET);
+  }
+
+  /**
+   * Its row, objects, indexes and dues, and a place in a line. A block has objects for each share,
+   * and terms so long that the collector may round them up to twice their size.
+   */
+  int heapBytes() {
+    return 1_400 + 1_150 * (weight() - 1) + 3 * brief().stored().length;
+  }
+
+  /** A buyer's, until it has made its one bid. */
+  Tag tag() {
+    return holdsSecret() ? Tag.NONE : new Tag(get(TAG));
+  }
+
+  void dropTag() {
+    if (!holdsSecret()) {
+      set(TAG, 0);
+    }
+  }
+
+  int weight() {
+    return (int) get(WEIGHT);
+  }
+
+  Scope scope() {
+    return is(STEPS_UP) ? new Scope((int) get(STEPS_UP) - 1) : Scope.NETWORK;
+  }
+
+  Deadline deadline() {
+    return new Deadline(get(DEADLINE));
+  }
+
+  long notBeforeMillis() {
+    return get(NOT_BEFORE);
+  }
+
+  /** Each branch names a constant, which the compiler turns into an offset. */
+  private long get(Direction direction, Field given, Field got) {
+    return direction == Direction.OUT ? get(given) : get(got);
+  }
+
+  private long units(Direction direction) {
+    return get(direction, GIVES.units(), GETS.units());
+  }
+
+  /** A transfer has only one leg. */
+  boolean has(Direction direction) {
+    return units(direction) != 0;
+  }
+
+  Kind kind() {
+    return has(Direction.OUT) && has(Direction.IN) ? Kind.TRADE : Kind.TRANSFER;
+  }
+
+  boolean isNetworkSale() {
+    return holdsSecret() && !is(STEPS_UP) && kind() == Kind.TRADE;
+  }
+
+  int firstAccount(Direction direction) {
+    return (int) get(direction, GIVES.account(), GETS.account());
+  }
+
+  Asset asset(Direction direction) {
+    return new Asset(get(direction, GIVES.asset(), GETS.asset()));
+  }
+
+  Tree tree(Direction direction) {
+    return asset(direction).tree();
+  }
+
+  /** All that leaves the ledger about one of its legs. */
+  Terms terms(Direction direction) {
+    Leg leg = new Leg(asset(direction), new Amount(units(direction)));
+    return new Terms(kind(), scope(), leg, deadline());
+  }
+
+  Stake stake(Direction direction, Book book) {
+    if (get(direction, GIVES.block(), GETS.block()) != 0) {
+      return requireNonNull(direction == Direction.OUT ? brief().gives() : brief().gets());
+    }
+    return Stake.of(book.account(firstAccount(direction)), asset(direction), units(direction));
+  }
+
+  Direction directionOf(Leg leg) {
+    return has(Direction.OUT) && get(GIVES.asset()) == leg.asset().packed()
+        ? Direction.OUT
+        : Direction.IN;
+  }
+}
