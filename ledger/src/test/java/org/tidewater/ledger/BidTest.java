@@ -277,9 +277,23 @@ class BidTest {
     net.hold(hop -> hop.from().equals("beta") && hop.to().equals("cust2"));
     sell();
     buy();
+    net.pass(Ladder.DEFAULT.hopMillis() - 1);
+    assertThat(transcript()).doesNotContain("bank1>C Decline");
+    net.pass(1);
     assertThat(transcript()).containsSubsequence("bank1>C Claim", "bank1>C Decline");
-    assertRefundedAfterTheWait();
+    assertThat(buyer.status()).isEqualTo(Status.PENDING);
     assertTradeSettles();
+  }
+
+  @Test
+  void sharesThatOvertakeTheirBuyersExpectSettleAtTheFirstAttempt() {
+    net.hold(hop -> hop.from().equals("beta") && hop.to().equals("cust2"));
+    sell();
+    buy();
+    net.pass(Ladder.DEFAULT.hopMillis() - 1);
+
+    assertTradeSettles();
+    assertThat(transcript()).noneMatch(hop -> hop.endsWith("Decline") || hop.endsWith("Ready"));
   }
 
   @Test

@@ -97,12 +97,14 @@ public final class SecuritiesVenue implements Venue {
     matcher.answer(lock, offer);
   }
 
-  /** A bidder's EXPECT may be queueing while its bid, and the seller's answer, were not. */
+  /**
+   * A bidder's EXPECT may come by a longer or slower route than its bid and the seller's answer
+   * took together, even where nothing queues. So the lock waits a hop's margin at least.
+   */
   private boolean waitsForBuyer(Message.Lock lock) {
+    long lagMillis = Math.max(lagBelowMillis.getAsLong(), context.ladder().hopMillis() / 2);
     long graceMillis =
-        context
-            .ladder()
-            .graceMillis(context.nowMillis(), lock.terms().deadline(), lagBelowMillis.getAsLong());
+        context.ladder().graceMillis(context.nowMillis(), lock.terms().deadline(), lagMillis);
     return graceMillis > 0
         && toCash.isRemote()
         && lock.terms().kind() == Kind.TRADE
