@@ -71,3 +71,8 @@ The waiting room's sorted sets cannot be frozen, so the immutable facts in them 
 ## Left as it is
 
 One credit that funds a very long line still wakes all of it in one command. A row of balances lists all its assets, however many there are.
+
+## Reading a large ledger
+
+On a ledger of 2 million accounts (`experiments/ledger/LargeBook.java`, on a busy 32-core machine), the total of 100,000 accounts took 2 to 3 ms, and the slowest page tried 40 ms.
+Groups under about 2,000 accounts and holdings are summed when read. `experiments/desk/run` times reads through the Java client.

@@ -165,3 +165,20 @@ attempt into the branch once it was known to be stalled, and settled everything.
 | While the locks piled up | 498–509 | 59–82 ms |
 | While they were held | 497–509 | 43–60 ms |
 | As the backlog cleared | 495–507 | 508–609 ms |
+
+## Runs of 0.2.0 on real processes
+
+On real processes, one run each of seed 7 on a busy machine settled 100.00% of `backlog`, 100.28% of `dealer`, 100.00% of `resale` and 100.98% of `thin-market`,
+with p99 waits of 15.4 s, 661 ms, 1,266 ms and 10.0 s.
+
+One run of `scenario stalled-custodian` on eight cores of a busy 32-core machine passed. It held 22,000 locks, made no attempt into the branch once it was known to be stalled,
+and settled everything. The other trades were offered at about 500 a second.
+
+| The other trades | Settled a second | p99 wait |
+|---|---|---|
+| Before the stall | 502 | 97 ms |
+| While the locks piled up | 501 | 336 ms |
+| While they were held | 499 | 120 ms |
+| As the backlog cleared | 499 | 693 ms |
+
+Over 200 seeds of `thin-market` on bare ledgers without pauses, the mean share is 100.27% and the deviation 0.62. Seven are under 99%, the worst 98.83%.

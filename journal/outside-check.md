@@ -229,7 +229,7 @@ On one machine, groups of three had a replica struck 37 times and a whole ledger
 
 ## Planted bugs
 
-[Planted bugs](../docs/planted-bugs.md) were also built into the product, for runs of 20 to 80 s.
+[Planted bugs](../docs/simulator.md#planted-bugs) were also built into the product, for runs of 20 to 80 s.
 
 | Planted bug | Commit | Result |
 |---|---|---|

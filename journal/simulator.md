@@ -101,3 +101,8 @@ Each of these failed seeds on correct behaviour, and was replaced by an exact ch
 Seeds 50,000,001 to 50,100,000, none used before, **all passed** at commit `dca5943`. They held 3.1 million settlements and 3.7 million refunds, and took
 30 minutes on a 32-core machine that had much other work. It ran under `-XX:+UseParallelGC -Xmx12g`: with the default collector, MicroRaft's thread groups
 piled up and slowed a long run to a third.
+
+## Bugs that seeds do not catch
+
+400 seeds at `7e4d5c6` missed roots that forget which cut-offs they have used, and 300 missed a cash root that takes a bid under a used cut-off.
+Neither is among the planted bugs. `TradeTest`, `BidTest` and the model cover them.

@@ -59,3 +59,20 @@ These were reasoned, not measured.
 ## What we could not fix
 
 No pause hides that a trade is late, or lets it go before its credit. Only delaying funded trades too would, and they are nearly all trades. [Promises](../docs/promises.md#6-privacy) lists what remains.
+
+## Each method of attack, in 0.2.0
+
+`scenario timing-leak --seed 1`. Each figure is the worse of the two trees, at the best threshold over 20 rounds.
+
+| Attacker | By time since the last credit | Trying every lag | Knowing the rule | Names the funding credit |
+|---|---|---|---|---|
+| A parent, with no pause | 1.00 | 1.00 | | 100% |
+| A parent that watches | 0.04 | 0.06 | 0.16 | 11% |
+| The same, where a program sweeps each credit to its desk | 0.07 | 0.07 | 0.17 | 10% |
+| One that sends a tiny credit a second | 0.05 | 0.07 | 0.15 | 11% |
+| One that keeps back one credit in ten for 30 s | 0.04, or 0.10 since that one | 0.05 | 0.15 | 13% |
+| A counterparty of a firm that has a large credit a second | 0.08 | 0.10 | 0.21 | 18% |
+| A buyer that times the refund of its bid, to tell short sellers from held ones | 0.02 | 0.02 | | |
+| **Known limit:** a parent that stops its link for five minutes at a time | 0.76 | 0.76 | 0.82 | 7% |
+| **Known limit:** credits five minutes apart | 0.67 | 0.67 | 0.71 | 83% |
+| **Known limit:** deadlines 30 s away | 0.69 | 0.69 | 0.75 | 86% |

@@ -1,7 +1,7 @@
 # Unmatched sales
 
 **Decision: EXPECTs end at a bounded pace, and each hop shares its room among those below it and tells the heavy ones their share.**
-[The manual](../docs/unmatched.md) has the rules.
+[The manual](../docs/liquidity.md#unmatched-instructions) has the rules.
 
 ## The problem
 
@@ -38,3 +38,5 @@ A share is never less than an equal part of the room. That lets a parent lower i
 
 **A second.** At first no party sent WITHDRAW at expiry, since the root ends the EXPECT anyway. That left a lone party's record waiting behind a stranger's crowd, and two
 tests of links noticed the missing message. Now only a ledger with more than 1,000 of its own leaves them to the root.
+
+At `09b152e`, on sixteen cores, all 12,000 other trades of the scenario settled: p50 173 ms, p99 222 ms, worst 281 ms.

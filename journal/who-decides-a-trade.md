@@ -64,3 +64,49 @@ Each of the rows above that lets somebody else time out loses a leg, so we accep
   lock first. It took a third party's lock to show the loss.
 - A depth limit, meant to keep counterexamples short, made three searches miss theirs. Spin does not revisit a state
   that it first met near the limit. Now only `--trace` has a limit, and it does revisit.
+
+## The size of the searches
+
+Counts are from `model/check --large` at commit `4e86bf6`, by Spin 6.5.2 with exact state storage. Each has two cut-offs unless it says otherwise.
+
+| Search | States |
+|---|---:|
+| Honest parties at one custodian and one bank, with reads | 1,340,058 |
+| The same, looking for endless runs | 1,467,936 |
+| Honest parties, three cut-offs in any order, with reads | 280,300 |
+| A cheating buyer's whole branch, with any terms | 1,624,206 |
+| A cheating seller's whole branch, with any terms | 850,972 |
+| A cheating buyer at the seller's bank / custodian | 13,707,564 / 13,071,819 |
+| A cheating seller at the buyer's bank / custodian | 9,957,006 / 7,051,999 |
+| Two honest parties and a third who knows the secret, with reads | 2,882,636 |
+| A securities transfer, with a third party at the same custodian | 1,312,155 |
+| A securities / cash transfer, with a third party, any terms and reads | 489,028 / 496,712 |
+| `--large`: a cheating buyer / seller, three cut-offs | 2,095,954 / 2,305,760 |
+| `--large`: honest parties at one custodian and one bank, and a third party (about 12 minutes) | 58,125,396 |
+
+The searches above leave bids out. These have both paths, and a cheater that also sends tags of its own.
+
+| Search with bids | States |
+|---|---:|
+| Honest parties, two bids, with reads | 530,836 |
+| Honest parties at one custodian | 1,637,245 |
+| Honest parties, looking for endless runs | 268,376 |
+| A cheating buyer's / seller's whole branch | 695,665 / 1,400,752 |
+| `--large`: honest parties at one custodian and one bank | 10,163,566 |
+| `--large`: a cheating seller's branch, two bids | 5,672,510 |
+| `--large`: a cheating buyer's branch, with any terms | 13,915,689 |
+
+The searches of [rejoining](../docs/model.md#rejoining), at `1e68605`, had 3,185,252 states with one majority acting, and 9,966,692 with all five.
+
+## Clauses that the model can do without
+
+Five clauses can be removed with no fault found. `--large` runs each, with two honest parties and a third who knows
+the secret.
+
+| Rule | Clause | Why nothing breaks |
+|---|---|---|
+| 3 | C opens no attempt while it holds a lock for that hash | Attempts have different cut-offs, and each party has only one live. |
+| 4 | The seller claims only while its own lock is live | The seller gains. Only a payer who broke the protocol loses. |
+| 10 | Roots remember a cut-off that a lock has matched | What safety needs is rule 3: READY never repeats one. |
+| 10 | Roots refuse a past cut-off | Its claim is late, so the lock is refunded anyway. |
+| 11 | M asks C | A party is told "settled" once both legs are booked, so M has booked by then. If it is told on the first leg, the search finds a stale read. |

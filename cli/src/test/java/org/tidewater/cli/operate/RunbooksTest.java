@@ -79,7 +79,7 @@ class RunbooksTest {
   @Test
   void handOver() throws IOException, InterruptedException {
     live.succeed("hand-over --ledger alder --to 0");
-    follow("hand-over");
+    follow("restart", "Hand over leadership");
     assertThat(live.network().leader(ALDER)).contains(replicas(ALDER).get(1));
     for (int replica = 0; replica < 3; replica++) {
       live.succeed("hand-over --ledger caldera-reserve --to " + replica);
@@ -92,7 +92,7 @@ class RunbooksTest {
   @Test
   void restartOnALocalNetwork() throws IOException {
     List<Optional<Long>> before = pids(ALDER);
-    follow("restart");
+    follow("restart", "Restart in turn");
     live.adoptProcesses();
     assertThat(pids(ALDER)).allMatch(Optional::isPresent).doesNotContainAnyElementsOf(before);
   }
