@@ -44,6 +44,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Answers that were false](false-answers.md) | When must a look-up ask other ledgers, and whom can a restored ledger do without? |
 | [Roll-ups](roll-ups.md) | Which totals are kept running, and what do they cost a trade? |
 | [A flat ledger](flat-ledger.md) | How are open records and parties laid out, and what does loading ahead gain? |
+| [Cheaper applying](cheaper-applying.md) | What work can a trade do without, why did that not halve its cost, and how is a long line woken? |
 | [A flat book](flat-book.md) | How are balances and postings laid out, and how is a large book read without a pause? |
 | [Files](files.md) | Who reads a file, what becomes of its good rows, and how is a long account named? |
 | [A truthful console](console-truth.md) | How does a page add up, and know that its figures are old? |

@@ -14,7 +14,6 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 | In groups of five, seven failovers in turn took 3.44 and 3.12 s against a limit of 3 on one-core machines, and 4.09 s beside a test suite on one machine. Starvation would explain it, and is not proved. | [The outside check](outside-check.md#020-on-separate-machines) |
 | On separate machines, the p99 in the ten seconds after a site is lost is 4.1 s, against an aim of 3. On overloaded cores it was 16 s while the site caught up. | [Separate machines](../docs/scale.md#three-sites), [failover](failover.md#noticing) |
 | On one machine at 44,000 a second and more, the network can fall behind for most of a minute, and refuse sales until too late. In one such run it was waiting for the disk. The cause is not known. | [A flat ledger](flat-ledger.md#around-the-ledger) |
-| One credit that funds a very long line wakes all of it in one command. | [A flat book](flat-book.md#left-as-it-is) |
 | TLS handshakes take no turns, so a client that reconnects for every read escapes the readers' share. | [Noisy readers](noisy-readers.md#what-is-left) |
 | `thin-market` falls under 99% of the ideal count on about one seed in thirty. So does the ideal settler, if instructions reach it up to 100 ms late. | [Liquidity lockup](liquidity-lockup.md#the-thin-market) |
 | A busy ledger reads 35,000 to 50,000 instructions a second from one connection. Sellers who offer more wait in their client, for up to 14 s in `scenario squeeze` on 16 cores. | [Timeout squeeze](timeout-squeeze.md#when-trades-became-cheaper) |
@@ -24,6 +23,7 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 
 | Bug | Found by | Fixed in |
 |---|---|---|
+| One credit that funded a very long line woke all of it in one command, which held the loop for 1.5 s. | Reading the code; `CrowdTest` | [A paced waiting room](cheaper-applying.md#a-long-line) |
 | Two short payers at a root, with funds for one and no EXPECT there yet, each failed and woke the other for ever inside one command, which hung every replica. Joining a line had erased the back-off. | The simulator, as a seed that never ended; `WaitingTest` | `1804e57` |
 | A fund's read during an internal trade made its institution send a SYNC to its custodian or bank, if it had an unrelated record open there. That was a trace of the trade outside. | Reading the code against the model; `TradeTest` | `1057757` |
 | A stall of two seconds near capacity refused sales for long after it, and lost some. Failed bids kept the queue standing. | The load model; `OverloadTest` | [Windows](pacing-by-window.md) |

@@ -70,7 +70,7 @@ The waiting room's sorted sets cannot be frozen, so the immutable facts in them 
 
 ## Left as it is
 
-One credit that funds a very long line still wakes all of it in one command. A row of balances lists all its assets, however many there are.
+One credit that funded a very long line still woke all of it in one command, which was [mended later](cheaper-applying.md#a-long-line). A row of balances lists all its assets, however many there are.
 
 ## Reading a large ledger
 
