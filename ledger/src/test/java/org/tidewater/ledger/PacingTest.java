@@ -254,6 +254,20 @@ class PacingTest {
   }
 
   @Test
+  void aCrowdThatGivesWayStillKeepsWhatItsDeadlineNeedsOpen() {
+    long dateMillis = net.nowMillis + 1_000;
+    Stream.generate(() -> net.instruct("alpha", sale(20_000).deferred(dateMillis, false)))
+        .limit(4_000)
+        .forEach(_ -> {});
+    lagAlpha(600);
+    int before = net.health("alpha").expects();
+
+    net.pass(600);
+
+    assertThat(net.health("alpha").expects() - before).isBetween(200, 300);
+  }
+
+  @Test
   void anUrgentInstructionGoesAheadOfACrowdThatHasTime() {
     long dateMillis = net.nowMillis + 1_000;
     Stream.generate(() -> net.instruct("alpha", sale(60_000).deferred(dateMillis, false)))

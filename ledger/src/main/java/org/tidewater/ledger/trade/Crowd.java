@@ -30,8 +30,10 @@ final class Crowd {
   /** The first window. Of ten seconds' work it is 400 ms, however that is spread. */
   private static final long FIRST_SHARE = 25;
 
-  /** Other trades make about six round trips, so a third of a margin on each is 500 ms. */
-  private static final long AIMS_A_MARGIN = 3;
+  /** Other trades make about six round trips, so a quarter of a margin on each is 375 ms. */
+  private static final long AIMS_A_MARGIN = 4;
+
+  private static final long LEAST_MARGINS_OPEN = 3;
 
   /** A lag that outlasts so much giving way is other people's. */
   private static final long MARGINS_OF_PATIENCE = 8;
@@ -160,6 +162,15 @@ final class Crowd {
       window += roomMillis < 0 ? change / 2 : change * roomMillis / aimMillis;
     }
     long all = waiting.size() * PARTY;
+    long leftMillis = waiting.first().expiryMillis() - nowMillis;
+    // A noisy machine shows lag with no load. A network that can finish the crowd in time can
+    // finish this much of it within those margins, so it is never worth holding back.
+    long least =
+        all
+            * LEAST_MARGINS_OPEN
+            * marginMillis
+            / Math.max(leftMillis, ladder.longestAttemptMillis());
+    window = Math.max(window, least);
     searching &= roomMillis >= 0;
     window = Math.max(window, Math.max(FEW, searching ? parties * PARTY / FIRST_SHARE : 0));
 
@@ -167,7 +178,6 @@ final class Crowd {
       owedASecond = 0;
       owed = 0;
     } else if (lag < MOST_MARGINS_OF_LAG * marginMillis) {
-      long leftMillis = waiting.first().expiryMillis() - nowMillis;
       // Within half of the first one's time, but never in a rush.
       long withinMillis = Math.max(leftMillis, ladder.longestAttemptMillis()) / 2;
       owedASecond = Math.max(owedASecond, 1_000 * all / Math.max(1, withinMillis));
