@@ -3,6 +3,7 @@ package org.tidewater.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.Command;
@@ -13,6 +14,42 @@ class CatchUpTest {
   private final Rig rig = Rig.alone(3);
   private final Machine leader = rig.leader(Rig.CSD);
   private final Machine wiped = rig.followers(Rig.CSD).getFirst();
+
+  @Test
+  void followersThatWereCutOffDoNotAllCopyAtOnce() {
+    LongSummaryStatistics took = new LongSummaryStatistics();
+    for (int round = 0; round < 8; round++) {
+      long before = copies();
+      cutOffUntilItNeedsACopy("round" + round + "-");
+
+      took.accept(rig.runUntil(() -> copies() > before));
+      rig.assertAgreed(Rig.CSD);
+    }
+    assertThat(took.getMax()).isBetween(took.getMin() + 5_000, 18_000L);
+  }
+
+  @Test
+  void aFollowerThatWasCutOffCopiesAtOnceWhenACommitNeedsIt() {
+    Machine other = rig.followers(Rig.CSD).getLast();
+    for (int round = 0; round < 4; round++) {
+      cutOffUntilItNeedsACopy("round" + round + "-");
+      other.paused = true;
+      long paused = rig.nowMillis;
+
+      rig.commit(leader, Orders.open("a"));
+
+      assertThat(rig.nowMillis - paused).isLessThan(700);
+      other.paused = false;
+      rig.assertAgreed(Rig.CSD);
+    }
+  }
+
+  private void cutOffUntilItNeedsACopy(String prefix) {
+    rig.drop = frame -> frame.touches(wiped);
+    rig.run(25_000);
+    Orders.write(rig, leader, prefix, 100);
+    rig.drop = _ -> false;
+  }
 
   @Test
   void aCopyIsMadeOffTheLoopAndWaitedFor() {

@@ -34,6 +34,9 @@ final class Progress {
   boolean hasClient;
   long attendedUntilMillis;
 
+  /** When it may be told that it needs a copy. */
+  long copyFromMillis;
+
   /** When it must be sent something, if only a heartbeat. */
   long dueMillis;
 

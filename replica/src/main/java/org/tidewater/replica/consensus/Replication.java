@@ -46,6 +46,9 @@ final class Replication {
   /** No entries are kept for a follower that has been silent for longer. */
   private static final int ABSENT_MILLIS = 20_000;
 
+  /** When a site comes back, its replicas' copies all at once would stall every leader's host. */
+  private static final int COPY_SPREAD_MILLIS = 15_000;
+
   private static final int RESIGN_MILLIS = 1_000;
   private static final int APPEND_BYTES = 1 << 20;
   private static final int IN_FLIGHT_BYTES = 4 << 20;
@@ -106,6 +109,7 @@ final class Replication {
   /** For a while this follower gets everything at once. */
   void attend(int peer, long nowMillis) {
     follower(peer).attendedUntilMillis = nowMillis + ATTEND_MILLIS;
+    follower(peer).copyFromMillis = 0;
   }
 
   void setWatchful(boolean wanted, long nowMillis) {
@@ -135,8 +139,12 @@ final class Replication {
   }
 
   void receive(int peer, PeerMessage.Mismatch reply, long nowMillis) {
-    follower(peer).answered(reply.echo(), nowMillis);
-    follower(peer).refused(reply);
+    Progress follower = follower(peer);
+    if (isCutOff(follower, nowMillis)) {
+      follower.copyFromMillis = nowMillis + seat.random().nextInt(COPY_SPREAD_MILLIS);
+    }
+    follower.answered(reply.echo(), nowMillis);
+    follower.refused(reply);
     count();
   }
 
@@ -323,7 +331,20 @@ final class Replication {
                 new PeerMessage.Echo(round, nowMillis),
                 pulse,
                 wantsReply,
-                trimmed));
+                trimmed && mayCopy(follower, nowMillis)));
+  }
+
+  /**
+   * Whether to tell a follower that it needs a copy. One that was cut off waits its turn, unless a
+   * client there or a commit is waiting for it. One that restarted does not.
+   */
+  private boolean mayCopy(Progress follower, long nowMillis) {
+    return (nowMillis >= follower.copyFromMillis && !isCutOff(follower, nowMillis))
+        || waitingSinceMillis <= nowMillis - HEARTBEAT_MILLIS;
+  }
+
+  private static boolean isCutOff(Progress follower, long nowMillis) {
+    return isAbsent(follower, nowMillis) && nowMillis >= follower.attendedUntilMillis;
   }
 
   /** On common beats, one wake and one sync at a host serve all the ledgers led from here. */
