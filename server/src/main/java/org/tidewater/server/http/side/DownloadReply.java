@@ -9,6 +9,8 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -25,14 +27,18 @@ import org.tidewater.server.http.connection.OpenEndedBody;
 import org.tidewater.server.http.connection.Reply;
 
 /**
- * A reply of any length, written by a thread of its own that waits for the socket to take each
- * piece. A failure before the first piece is an ordinary error. A later one closes the connection
+ * A reply of any length, written by a thread of its own that keeps only a few pieces ahead of the
+ * socket. A failure before the first piece is an ordinary error. A later one closes the connection
  * without the last chunk, which every HTTP client reports.
  */
 public final class DownloadReply implements OpenEndedBody {
   public static final String BINARY = "application/octet-stream";
 
   private static final int PIECE_BYTES = 64 << 10;
+
+  /** A busy leader sleeps between its beats, and would otherwise pass one piece for each. */
+  private static final int PIECES_ON_THEIR_WAY = 8;
+
   private static final int STALLED_SECONDS = 60;
   private static final ApiError HISTORY_LOST =
       ApiError.of(
@@ -51,6 +57,7 @@ public final class DownloadReply implements OpenEndedBody {
   private final String contentType;
   private final String fileName;
   private final CompletableFuture<HttpConnection> opened = new CompletableFuture<>();
+  private final Queue<CompletableFuture<Boolean>> onTheirWay = new ArrayDeque<>();
   private boolean begun;
 
   /** {@code fileName} must need no quoting. */
@@ -105,6 +112,7 @@ public final class DownloadReply implements OpenEndedBody {
       source.writeTo(out);
       out.flush();
       pass(LastHttpContent.EMPTY_LAST_CONTENT);
+      awaitAllBut(0);
       var _ = channel.close();
     } catch (IOException _) {
       breakOff(); // The client has gone, stalled, or lost its credential.
@@ -141,13 +149,21 @@ public final class DownloadReply implements OpenEndedBody {
     CompletableFuture<Boolean> taken = new CompletableFuture<>();
     onLoop(() -> {
       if (caller.isRevoked()) {
+        breakOff(); // No later piece may follow a gap.
         taken.complete(false);
       } else {
         var _ = connection.send(content).addListener(sent -> taken.complete(sent.isSuccess()));
       }
     });
-    if (!await(taken)) {
-      throw new IOException("the client takes no more");
+    onTheirWay.add(taken);
+    awaitAllBut(PIECES_ON_THEIR_WAY - 1);
+  }
+
+  private void awaitAllBut(int pieces) throws IOException {
+    while (onTheirWay.size() > pieces) {
+      if (!await(onTheirWay.remove())) {
+        throw new IOException("the client takes no more");
+      }
     }
   }
 
