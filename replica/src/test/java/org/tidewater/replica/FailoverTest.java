@@ -37,6 +37,29 @@ class FailoverTest {
     }
   }
 
+  /** Its spare expects no word for up to a second, and neither follower has applied the log. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aBusyLeaderIsReplacedAsSoonWithNoClientAtAnyFollower(int replicas) {
+    Rig rig = Rig.alone(replicas);
+    for (int round = 0; round < 10; round++) {
+      Machine leader = rig.leader(Rig.CSD);
+      List<Machine> followers = rig.followers(Rig.CSD);
+      for (int millis = 0; millis < 12_000 + 97 * round; millis += 30) {
+        rig.run(30);
+        leader.replica().submit(List.of(Orders.open("a")), _ -> {});
+      }
+      rig.run(round);
+      leader.paused = true;
+
+      long tookMillis = rig.runUntil(() -> followers.stream().anyMatch(at -> at.status().isLeader()));
+
+      assertThat(tookMillis).isLessThan(330);
+      leader.paused = false;
+      rig.assertAgreed(Rig.CSD);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 90, 180})
   void aNeighbourWithUnansweredMessagesGetsAnIdleLedgersLeaderReplaced(int phaseMillis) {
