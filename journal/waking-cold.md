@@ -60,6 +60,14 @@ We shipped 5, 16, 20 and 65, a step beyond the fourth row. A leaf holds for 10 m
 
 The hubs' compilers now start at a fifth of their thresholds and inline less. In one pair of runs at 8,000 a second on saturated cores, a hub's leader compiled for 24 ms a second after the warm-up in place of 159, and its loop took 98 in place of 125.
 
+## Failover and rest
+
+In the test rig, 16 pauses of an idle cash root's leader took 212 to 455 ms to mend, and 212 to 453 before these changes. On real processes and a busy machine, three runs of `scenario failovers-in-turn`
+took 236 to 560 ms a ledger, and one run of the earlier build 289 to 355. Three of the 21 were over 400 ms, all at roots, and we did not trace them.
+An idle hub's three replicas took 8 ms a second in place of 12, and a nearly idle institution's 13 as before.
+
+The run on 216 machines had about 60 elections, where the earlier one had two. They came several at a time from one machine, as a slow disk's hand-overs do, but we did not confirm that.
+
 ## What lost
 
 | Option | Result |
@@ -73,4 +81,4 @@ The hubs' compilers now start at a fifth of their thresholds and inline less. In
 Not built: one connection for both directions, since an institution's packets are further apart than TCP waits to acknowledge; and hubs that beat in step with their parents, which on paper saves two cores.
 An ahead-of-time cache of profiles needs a training run for each jar and JDK, and would still leave the compiling to be done.
 
-The goal of 25 cores is missed. Over half of what is left at an institution's leader goes with each instruction and not with each entry: reading it, answering, applying, and sending its outcome.
+The goal of 25 cores is missed. By our estimate over half of what is left at an institution's leader goes with each instruction and not with each entry: reading it, answering, applying, and sending its outcome.

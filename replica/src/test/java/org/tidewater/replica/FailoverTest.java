@@ -52,7 +52,8 @@ class FailoverTest {
       rig.run(round);
       leader.paused = true;
 
-      long tookMillis = rig.runUntil(() -> followers.stream().anyMatch(at -> at.status().isLeader()));
+      long tookMillis =
+          rig.runUntil(() -> followers.stream().anyMatch(at -> at.status().isLeader()));
 
       assertThat(tookMillis).isLessThan(330);
       leader.paused = false;
