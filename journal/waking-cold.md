@@ -66,7 +66,7 @@ In the test rig, 16 pauses of an idle cash root's leader took 212 to 455 ms to m
 took 236 to 560 ms a ledger, and one run of the earlier build 289 to 355. Three of the 21 were over 400 ms, all at roots, and we did not trace them.
 An idle hub's three replicas took 8 ms a second in place of 12, and a nearly idle institution's 13 as before.
 
-The run on 216 machines had about 60 elections, where the earlier one had two. They came several at a time from one machine, as a slow disk's hand-overs do, but we did not confirm that.
+The run on 216 machines had about 60 elections, where the earlier one had two. They came several at a time from one machine, and that build was the first whose leaders leave a robbed machine, which is the likely cause.
 
 ## What lost
 
