@@ -78,6 +78,7 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 | A follower's forwarded batch that was lost and sent again was committed after later ones, so a cancel or a hold could miss the instruction before it. | Reading; `WriteOrderTest` | `dbace09` |
 | That fix stalled a follower's writes for seconds after a pause, failed three in four of them at 1% loss, and could hold the loop. | Reviewing it, and timing the waits; `WriteOrderTest` | `220512f` |
 | Replacing a large snapshot freed its blocks at once, and held every sync on that disk for up to 53 ms ([large ledgers](large-ledgers.md#the-53-ms)). | `scenario large-ledger`; `FileDiskTest` | `8884f11` |
+| A page of 10,000 open instructions held the loop for up to 103 ms. | `scenario large-ledger`, once it asked for one | `5036f50` |
 | Eight slow downloads could each keep an old version of a whole ledger, outside its memory limit. | Reading; `SlowDownloadTest` | `e534c83` |
 
 ## What we assumed of other software

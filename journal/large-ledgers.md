@@ -123,3 +123,15 @@ We did the same beside a thread that synced 4 KiB every millisecond, five times 
 
 A replaced snapshot is now freed in that way, after the rename is durable. It helps on separate machines too, since a leader replaces its own snapshot beside its own log.
 Other work on the same disk can still hold a sync: one later run saw 36 ms.
+
+The scenario then passed whole, at `8884f11` with that logging, on a quiet machine. [Operations](../docs/operations.md#memory) has its figures.
+
+### The largest pages
+
+It had asked only for a page of the default size. A page of 10,000 open instructions held the loop for 57 to 103 ms, nearly all in writing JSON. Pages of over 2,000 rows are now written beside the loop.
+The next run still showed 161 ms, while the leader's loop was mostly idle: the probe shared a thread with the client that was parsing the page. It now has its own.
+
+A download passed one piece of 64 KiB for each of a busy leader's beats, since the loop sleeps between them. With eight on their way, at 300,000 accounts, a backup took 1.1 s in place of 5.7, and all balances 3.3 s in place of 10.1.
+
+**What still misses.** A JVM's first page of balances loads some 40 classes and runs uncompiled, for 25 ms on a quiet machine. In four runs on a machine that was shared with builds, and lost up to 40% of its time to its host,
+that page took 60 to 129 ms and the largest pages 74 to 161. In one of them the writes alone showed 68 ms, and in another an export 227.
