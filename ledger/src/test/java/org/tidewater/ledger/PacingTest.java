@@ -268,6 +268,22 @@ class PacingTest {
   }
 
   @Test
+  void aLittleLagDoesNotPutACrowdBehindItsDeadline() {
+    long dateMillis = net.nowMillis + 100;
+    Stream.generate(() -> net.instruct("alpha", sale(20_000).deferred(dateMillis, false)))
+        .limit(4_000)
+        .forEach(_ -> {});
+    int before = net.health("alpha").expects();
+
+    net.hold(hop -> hop.from().equals("alpha") && hop.to().equals("bank1"));
+    net.pass(170);
+    int early = net.health("alpha").expects() - before;
+    net.pass(100);
+
+    assertThat(net.health("alpha").expects() - before - early).isGreaterThan(20);
+  }
+
+  @Test
   void anUrgentInstructionGoesAheadOfACrowdThatHasTime() {
     long dateMillis = net.nowMillis + 1_000;
     Stream.generate(() -> net.instruct("alpha", sale(60_000).deferred(dateMillis, false)))

@@ -176,7 +176,10 @@ final class Crowd {
 
     if (nowMillis - quickMillis < MARGINS_OF_PATIENCE * marginMillis) {
       owedASecond = 0;
-      owed = 0;
+      // Where every commit is slow, that window is too small. A little lag is better than a loss.
+      long withinMillis = Math.max(leftMillis - 4 * marginMillis, 8 * marginMillis);
+      owed =
+          lag < marginMillis * 3 / 4 ? Math.min(owed, PARTY) + all * stepMillis / withinMillis : 0;
     } else if (lag < MOST_MARGINS_OF_LAG * marginMillis) {
       // Within half of the first one's time, but never in a rush.
       long withinMillis = Math.max(leftMillis, ladder.longestAttemptMillis()) / 2;
