@@ -10,7 +10,7 @@ mend pre-vote, rewind followers, thin its messages, trim its log, bend its clock
 
 | Needed | With the library | With our own |
 |---|---|---|
-| A timeout that follows the round trip, and starts when work is waiting | Whole seconds of a scaled clock, checked on the heartbeat. We would skip its clock and call its pre-vote by hand | `Vigil` |
+| A timeout that follows the round trip, and starts when work is waiting | Whole seconds of a scaled clock, checked on the heartbeat. We would skip its clock and call its pre-vote by hand | `LeaderWatch` |
 | No split vote when both followers give up together | A stagger, paid on every failover | A tie-break in the trial |
 | Several entries in flight | One append at a time for each follower. We would replace its sender | `Replication` |
 | An idle group that rests | Its heartbeat and timeout are fixed for good | Each append says when the next is due |

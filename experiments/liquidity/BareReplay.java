@@ -246,12 +246,12 @@ public final class BareReplay {
   private long largestWaitMillis() {
     List<Trade> trades = workload.trades();
     long most = trades.stream().mapToLong(Trade::quantity).max().orElseThrow();
-    return new Waits(trades, answers, i -> trades.get(i).quantity() == most).percentileMillis(100);
+    return new WaitTimes(trades, answers, i -> trades.get(i).quantity() == most).percentileMillis(100);
   }
 
   private static String worst(List<BareReplay> runs, ToLongFunction<BareReplay> waitMillis) {
     long millis = runs.stream().mapToLong(waitMillis).max().orElseThrow();
-    return millis == Waits.FOR_EVER ? "never" : Long.toString(millis);
+    return millis == WaitTimes.FOR_EVER ? "never" : Long.toString(millis);
   }
 
   private static double mean(List<BareReplay> runs, ToDoubleFunction<BareReplay> figure) {

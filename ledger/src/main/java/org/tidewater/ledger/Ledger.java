@@ -32,7 +32,7 @@ import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.HeapShelf;
 import org.tidewater.ledger.tape.Shelf;
-import org.tidewater.ledger.trade.Blotter;
+import org.tidewater.ledger.trade.OpenWorkLister;
 import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.BalanceQuery;
@@ -194,19 +194,19 @@ public final class Ledger {
 
   /** The locks on accounts in those of the given trees that this ledger is in. */
   public Scan<Locks> locks(Locks.Query query, Set<Tree> inTrees) {
-    return new Blotter(parts.parties)
+    return new OpenWorkLister(parts.parties)
         .locks(query, inTrees.stream().filter(config().role()::isIn).toList());
   }
 
   /** Looks at every open instruction. {@code wallMillis} judges what is overdue. */
   public Scan<OpenInstructions> openInstructions(OpenInstructions.Query query, long wallMillis) {
-    return new Blotter(parts.parties).open(query, wallMillis);
+    return new OpenWorkLister(parts.parties).open(query, wallMillis);
   }
 
   /** All that the query matches, as of now. Any thread may take the answer, once. */
   public Supplier<OpenInstructions> allOpenInstructions(
       OpenInstructions.Query query, long wallMillis) {
-    return new Blotter(parts.parties).allOpen(query, wallMillis);
+    return new OpenWorkLister(parts.parties).allOpen(query, wallMillis);
   }
 
   /** For reading only. */

@@ -29,7 +29,7 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.config.Limits;
-import org.tidewater.ledger.posting.Line;
+import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.StatementQuery;
 import org.tidewater.ledger.posting.StatementReader;
 import org.tidewater.ledger.tape.Compact;
@@ -49,7 +49,7 @@ class AuditTest {
 
   private final TestNetwork net = TestNetwork.standard(Limits.DEFAULT.withHistory(1L << 40, 512));
   private final List<byte[]> export = new ArrayList<>();
-  private final List<Line.Posting> postings = new ArrayList<>();
+  private final List<JournalLine.Posting> postings = new ArrayList<>();
 
   AuditTest() {
     net.fund("alpha", SHARE, 1_000);
@@ -230,7 +230,9 @@ class AuditTest {
     StatementReader reader = read(parent, omnibus, fromMillis);
     Map<Asset, Long> opening = reader.balances();
     List<Settlement> movements = new ArrayList<>();
-    for (Line.Posting next = reader.nextMovement(); next != null; next = reader.nextMovement()) {
+    for (JournalLine.Posting next = reader.nextMovement();
+        next != null;
+        next = reader.nextMovement()) {
       movements.add(Settlement.of(next.cause().childPosition(), next));
     }
     forgery.accept(movements);

@@ -22,6 +22,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
@@ -31,7 +32,6 @@ import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Standing.Cause;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
-import org.tidewater.ledger.command.Timeline;
 import org.tidewater.ledger.view.Locks;
 import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.OpenInstructions.Stage;
@@ -132,7 +132,7 @@ class ControlTest {
     assertThat(buyer.status()).isEqualTo(Status.SETTLED);
     assertThat(seller.now().timeline())
         .isEqualTo(
-            new Timeline(
+            new Milestones(
                 instructedMillis,
                 instructedMillis + 53_250,
                 dateMillis,

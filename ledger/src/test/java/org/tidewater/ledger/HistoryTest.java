@@ -21,7 +21,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.posting.Checkpoint;
-import org.tidewater.ledger.posting.Line;
+import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.posting.StatementQuery;
 import org.tidewater.ledger.posting.StatementReader;
@@ -180,7 +180,9 @@ class HistoryTest {
     StatementReader reader = new StatementReader(ledger.postings(), query);
     assertThat(reader.balances().get(EURO)).isEqualTo(sumBefore(query.fromMillis(), changes));
     List<Change> stated = new ArrayList<>();
-    for (Line.Posting next = reader.nextMovement(); next != null; next = reader.nextMovement()) {
+    for (JournalLine.Posting next = reader.nextMovement();
+        next != null;
+        next = reader.nextMovement()) {
       stated.add(new Change(next.timeMillis(), next.account(), next.amount()));
     }
     assertThat(stated)

@@ -17,7 +17,7 @@ import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.answer.HostStats;
-import org.tidewater.replica.answer.Vitals;
+import org.tidewater.replica.answer.LeaderFigures;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.consensus.Stalls;
 import org.tidewater.replica.log.EntryBody;
@@ -47,7 +47,7 @@ public final class Host implements AutoCloseable {
 
   private static final int SLOW_TURN_MILLIS = 500;
 
-  private final Loop loop;
+  private final HostContext loop;
   private final List<HostedReplica> replicas = new ArrayList<>();
   private final Map<LedgerName, HostedReplica> byName = new HashMap<>();
   private final ArrayDeque<Runnable> callbacks = new ArrayDeque<>();
@@ -72,9 +72,9 @@ public final class Host implements AutoCloseable {
   private long refusedFrames;
 
   private Host(HostConfig config, Ports ports, Store store) {
-    Agenda agenda = new Agenda(config.replicas().size());
+    DueReplicas agenda = new DueReplicas(config.replicas().size());
     loop =
-        new Loop(
+        new HostContext(
             config,
             ports,
             store,
@@ -277,7 +277,7 @@ public final class Host implements AutoCloseable {
     loop.ports().observer().halted(cause);
   }
 
-  public Vitals vitals(LedgerName ledger) {
+  public LeaderFigures vitals(LedgerName ledger) {
     return requireNonNull(byName.get(ledger)).vitals();
   }
 

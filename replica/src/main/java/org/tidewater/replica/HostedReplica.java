@@ -16,27 +16,27 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.answer.LeaderFigures;
 import org.tidewater.replica.answer.ReplicaStatus;
-import org.tidewater.replica.answer.Vitals;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.consensus.RaftGroup;
-import org.tidewater.replica.link.Courier;
+import org.tidewater.replica.link.LinkCarrier;
 import org.tidewater.replica.link.Path;
 import org.tidewater.replica.link.Uplink;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Requests;
 import org.tidewater.replica.log.Vote;
-import org.tidewater.replica.member.Member;
+import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.port.HostId;
-import org.tidewater.replica.read.Reads;
+import org.tidewater.replica.read.FreshReads;
 import org.tidewater.replica.wire.Envelope;
 import org.tidewater.replica.wire.Frame;
 import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.replica.wire.PeerMessage;
-import org.tidewater.replica.wire.Peers;
+import org.tidewater.replica.wire.PeerSender;
 import org.tidewater.replica.wire.Route;
-import org.tidewater.replica.write.Screen;
+import org.tidewater.replica.write.OverloadFilter;
 import org.tidewater.replica.write.Submissions;
 
 /** Joins one replica's parts: routes its frames and calls to them, and steps them in order. */
@@ -44,14 +44,14 @@ final class HostedReplica implements Replica {
   /** Reads and a copy's parts come one after another, so after one a leader stays awake. */
   private static final int AWAKE_MILLIS = 250;
 
-  private final Loop loop;
+  private final HostContext loop;
   private final int number;
   private final ReplicaConfig config;
-  private final Member member;
+  private final GroupMember member;
   private final Submissions submissions;
-  private final Screen screen = new Screen();
-  private final Reads reads;
-  private final Peers peers = this::send;
+  private final OverloadFilter overloadFilter = new OverloadFilter();
+  private final FreshReads reads;
+  private final PeerSender peers = this::send;
   private final Uplink uplink;
   private final List<Runnable> eventListeners = new ArrayList<>();
   private @Nullable Leadership leadership;
@@ -60,18 +60,18 @@ final class HostedReplica implements Replica {
   private long awakeUntilMillis;
 
   /** {@code number} is its place among the host's replicas. */
-  HostedReplica(Loop loop, int number) {
+  HostedReplica(HostContext loop, int number) {
     this.loop = loop;
     this.number = number;
     this.config = loop.config().replicas().get(number);
     LedgerName name = config.name();
     RandomGenerator ids = loop.ports().randomness().stream("calls/" + name);
     submissions = new Submissions(ids.nextLong(), loop.config().tuning().backlogRequests());
-    reads = new Reads(ids.nextLong());
+    reads = new FreshReads(ids.nextLong());
     int self = config.members().indexOf(loop.config().id());
     Route own = loop.outgoing().route(name, self, name, config.members());
     member =
-        new Member(
+        new GroupMember(
             loop.config(),
             config,
             loop.ports(),
@@ -83,9 +83,9 @@ final class HostedReplica implements Replica {
     uplink.meet(member.ledger().joined(), this::met);
   }
 
-  private void met(LedgerName child, Courier courier) {
+  private void met(LedgerName child, LinkCarrier carrier) {
     if (leadership != null && !leadership.isOver()) {
-      leadership.addLink(child, courier);
+      leadership.addLink(child, carrier);
     }
   }
 
@@ -126,7 +126,7 @@ final class HostedReplica implements Replica {
       case Frame.Detoured detoured -> {
         int leader = member.readyLeader();
         if (leader != Vote.NOBODY) {
-          uplink.withCourier(envelope.from(), courier -> courier.carryIn(leader, sender, detoured));
+          uplink.withCourier(envelope.from(), carrier -> carrier.carryIn(leader, sender, detoured));
         }
       }
       case LinkFrame frame ->
@@ -178,7 +178,7 @@ final class HostedReplica implements Replica {
       case PeerMessage.Gap gap -> submissions.receive(gap);
       case PeerMessage.Barrier barrier -> reads.receive(barrier);
       case PeerMessage.Outward outward ->
-          uplink.withCourier(outward.neighbour(), courier -> courier.carryOut(peer, outward));
+          uplink.withCourier(outward.neighbour(), carrier -> carrier.carryOut(peer, outward));
       case PeerMessage.Inward(LedgerName neighbour, int far, Frame.Detoured detoured) ->
           receive(neighbour, new Path(peer, far), detoured.speaker(), detoured.frame());
       case PeerMessage.Forward batch -> {
@@ -290,7 +290,7 @@ final class HostedReplica implements Replica {
     } else if (loop.store().isOverrun()) {
       held.accept(new Answer.Failed<>(Failure.OVERLOADED));
     } else {
-      screen.submit(
+      overloadFilter.submit(
           member.ledger(),
           loop.ports().clock().wallMillis(),
           submissions.queuedMillis(loop.nowMillis()),
@@ -381,9 +381,9 @@ final class HostedReplica implements Replica {
         submissions.backlog());
   }
 
-  Vitals vitals() {
+  LeaderFigures vitals() {
     long delay = leadership == null ? 0 : leadership.queueDelayMillis(loop.nowMillis());
-    return new Vitals(config.members().size(), delay, member.raft().followerVitals());
+    return new LeaderFigures(config.members().size(), delay, member.raft().followerVitals());
   }
 
   private ReplicaStatus.Phase phase() {

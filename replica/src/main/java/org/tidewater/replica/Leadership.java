@@ -14,18 +14,18 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.consensus.Handover;
 import org.tidewater.replica.consensus.RaftGroup;
-import org.tidewater.replica.link.Courier;
+import org.tidewater.replica.link.LinkCarrier;
 import org.tidewater.replica.link.LinkEnd;
 import org.tidewater.replica.link.LinkEnds;
 import org.tidewater.replica.link.Path;
 import org.tidewater.replica.link.Uplink;
 import org.tidewater.replica.log.EntryBody;
-import org.tidewater.replica.member.Member;
+import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.read.Barriers;
-import org.tidewater.replica.rollback.RollbackGuard;
+import org.tidewater.replica.rejoin.RollbackGuard;
 import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.replica.wire.PeerMessage;
-import org.tidewater.replica.wire.Peers;
+import org.tidewater.replica.wire.PeerSender;
 import org.tidewater.replica.write.Intake;
 import org.tidewater.replica.write.Pace;
 
@@ -34,11 +34,11 @@ final class Leadership {
   /** A timer this near would be missed if the leader of a resting group fell silent. */
   private static final int NEAR_TIMER_MILLIS = 2 * RaftGroup.REST_MILLIS;
 
-  private final Member member;
+  private final GroupMember member;
   private final RaftGroup raft;
   private final Ledger ledger;
   private final int term;
-  private final Peers peers;
+  private final PeerSender peers;
   private final EntryBody body;
   private final LinkEnds links;
   private final Intake intake;
@@ -57,7 +57,7 @@ final class Leadership {
   /** Since when there has been work that no entry has taken. */
   private long queuedMillis = Long.MAX_VALUE;
 
-  Leadership(Member member, Loop loop, Peers peers, Uplink uplink) {
+  Leadership(GroupMember member, HostContext loop, PeerSender peers, Uplink uplink) {
     this.member = member;
     this.raft = member.raft();
     this.ledger = member.ledger();
@@ -65,16 +65,16 @@ final class Leadership {
     this.peers = peers;
     this.uplink = uplink;
     this.body = loop.entryBody();
-    this.links = new LinkEnds(ledger, uplink.couriers());
+    this.links = new LinkEnds(ledger, uplink.carriers());
     this.intake = new Intake(term, loop.config().tuning().backlogRequests());
     this.barriers = new Barriers(ledger, raft, links, uplink::noncesFor);
     this.pace = new Pace(place(ledger, loop), depth(ledger.config()), raft::distanceMillis);
     this.handover = new Handover(raft);
     this.guard = new RollbackGuard(ledger, raft, member.followsOutage(), loop.nowMillis());
-    uplink.couriers().keySet().forEach(this::watch);
+    uplink.carriers().keySet().forEach(this::watch);
   }
 
-  private static Pace.Place place(Ledger ledger, Loop loop) {
+  private static Pace.Place place(Ledger ledger, HostContext loop) {
     LedgerConfig config = ledger.config();
     boolean root = config.otherRoot() != null;
     boolean leaf = !root && config.neighbours().stream().allMatch(config::trusts);
@@ -101,8 +101,8 @@ final class Leadership {
     return (int) Math.ceilDiv(depths.getSum(), depths.getCount());
   }
 
-  void addLink(LedgerName child, Courier courier) {
-    links.add(ledger, child, courier);
+  void addLink(LedgerName child, LinkCarrier carrier) {
+    links.add(ledger, child, carrier);
     watch(child);
   }
 

@@ -22,8 +22,8 @@ import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.config.Tuning;
 import org.tidewater.replica.log.Entry;
 import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.Position;
-import org.tidewater.replica.log.Run;
 import org.tidewater.replica.wire.PacketCodec;
 import org.tidewater.replica.wire.PeerMessage;
 
@@ -203,7 +203,7 @@ class ConsensusTest {
   void aFollowerAcknowledgesBeforeItAppliesAndDoesBothInOneTurn() {
     ReplicaStatus status = first.status();
     Entry entry = new Entry(status.term(), status.lastIndex() + 1, EntryBody.blank());
-    Run run = new Run(new Position(status.term(), status.lastIndex()), List.of(entry));
+    EntryRun run = new EntryRun(new Position(status.term(), status.lastIndex()), List.of(entry));
     List<Long> appliedWhenAcknowledging = new ArrayList<>();
     rig.drop =
         frame ->
@@ -309,7 +309,7 @@ class ConsensusTest {
     body.begin(Rules.UNSTAMPED, rig.wallMillis());
     byte[] withUnknownItem = Arrays.copyOf(body.finish(), body.finish().length + 1);
     Entry poison = new Entry(status.term(), status.lastIndex() + 1, withUnknownItem);
-    Run run = new Run(new Position(status.term(), status.lastIndex()), List.of(poison));
+    EntryRun run = new EntryRun(new Position(status.term(), status.lastIndex()), List.of(poison));
 
     rig.forge(leader, first, committing(run));
 
@@ -318,7 +318,7 @@ class ConsensusTest {
         .hasCauseInstanceOf(MalformedException.class);
   }
 
-  private static PeerMessage committing(Run run) {
+  private static PeerMessage committing(EntryRun run) {
     PeerMessage.Pulse pulse = new PeerMessage.Pulse(250, 150, false);
     return new PeerMessage.Append(
         run.last().term(), run, run.last().index(), 0, PeerMessage.Echo.NONE, pulse, true, false);

@@ -11,8 +11,8 @@ import org.tidewater.ledger.config.Rules;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.log.Entry;
 import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.Position;
-import org.tidewater.replica.log.Run;
 import org.tidewater.replica.wire.PeerMessage;
 
 class RulesTest {
@@ -54,7 +54,8 @@ class RulesTest {
     EntryBody body = new EntryBody();
     body.begin(OTHER, rig.wallMillis());
     body.add(new Command.Tick());
-    Run run = new Run(last, List.of(new Entry(last.term(), last.index() + 1, body.finish())));
+    EntryRun run =
+        new EntryRun(last, List.of(new Entry(last.term(), last.index() + 1, body.finish())));
     PeerMessage append =
         new PeerMessage.Append(
             last.term(),

@@ -19,10 +19,10 @@ import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.log.Entry;
 import org.tidewater.replica.log.EntryBody;
-import org.tidewater.replica.log.Image;
+import org.tidewater.replica.log.EntryRun;
+import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.Position;
-import org.tidewater.replica.log.Run;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.port.Background;
 import org.tidewater.replica.port.HostId;
@@ -105,11 +105,11 @@ class StoreTest {
   void anIdleLedgersUncommittedEntriesAndVoteOutliveCompactionWithoutBlockingIt()
       throws IOException {
     MemoryDisk disk = new MemoryDisk();
-    Run uncommitted = entries();
+    EntryRun uncommitted = entries();
     try (Store store = open(disk, Rig.CSD, Rig.SELLER)) {
       ReplicaStore idle = store.of(Rig.SELLER);
-      idle.open(
-          () -> new Image(new Ledger(Rig.ledger(Rig.SELLER)).freeze(), Lineage.NONE, uncommitted));
+      idle.open(() ->
+          new LedgerImage(new Ledger(Rig.ledger(Rig.SELLER)).freeze(), Lineage.NONE, uncommitted));
       idle.save(new Vote(7, 2));
       idle.save(uncommitted, 0);
       for (int term = 0; term < 10_000; term++) {
@@ -145,8 +145,8 @@ class StoreTest {
     }
   }
 
-  private static Run entries() {
-    return new Run(
+  private static EntryRun entries() {
+    return new EntryRun(
         Position.START,
         LongStream.rangeClosed(1, 5).mapToObj(i -> new Entry(1, i, EntryBody.blank())).toList());
   }

@@ -19,8 +19,8 @@ public record ReplayFigures(
     int ideal,
     long firstMillis,
     long lastMillis,
-    Waits waits,
-    Waits settledWaits) {
+    WaitTimes waits,
+    WaitTimes settledWaits) {
 
   public static ReplayFigures of(List<Trade> trades, Ideal ideal, FinalAnswers answers) {
     int[] settled = IntStream.range(0, trades.size()).filter(answers::isSettled).toArray();
@@ -33,8 +33,8 @@ public record ReplayFigures(
         ideal.count(),
         first,
         last,
-        new Waits(trades, answers, ideal::settlesAtOnce),
-        new Waits(trades, answers, answers::isSettled));
+        new WaitTimes(trades, answers, ideal::settlesAtOnce),
+        new WaitTimes(trades, answers, answers::isSettled));
   }
 
   public double settlementsPerSecond() {

@@ -56,7 +56,7 @@ final class SharedReplay implements PreparedReplay {
     report = new Report(trades, answers);
     lastMillis = trades.stream().mapToLong(SharedReplay::lastMillis).max().orElse(0);
     dueBySecond = countDue();
-    Parallel.forEach(remotes, remotes.size(), this::brief);
+    Parallel.forEach(remotes, remotes.size(), this::details);
   }
 
   @Override
@@ -95,7 +95,7 @@ final class SharedReplay implements PreparedReplay {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 
-  private void brief(Remote remote) {
+  private void details(Remote remote) {
     remote.line().send(DriverMessage.TRADES, DriverTrades.of(trades, remote.assignment())::writeTo);
     try {
       DriverMessage signal = remote.line().next();

@@ -102,7 +102,7 @@ public enum Recipe {
       case BACKLOG -> new Scarcity(load, random).backlog();
       case MASS_EXPIRY -> new Scarcity(load, random).massExpiry();
       case STARVATION -> new Scarcity(load, random).starvation();
-      case TRICKLE -> new Scarcity(load, random).trickle();
+      case TRICKLE -> new Scarcity(load, random).tidyingPace();
       case THIN_MARKET -> new Scarcity(load, random).thinMarket();
       case OVERSOLD -> new Scarcity(load, random).oversold();
       case DECLINED -> new Scarcity(load, random).declined();

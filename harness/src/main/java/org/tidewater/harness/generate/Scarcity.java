@@ -190,7 +190,7 @@ final class Scarcity {
    * A desk starts empty, and sells small lots as fast as it buys them. A large sale waits from the
    * start, and only gets its shares if the small ones stand aside.
    */
-  Workload trickle() {
+  Workload tidyingPace() {
     Lot small = new Lot(instruments.getFirst(), 10, 10 * PRICE_CENTS);
     Lot large = new Lot(small.isin(), 10 * small.quantity(), 10 * small.amount());
     LedgerAccount desk = newAccount();

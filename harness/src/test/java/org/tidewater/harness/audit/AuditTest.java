@@ -145,7 +145,7 @@ class AuditTest {
   @Test
   void aTradeThatCouldHaveSettledAndDidNotWaitsForEver() {
     tell(FinalAnswer.REFUNDED, FinalAnswer.REFUNDED, 150);
-    assertThat(figures().waits().percentileMillis(99)).isEqualTo(Waits.FOR_EVER);
+    assertThat(figures().waits().percentileMillis(99)).isEqualTo(WaitTimes.FOR_EVER);
     assertThat(figures().percentOfIdeal()).isZero();
   }
 

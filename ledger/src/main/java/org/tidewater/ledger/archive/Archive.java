@@ -51,7 +51,7 @@ public final class Archive {
   private final Context context;
   private final Keys keys;
   private final Map<ClientId, Client> clients = new LinkedHashMap<>();
-  private final Newest newest = new Newest();
+  private final NewestOutcomes newest = new NewestOutcomes();
   private final Outcomes recent;
 
   /** Second copies, so that one far deadline does not keep all the outcomes after it. */
@@ -148,7 +148,7 @@ public final class Archive {
     ByteWriter text = new ByteWriter();
     Compact.writeText(reference.value(), text);
     byte[] wanted = text.toArray();
-    Outcome found =
+    StoredOutcome found =
         find(digest, (its, _, rest) -> its == client.number && beginsWith(rest, wanted), _ -> true);
     return found == null ? null : found.instruction();
   }
@@ -176,7 +176,7 @@ public final class Archive {
     return client != null && hasPlayed((its, _, _) -> its == client.number, hash, holdsSecret);
   }
 
-  private boolean hasPlayed(Outcome.Filter filter, HashLock hash, boolean holdsSecret) {
+  private boolean hasPlayed(StoredOutcome.Filter filter, HashLock hash, boolean holdsSecret) {
     return find(
             keys.ofHash(hash, holdsSecret),
             filter,
@@ -184,8 +184,9 @@ public final class Archive {
         != null;
   }
 
-  private @Nullable Outcome find(long digest, Outcome.Filter filter, Predicate<Outcome> confirmed) {
-    Outcome found = recent.find(digest, filter, confirmed);
+  private @Nullable StoredOutcome find(
+      long digest, StoredOutcome.Filter filter, Predicate<StoredOutcome> confirmed) {
+    StoredOutcome found = recent.find(digest, filter, confirmed);
     return found != null ? found : lasting.find(digest, filter, confirmed);
   }
 
@@ -204,7 +205,7 @@ public final class Archive {
       return new Events(List.of(), false, 0);
     }
     List<Instruction> outcomes = new ArrayList<>();
-    Iterator<Outcome> run = Collections.emptyIterator();
+    Iterator<StoredOutcome> run = Collections.emptyIterator();
     int blockWeight = 0;
     int pages = 0;
     for (long seen = Math.max(0, after);
@@ -237,7 +238,7 @@ public final class Archive {
         events.outcomes().stream().map(Notice::of).toList(), events.expired(), events.last());
   }
 
-  private List<Outcome> eventsFrom(Client client, long first) {
+  private List<StoredOutcome> eventsFrom(Client client, long first) {
     return first >= client.firstOnLastPage
         ? recent.eventsOnPage(client.lastPage, client.number, first)
         : recent.eventsFrom(client.number, first);

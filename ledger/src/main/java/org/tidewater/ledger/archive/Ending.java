@@ -1,10 +1,10 @@
 package org.tidewater.ledger.archive;
 
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Timeline;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -25,7 +25,7 @@ public record Ending(
     long deadlineMillis,
     Status status,
     boolean cancelRequested,
-    @Nullable Timeline timeline) {
+    @Nullable Milestones timeline) {
 
   /** Of a move, an issue or a redemption, which is done at once. */
   public static Ending local(Reference reference, Order order) {
@@ -34,6 +34,6 @@ public record Ending(
   }
 
   @Nullable HashLock usedHash() {
-    return Outcome.usedHash(hash, heldSecret, status);
+    return StoredOutcome.usedHash(hash, heldSecret, status);
   }
 }

@@ -26,7 +26,7 @@ final class Outcomes {
   private final Keys keys;
   private final ByteWriter scratch;
   private final int mostPerPage;
-  private final Spans spans = new Spans();
+  private final ExpirySpans spans = new ExpirySpans();
   private final PageIndex index = new PageIndex();
 
   /** Only a client's first event on each page is indexed, and these have theirs on the newest. */
@@ -44,7 +44,7 @@ final class Outcomes {
   /** Returns the page on which it starts. */
   long add(int client, long event, Ending ending, long nowMillis, long forgetAfterMillis) {
     scratch.clear();
-    Outcome.write(client, event, ending, nowMillis, scratch);
+    StoredOutcome.write(client, event, ending, nowMillis, scratch);
     long page = tape.append(scratch);
     spans.add(tape.end(), ending.weight(), nowMillis, forgetAfterMillis);
     indexEvent(client, event, ending.reference(), page);
@@ -71,19 +71,20 @@ final class Outcomes {
   }
 
   /** An outcome that was indexed under this digest, and that passes both tests. */
-  @Nullable Outcome find(long digest, Outcome.Filter filter, Predicate<Outcome> confirmed) {
+  @Nullable StoredOutcome find(
+      long digest, StoredOutcome.Filter filter, Predicate<StoredOutcome> confirmed) {
     return index.find(
         digest, page -> onPage(page, filter).stream().filter(confirmed).findFirst().orElse(null));
   }
 
   /** A client's events from this one to the end of its page; none if this one is not kept. */
-  List<Outcome> eventsFrom(int client, long first) {
+  List<StoredOutcome> eventsFrom(int client, long first) {
     for (long event = first; event > Math.max(0, first - mostPerPage); event--) {
-      List<Outcome> run =
+      List<StoredOutcome> run =
           index.find(
               keys.ofEvent(client, event),
               page -> {
-                List<Outcome> found = eventsOnPage(page, client, first);
+                List<StoredOutcome> found = eventsOnPage(page, client, first);
                 return found.isEmpty() ? null : found;
               });
       if (run != null) {
@@ -94,15 +95,15 @@ final class Outcomes {
   }
 
   /** The same, if that event is on this page. */
-  List<Outcome> eventsOnPage(long page, int client, long first) {
-    List<Outcome> run = onPage(page, (its, event, _) -> its == client && event >= first);
+  List<StoredOutcome> eventsOnPage(long page, int client, long first) {
+    List<StoredOutcome> run = onPage(page, (its, event, _) -> its == client && event >= first);
     return run.isEmpty() || run.getFirst().instruction().event() == first ? run : List.of();
   }
 
-  private List<Outcome> onPage(long page, Outcome.Filter filter) {
-    List<Outcome> wanted = new ArrayList<>();
+  private List<StoredOutcome> onPage(long page, StoredOutcome.Filter filter) {
+    List<StoredOutcome> wanted = new ArrayList<>();
     for (TapeReader records = tape.readPage(page); records.hasNext(); ) {
-      Outcome outcome = Outcome.read(records.next(), filter);
+      StoredOutcome outcome = StoredOutcome.read(records.next(), filter);
       if (outcome != null) {
         wanted.add(outcome);
       }
@@ -143,7 +144,7 @@ final class Outcomes {
     spans.restore(in);
     for (TapeReader records = tape.readAll(); records.hasNext(); ) {
       long page = records.nextPage();
-      Outcome outcome = requireNonNull(Outcome.read(records.next(), (_, _, _) -> true));
+      StoredOutcome outcome = requireNonNull(StoredOutcome.read(records.next(), (_, _, _) -> true));
       indexEvent(
           outcome.client(), outcome.instruction().event(), outcome.instruction().reference(), page);
       indexHash(outcome.usedHash(), outcome.heldSecret(), page);

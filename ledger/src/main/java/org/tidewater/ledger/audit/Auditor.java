@@ -3,8 +3,8 @@ package org.tidewater.ledger.audit;
 import java.util.List;
 import java.util.Map;
 import org.tidewater.ledger.book.Cause;
-import org.tidewater.ledger.posting.Line;
-import org.tidewater.ledger.posting.Lines;
+import org.tidewater.ledger.posting.JournalLine;
+import org.tidewater.ledger.posting.JournalLines;
 import org.tidewater.protocol.value.Asset;
 
 /**
@@ -35,13 +35,13 @@ public final class Auditor {
     Recount recount = new Recount(!heading.isWhole(), findings);
     Conservation conservation = new Conservation(heading.parents(), findings);
     long believedThrough = 0;
-    for (Lines lines = reader.lines(); lines.hasNext(); ) {
-      Line line = lines.next();
+    for (JournalLines lines = reader.lines(); lines.hasNext(); ) {
+      JournalLine line = lines.next();
       if (recount.isOpening()) {
         believedThrough = lines.address();
       }
       recount.read(line);
-      if (line instanceof Line.Posting posting) {
+      if (line instanceof JournalLine.Posting posting) {
         postings++;
         conservation.read(posting);
         checkSecret(posting);
@@ -65,7 +65,7 @@ public final class Auditor {
     }
   }
 
-  private void checkSecret(Line.Posting posting) {
+  private void checkSecret(JournalLine.Posting posting) {
     Cause cause = posting.cause();
     if (cause.kind() == Cause.Kind.TRADE || cause.kind() == Cause.Kind.TRANSFER) {
       secrets++;

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.tidewater.ledger.book.Cause;
-import org.tidewater.ledger.posting.Line;
+import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.wire.MalformedException;
 
@@ -28,7 +28,7 @@ final class Conservation {
     this.findings = findings;
   }
 
-  void read(Line.Posting posting) {
+  void read(JournalLine.Posting posting) {
     if (posting.timeMillis() != timeMillis) {
       requireBalanced();
       timeMillis = posting.timeMillis();
@@ -44,7 +44,7 @@ final class Conservation {
   }
 
   /** Returns the omnibus in each asset where the export begins, working back from the books. */
-  Map<Asset, Long> close(List<Line.Carried> books) {
+  Map<Asset, Long> close(List<JournalLine.Carried> books) {
     requireBalanced();
     Map<Asset, Long> totals = new TreeMap<>();
     books.forEach(line -> totals.merge(line.asset(), line.balance(), Conservation::add));

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.tidewater.ledger.book.Accounts;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.posting.Checkpoint;
-import org.tidewater.ledger.posting.Line;
+import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.tape.FrozenTape;
 import org.tidewater.protocol.value.Asset;
@@ -52,14 +52,14 @@ public final class Export implements Iterable<byte[]> {
     }
   }
 
-  static void writeBalance(Line.Carried line, ByteWriter out) {
+  static void writeBalance(JournalLine.Carried line, ByteWriter out) {
     line.account().write(out);
     line.asset().write(out);
     out.writeLong(line.balance());
   }
 
-  static Line.Carried readBalance(ByteReader in) {
-    return new Line.Carried(AccountPath.read(in), Asset.read(in), in.readLong());
+  static JournalLine.Carried readBalance(ByteReader in) {
+    return new JournalLine.Carried(AccountPath.read(in), Asset.read(in), in.readLong());
   }
 
   /** Makes each block, and reads each page from the disk, only when it is asked for. */
@@ -87,17 +87,17 @@ public final class Export implements Iterable<byte[]> {
         .toBytes();
   }
 
-  private Stream<Line.Carried> balances() {
+  private Stream<JournalLine.Carried> balances() {
     return accounts
         .all()
         .mapMulti((account, lines) -> {
           AccountPath path = account.path();
           account.forEachBalance(
-              (asset, balance) -> lines.accept(new Line.Carried(path, asset, balance)));
+              (asset, balance) -> lines.accept(new JournalLine.Carried(path, asset, balance)));
         });
   }
 
-  private static byte[] block(List<Line.Carried> balances) {
+  private static byte[] block(List<JournalLine.Carried> balances) {
     ByteWriter block = new ByteWriter();
     balances.forEach(line -> writeBalance(line, block));
     return block.toArray();

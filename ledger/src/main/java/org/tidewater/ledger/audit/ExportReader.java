@@ -8,8 +8,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.posting.Line;
-import org.tidewater.ledger.posting.Lines;
+import org.tidewater.ledger.posting.JournalLine;
+import org.tidewater.ledger.posting.JournalLines;
 import org.tidewater.ledger.tape.FrozenTape;
 import org.tidewater.ledger.tape.Page;
 import org.tidewater.protocol.wire.ByteReader;
@@ -23,7 +23,7 @@ final class ExportReader {
   private final List<ChainHead> heads;
   private final Heading heading;
   private final FrozenTape tape;
-  private final List<Line.Carried> balances = new ArrayList<>();
+  private final List<JournalLine.Carried> balances = new ArrayList<>();
   private long nextPage;
   private byte @Nullable [] page;
 
@@ -47,12 +47,12 @@ final class ExportReader {
   }
 
   /** As the books stated them. */
-  List<Line.Carried> closingBalances() {
+  List<JournalLine.Carried> closingBalances() {
     return balances;
   }
 
-  Lines lines() {
-    return new Lines(tape, heading.start());
+  JournalLines lines() {
+    return new JournalLines(tape, heading.start());
   }
 
   /** Checks the pages that no line has needed, then the seal, and that nothing follows them. */

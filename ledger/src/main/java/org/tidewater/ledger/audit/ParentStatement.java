@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.posting.Line;
+import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 
@@ -31,7 +31,7 @@ public record ParentStatement(
   /** One SETTLED on the link, as either end booked it. */
   public record Settlement(long position, Asset asset, long amount, String hash) {
     /** {@code position} is the one that this posting has on the link in question. */
-    public static Settlement of(long position, Line.Posting posting) {
+    public static Settlement of(long position, JournalLine.Posting posting) {
       Cause.Proof proof = posting.cause().proof();
       return new Settlement(
           position,

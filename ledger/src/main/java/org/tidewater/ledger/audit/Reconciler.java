@@ -8,13 +8,13 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.audit.ParentStatement.Settlement;
 import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.posting.Line;
+import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.protocol.value.Asset;
 
 /** Walks both ends' settlements in the order of the link between them, which no clock affects. */
 final class Reconciler {
   private final Heading heading;
-  private final Iterator<Line> lines;
+  private final Iterator<JournalLine> lines;
   private final ParentStatement statement;
   private final Findings findings;
   private final List<Heading.Parent> links;
@@ -148,7 +148,7 @@ final class Reconciler {
 
   private @Nullable Settlement nextPosting() {
     while (lines.hasNext()) {
-      if (lines.next() instanceof Line.Posting posting
+      if (lines.next() instanceof JournalLine.Posting posting
           && posting.cause().parentPosition() > 0
           && isCovered(posting.asset())) {
         return Settlement.of(posting.cause().parentPosition(), posting);

@@ -8,7 +8,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.posting.Line;
+import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.wire.MalformedException;
 
@@ -18,7 +18,7 @@ final class Recount {
   private final NavigableMap<AccountPath, SortedMap<Asset, Long>> balances = new TreeMap<>();
 
   /** A checkpoint's lines since it last said how far it had got. */
-  private final List<Line.Carried> carried = new ArrayList<>();
+  private final List<JournalLine.Carried> carried = new ArrayList<>();
 
   private @Nullable AccountPath passed;
 
@@ -34,20 +34,20 @@ final class Recount {
     return opening;
   }
 
-  void read(Line line) {
+  void read(JournalLine line) {
     switch (line) {
-      case Line.Posting posting -> post(posting);
-      case Line.CheckpointBegun _ -> passed = null;
-      case Line.Carried balance -> carried.add(balance);
-      case Line.CarriedThrough through -> pass(through.account());
-      case Line.CheckpointEnded _ -> {
+      case JournalLine.Posting posting -> post(posting);
+      case JournalLine.CheckpointBegun _ -> passed = null;
+      case JournalLine.Carried balance -> carried.add(balance);
+      case JournalLine.CarriedThrough through -> pass(through.account());
+      case JournalLine.CheckpointEnded _ -> {
         pass(null);
         opening = false;
       }
     }
   }
 
-  private void post(Line.Posting posting) {
+  private void post(JournalLine.Posting posting) {
     boolean unknown = opening && (passed == null || posting.account().compareTo(passed) > 0);
     Map<Asset, Long> held = held(posting.account());
     long before =
@@ -82,7 +82,7 @@ final class Recount {
   }
 
   /** Compares all with the ledger's own books. */
-  void close(List<Line.Carried> stated) {
+  void close(List<JournalLine.Carried> stated) {
     if (opening) {
       throw new MalformedException("the checkpoint with which it begins never ends");
     }
@@ -90,10 +90,12 @@ final class Recount {
   }
 
   private void compare(
-      String source, Map<AccountPath, SortedMap<Asset, Long>> counted, List<Line.Carried> stated) {
+      String source,
+      Map<AccountPath, SortedMap<Asset, Long>> counted,
+      List<JournalLine.Carried> stated) {
     Map<AccountPath, Map<Asset, Long>> rest = new TreeMap<>();
     counted.forEach((account, held) -> rest.put(account, new TreeMap<>(held)));
-    for (Line.Carried line : stated) {
+    for (JournalLine.Carried line : stated) {
       requireNotNegative(line.account(), line.asset(), line.balance());
       Long sum = rest.computeIfAbsent(line.account(), _ -> new TreeMap<>()).remove(line.asset());
       if (sum == null || sum != line.balance()) {

@@ -126,18 +126,18 @@ public final class Book {
         .toList();
   }
 
-  public Stake resolve(Split split) {
+  public ResolvedLeg resolve(Split split) {
     List<Allocation> allocations = split.allocations();
-    Stake[] others = null;
+    ResolvedLeg[] others = null;
     if (allocations.size() > 1) {
-      others = new Stake[allocations.size() - 1];
+      others = new ResolvedLeg[allocations.size() - 1];
       Arrays.setAll(others, share -> resolve(split.asset(), allocations.get(share + 1), null));
     }
     return resolve(split.asset(), allocations.getFirst(), others);
   }
 
-  private Stake resolve(Asset asset, Allocation share, Stake @Nullable [] others) {
-    return new Stake(asset, get(share.account()), share.amount().units(), others);
+  private ResolvedLeg resolve(Asset asset, Allocation share, ResolvedLeg @Nullable [] others) {
+    return new ResolvedLeg(asset, get(share.account()), share.amount().units(), others);
   }
 
   public long total(Asset asset) {
@@ -160,27 +160,27 @@ public final class Book {
     return total(leg.asset()) <= Long.MAX_VALUE - leg.amount().units();
   }
 
-  public void lock(Stake stake) {
+  public void lock(ResolvedLeg stake) {
     change(stake, 0, 1);
   }
 
-  public void release(Stake stake) {
+  public void release(ResolvedLeg stake) {
     change(stake, 0, -1);
   }
 
-  public void debitLocked(Stake stake, Cause cause) {
+  public void debitLocked(ResolvedLeg stake, Cause cause) {
     post(stake, -1, -1, cause);
   }
 
-  public void debit(Stake stake, Cause cause) {
+  public void debit(ResolvedLeg stake, Cause cause) {
     post(stake, -1, 0, cause);
   }
 
-  public void credit(Stake stake, Cause cause) {
+  public void credit(ResolvedLeg stake, Cause cause) {
     post(stake, 1, 0, cause);
   }
 
-  private void post(Stake stake, int balanceSign, int lockedSign, Cause cause) {
+  private void post(ResolvedLeg stake, int balanceSign, int lockedSign, Cause cause) {
     change(stake, balanceSign, lockedSign);
     if (balanceSign < 0 && stake.asset().tree() == Tree.CASH && total(stake.asset()) == 0) {
       spentCurrencies.add(stake.asset());
@@ -190,7 +190,7 @@ public final class Book {
     }
   }
 
-  private void change(Stake stake, int balanceSign, int lockedSign) {
+  private void change(ResolvedLeg stake, int balanceSign, int lockedSign) {
     long key = Figure.HELD.of(stake.asset());
     for (int share = 0; share < stake.shares(); share++) {
       long units = stake.units(share);
@@ -202,7 +202,7 @@ public final class Book {
   }
 
   /** Counts a leg that an open instruction is to receive or pay, or with -1 stops counting it. */
-  public void countDue(Stake stake, Direction direction, int sign) {
+  public void countDue(ResolvedLeg stake, Direction direction, int sign) {
     long key = (direction == Direction.IN ? Figure.EXPECTED : Figure.PROMISED).of(stake.asset());
     for (int share = 0; share < stake.shares(); share++) {
       long high = stake.units(share) >>> Integer.SIZE;

@@ -26,7 +26,7 @@ public record Instruction(
     long dueMillis,
     long event,
     long finishedMillis,
-    @Nullable Timeline timeline,
+    @Nullable Milestones timeline,
     @Nullable Standing standing) {
   /** The ticket, if this is a trade or a transfer. */
   public @Nullable Ticket ticket() {

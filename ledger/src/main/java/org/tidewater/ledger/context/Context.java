@@ -29,7 +29,7 @@ public final class Context {
   private final Hasher hasher = new Hasher();
   private final Salt salt;
   private final Closures closures = new Closures();
-  private final Inflow inflow;
+  private final RecentCredits recentCredits;
   private Queue<Runnable> errands = new ArrayDeque<>();
   private Revision alarmRevision = Revision.FIRST;
   private long nowMillis;
@@ -40,7 +40,7 @@ public final class Context {
 
   public Context(LedgerConfig config, Salt salt) {
     this.salt = salt;
-    this.inflow = new Inflow(salt);
+    this.recentCredits = new RecentCredits(salt);
     this.config = config;
     this.limits = new LoggedLimits(config.limits());
     this.memory = new Memory(limits);
@@ -79,8 +79,8 @@ public final class Context {
     return closures;
   }
 
-  public Inflow inflow() {
-    return inflow;
+  public RecentCredits recentCredits() {
+    return recentCredits;
   }
 
   public long nowMillis() {
@@ -165,7 +165,7 @@ public final class Context {
     alarmRevision.write(out);
     out.writeList(
         alarms.entrySet(), (alarm, to) -> to.writeEnum(alarm.getKey()).writeLong(alarm.getValue()));
-    inflow.write(out);
+    recentCredits.write(out);
   }
 
   public void restore(ByteReader in) {
@@ -177,7 +177,7 @@ public final class Context {
       alarms.put(in.readEnum(ALARMS), in.readLong());
     }
     if (!in.isVersionOne()) {
-      inflow.restore(in);
+      recentCredits.restore(in);
     }
   }
 }

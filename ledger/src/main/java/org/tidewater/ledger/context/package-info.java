@@ -1,4 +1,7 @@
-/** What every part of a ledger shares: its configuration, the log's clock, timers and alarms. */
+/**
+ * What every part of a ledger shares: its configuration, the log's clock, timers, alarms and the
+ * running digest.
+ */
 @NullMarked
 package org.tidewater.ledger.context;
 

@@ -3,7 +3,7 @@ package org.tidewater.ledger.link;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.tidewater.ledger.config.Limits;
-import org.tidewater.ledger.digest.RunningDigest;
+import org.tidewater.ledger.context.RunningDigest;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageCodec;

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.digest.RunningDigest;
+import org.tidewater.ledger.context.RunningDigest;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;

@@ -24,7 +24,7 @@ final class Earmarks {
   private static final int NARROWING = 16;
 
   record Earmark(long line, int slot, long serial, Waiter waiter, long lapseMillis)
-      implements Register.Fact {
+      implements WaitingFacts.Fact {
     void write(ByteWriter out) {
       waiter.write(out);
       out.writeLong(lapseMillis);
@@ -32,14 +32,14 @@ final class Earmarks {
   }
 
   private final SequencedMap<Waiter, Earmark> oldestFirst = new LinkedHashMap<>();
-  private final Register register;
+  private final WaitingFacts register;
   private final long line;
-  private final Tally needs = new Tally();
+  private final NeedsByPriority needs = new NeedsByPriority();
 
   /** How far the earmarks of one priority may exceed what is left for it. */
   private long slack;
 
-  Earmarks(Register register, long line) {
+  Earmarks(WaitingFacts register, long line) {
     this.register = register;
     this.line = line;
   }
@@ -98,7 +98,7 @@ final class Earmarks {
     return oldestFirst.isEmpty() ? Agenda.NEVER : oldestFirst.firstEntry().getValue().lapseMillis();
   }
 
-  Tally needs() {
+  NeedsByPriority needs() {
     return needs;
   }
 

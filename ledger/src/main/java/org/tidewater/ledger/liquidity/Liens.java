@@ -20,7 +20,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  * refund, and holds back no equal: a trade that keeps failing must not starve its peers.
  */
 final class Liens {
-  record Lien(long line, int slot, Waiter waiter, long lapseMillis) implements Register.Fact {
+  record Lien(long line, int slot, Waiter waiter, long lapseMillis) implements WaitingFacts.Fact {
     void write(ByteWriter out) {
       waiter.write(out.writeLong(lapseMillis));
     }
@@ -31,11 +31,11 @@ final class Liens {
 
   private final Map<Waiter, Lien> byWaiter = new LinkedHashMap<>();
   private final NavigableSet<Lien> byLapse = new TreeSet<>(BY_LAPSE);
-  private final Tally needs = new Tally();
-  private final Register register;
+  private final NeedsByPriority needs = new NeedsByPriority();
+  private final WaitingFacts register;
   private final long line;
 
-  Liens(Register register, long line) {
+  Liens(WaitingFacts register, long line) {
     this.register = register;
     this.line = line;
   }

@@ -15,9 +15,9 @@ import org.tidewater.ledger.context.Agenda;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
-/** The waiters of one line that are funded, and sit out the pause that {@link Blur} drew. */
+/** The waiters of one line that are funded, and sit out the pause that {@link PauseDraw} drew. */
 final class Pauses {
-  record Pause(long line, int slot, Waiter waiter, long endMillis) implements Register.Fact {
+  record Pause(long line, int slot, Waiter waiter, long endMillis) implements WaitingFacts.Fact {
     void write(ByteWriter out) {
       waiter.write(out.writeLong(endMillis));
     }
@@ -28,10 +28,10 @@ final class Pauses {
 
   private final Map<Waiter, Pause> byWaiter = new LinkedHashMap<>();
   private final NavigableSet<Pause> byEnd = new TreeSet<>(BY_END);
-  private final Register register;
+  private final WaitingFacts register;
   private final long line;
 
-  Pauses(Register register, long line) {
+  Pauses(WaitingFacts register, long line) {
     this.register = register;
     this.line = line;
   }

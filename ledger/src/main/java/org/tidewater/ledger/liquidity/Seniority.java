@@ -30,7 +30,7 @@ final class Seniority {
 
   record Standing(
       long line, int slot, Waiter waiter, long sinceMillis, long sinceFlow, long dueFlow)
-      implements Register.Fact {
+      implements WaitingFacts.Fact {
     void write(ByteWriter out) {
       waiter.write(out);
       out.writeLong(sinceMillis).writeLong(sinceFlow).writeLong(dueFlow);
@@ -42,12 +42,12 @@ final class Seniority {
 
   private final Map<Long, Standing> byNumber = new LinkedHashMap<>();
   private final NavigableSet<Standing> byDue = new TreeSet<>(BY_DUE);
-  private final Register register;
+  private final WaitingFacts register;
   private final long line;
   private long flow;
   private long nextTurnFlow;
 
-  Seniority(Register register, long line) {
+  Seniority(WaitingFacts register, long line) {
     this.register = register;
     this.line = line;
   }

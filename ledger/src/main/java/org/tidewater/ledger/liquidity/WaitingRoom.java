@@ -12,12 +12,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
-import org.tidewater.ledger.book.Stake;
+import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.context.Trickle;
+import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.wire.ByteReader;
@@ -26,67 +26,67 @@ import org.tidewater.protocol.wire.ByteReader;
  * Every line of short instructions, which it knows by their numbers. An account with no line costs
  * nothing here, so instructions that are all funded behave the same under any internal split.
  */
-public final class WaitingRoom implements Waiting {
+public final class WaitingRoom implements WaitReasons {
   /** To fund a waiter is a step, and so is to wake it, or to let its earmark lapse. */
   private static final long STEPS_A_MILLISECOND = 50;
 
-  private record Place(Line line, Waiter waiter) {}
+  private record Place(WaitingLine line, Waiter waiter) {}
 
   private final Context context;
-  private final Tempo tempo;
-  private final Blur blur;
+  private final SettlingTime settlingTime;
+  private final PauseDraw pauseDraw;
   private final LongConsumer onWoken;
-  private final Register register = new Register();
-  private final Trickle pace = new Trickle(STEPS_A_MILLISECOND);
+  private final WaitingFacts register = new WaitingFacts();
+  private final TidyingPace pace = new TidyingPace(STEPS_A_MILLISECOND);
 
   /** By account and asset. */
-  private final Keyed<Line> lines;
+  private final PairMap<WaitingLine> lines;
 
   /** By the instruction's number. */
-  private final Keyed<Place> places;
+  private final PairMap<Place> places;
 
   /** Where each instruction has its liens, by its number. */
-  private final Keyed<List<Place>> liens;
+  private final PairMap<List<Place>> liens;
 
-  private final Agenda<Line> timers = new Agenda<>();
+  private final Agenda<WaitingLine> timers = new Agenda<>();
 
   public WaitingRoom(Context context, LongFunction<Order.Settle> orders, LongConsumer onWoken) {
-    this.blur = new Blur(context, orders);
+    this.pauseDraw = new PauseDraw(context, orders);
     this.context = context;
-    this.tempo = new Tempo(context);
+    this.settlingTime = new SettlingTime(context);
     this.onWoken = onWoken;
-    this.lines = new Keyed<>(context.salt());
-    this.places = new Keyed<>(context.salt());
-    this.liens = new Keyed<>(context.salt());
+    this.lines = new PairMap<>(context.salt());
+    this.places = new PairMap<>(context.salt());
+    this.liens = new PairMap<>(context.salt());
   }
 
   /** Takes random bits that no outsider will ever see, from which pauses are drawn. */
   public void stir(long entropy) {
-    blur.stir(entropy);
+    pauseDraw.stir(entropy);
   }
 
   /**
    * Puts an instruction in line unless it may lock its stake now: it is funded, and it is nobody
    * else's turn. It joins at once, or a parent could time the attempt's end to skip the pause.
    */
-  public boolean waitIfCannotLock(long number, int priority, Stake stake) {
-    return isWaiting(number) || joinIfBlocked(number, priority, stake, Line::letsLock);
+  public boolean waitIfCannotLock(long number, int priority, ResolvedLeg stake) {
+    return isWaiting(number) || joinIfBlocked(number, priority, stake, WaitingLine::letsLock);
   }
 
   /** Puts an instruction in line for the first share that it must wait for, if there is one. */
-  public boolean waitIfShort(long number, int priority, Stake stake) {
+  public boolean waitIfShort(long number, int priority, ResolvedLeg stake) {
     if (placeOf(number) == null) {
-      return joinIfBlocked(number, priority, stake, Line::letsStart);
+      return joinIfBlocked(number, priority, stake, WaitingLine::letsStart);
     }
     // A funded block ignores earmarks on its other accounts, or blocks could chase each other
     // round.
     return isShort(number)
-        || joinIfBlocked(number, priority, stake, Line::letsLock)
+        || joinIfBlocked(number, priority, stake, WaitingLine::letsLock)
         || isPaused(number);
   }
 
   private boolean joinIfBlocked(
-      long number, int priority, Stake stake, BiPredicate<Line, Waiter> lets) {
+      long number, int priority, ResolvedLeg stake, BiPredicate<WaitingLine, Waiter> lets) {
     int share = obstacle(number, priority, stake, lets);
     if (share == stake.shares()) {
       return false;
@@ -96,13 +96,13 @@ public final class WaitingRoom implements Waiting {
     return true;
   }
 
-  private Line lineFor(Stake stake, int share) {
-    Line line = find(stake.account(share), stake.asset());
+  private WaitingLine lineFor(ResolvedLeg stake, int share) {
+    WaitingLine line = find(stake.account(share), stake.asset());
     return line != null ? line : open(stake.account(share), stake.asset());
   }
 
   /** Whether any account of this stake has a line. */
-  public boolean isContested(Stake stake) {
+  public boolean isContested(ResolvedLeg stake) {
     for (int share = 0; share < stake.shares(); share++) {
       if (find(stake.account(share), stake.asset()) != null) {
         return true;
@@ -112,7 +112,7 @@ public final class WaitingRoom implements Waiting {
   }
 
   /** Keeps a stake from lower priorities, until its instruction leaves or the lien lapses. */
-  public void takeLien(long number, int priority, Stake stake) {
+  public void takeLien(long number, int priority, ResolvedLeg stake) {
     dropLien(number);
     for (int share = 0; share < stake.shares(); share++) {
       Place place =
@@ -126,7 +126,7 @@ public final class WaitingRoom implements Waiting {
   public void limitLien(long number, long extraMillis) {
     List<Place> held = liens.get(number, 0);
     if (held != null) {
-      long lapseMillis = context.nowMillis() + tempo.earmarkMillis() + extraMillis;
+      long lapseMillis = context.nowMillis() + settlingTime.earmarkMillis() + extraMillis;
       held.forEach(place -> setLapse(place, lapseMillis));
     }
   }
@@ -156,7 +156,7 @@ public final class WaitingRoom implements Waiting {
     }
   }
 
-  private void join(Line line, Waiter waiter) {
+  private void join(WaitingLine line, Waiter waiter) {
     line.join(waiter);
     places.add(waiter.number(), 0, new Place(line, waiter));
     line.record();
@@ -174,9 +174,10 @@ public final class WaitingRoom implements Waiting {
     }
   }
 
-  private int obstacle(long number, int priority, Stake stake, BiPredicate<Line, Waiter> lets) {
+  private int obstacle(
+      long number, int priority, ResolvedLeg stake, BiPredicate<WaitingLine, Waiter> lets) {
     for (int share = 0; share < stake.shares(); share++) {
-      Line line = find(stake.account(share), stake.asset());
+      WaitingLine line = find(stake.account(share), stake.asset());
       if (line == null
           ? stake.account(share).available(stake.asset()) < stake.units(share)
           : !lets.test(line, new Waiter(priority, stake.units(share), number))) {
@@ -187,9 +188,9 @@ public final class WaitingRoom implements Waiting {
   }
 
   /** An instruction has locked its stake, and so passed whoever waits there. It must then leave. */
-  public void locked(long number, int priority, Stake stake) {
+  public void locked(long number, int priority, ResolvedLeg stake) {
     for (int share = 0; share < stake.shares(); share++) {
-      Line line = find(stake.account(share), stake.asset());
+      WaitingLine line = find(stake.account(share), stake.asset());
       if (line != null) {
         line.passedBy(new Waiter(priority, stake.units(share), number));
         context.later(() -> {
@@ -202,7 +203,7 @@ public final class WaitingRoom implements Waiting {
 
   /** One of this ledger's instructions has paid, this long after it locked. */
   public void paid(long lockedMillis) {
-    tempo.observe(lockedMillis);
+    settlingTime.observe(lockedMillis);
   }
 
   /** Gives up an instruction's place, earmark or turn, and its lien. */
@@ -233,7 +234,7 @@ public final class WaitingRoom implements Waiting {
 
   /** An account has more of an asset available. */
   public void freed(Account account, Asset asset) {
-    Line line = find(account, asset);
+    WaitingLine line = find(account, asset);
     if (line != null) {
       // The owner of a refund hears of it in an errand too, and must first take its lien.
       context.later(() -> reviewLater(line));
@@ -245,12 +246,13 @@ public final class WaitingRoom implements Waiting {
     return lines.touch(account, packedAsset);
   }
 
-  private @Nullable Line find(Account account, Asset asset) {
+  private @Nullable WaitingLine find(Account account, Asset asset) {
     return lines.get(account.id(), asset.packed());
   }
 
-  private Line open(Account account, Asset asset) {
-    Line line = new Line(account, asset, context, tempo, blur, pace, register);
+  private WaitingLine open(Account account, Asset asset) {
+    WaitingLine line =
+        new WaitingLine(account, asset, context, settlingTime, pauseDraw, pace, register);
     lines.add(account.id(), asset.packed(), line);
     return line;
   }
@@ -259,11 +261,11 @@ public final class WaitingRoom implements Waiting {
     return places.get(number, 0);
   }
 
-  private void reviewLater(Line line) {
+  private void reviewLater(WaitingLine line) {
     context.later(() -> review(line));
   }
 
-  private void review(Line line) {
+  private void review(WaitingLine line) {
     // A block looks at its other accounts before its pause too, lest it hold this one in vain.
     tell(line.fund());
     tell(line.endPauses());
@@ -302,28 +304,28 @@ public final class WaitingRoom implements Waiting {
   /** Every change to a line ends in a review, so between commands the register is up to date. */
   public Frozen freeze() {
     return Frozen.inOrder(
-        Frozen.copyOf(tempo::write),
+        Frozen.copyOf(settlingTime::write),
         register.freeze(),
-        Frozen.copyOf(blur::write),
+        Frozen.copyOf(pauseDraw::write),
         Frozen.copyOf(pace::write));
   }
 
   /** Who waits now. It returns at once, and any one thread may take the answer. */
-  public Supplier<Waiting> freezeWaiting() {
+  public Supplier<WaitReasons> freezeWaiting() {
     return register.freezeWaiting();
   }
 
   public void restore(ByteReader in, Book book) {
-    tempo.restore(in);
+    settlingTime.restore(in);
     for (int left = in.readCount(); left > 0; left--) {
-      Line line = open(book.get(AccountPath.read(in)), Asset.read(in));
+      WaitingLine line = open(book.get(AccountPath.read(in)), Asset.read(in));
       line.restore(in);
       timers.set(line.timer, line.nextTimerMillis());
       line.members().forEach(waiter -> places.add(waiter.number(), 0, new Place(line, waiter)));
       line.liens.waiters().forEach(waiter -> noteLien(new Place(line, waiter)));
     }
     if (!in.isVersionOne()) {
-      blur.restore(in);
+      pauseDraw.restore(in);
       pace.restore(in);
     }
   }

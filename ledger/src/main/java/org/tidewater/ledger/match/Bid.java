@@ -1,8 +1,8 @@
 package org.tidewater.ledger.match;
 
-import org.tidewater.ledger.table.Layout;
-import org.tidewater.ledger.table.Layout.Field;
 import org.tidewater.ledger.table.Row;
+import org.tidewater.ledger.table.RowLayout;
+import org.tidewater.ledger.table.RowLayout.Field;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
@@ -27,14 +27,14 @@ final class Bid extends Row {
 
   static final Stage[] STAGES = Stage.values();
 
-  private static final Layout LAYOUT = new Layout();
-  private static final Layout.Wide HASH = LAYOUT.wide();
+  private static final RowLayout LAYOUT = new RowLayout();
+  private static final RowLayout.Wide HASH = LAYOUT.wide();
   private static final Field CUTOFF = LAYOUT.moment();
   private static final Field STAGE = LAYOUT.bits(3);
   private static final Field TAG = LAYOUT.word();
   private static final Field REFUND = LAYOUT.word();
   private static final Field SERIAL = LAYOUT.word();
-  private static final Layout.Wide SECRET = LAYOUT.wide();
+  private static final RowLayout.Wide SECRET = LAYOUT.wide();
   static final int WIDTH = LAYOUT.words();
 
   Bid(Rows<Void> rows, int slot) {

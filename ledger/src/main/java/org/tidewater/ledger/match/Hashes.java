@@ -2,8 +2,8 @@ package org.tidewater.ledger.match;
 
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Index;
-import org.tidewater.ledger.table.Layout;
 import org.tidewater.ledger.table.Row;
+import org.tidewater.ledger.table.RowLayout;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.value.HashLock;
@@ -12,8 +12,8 @@ import org.tidewater.protocol.wire.ByteReader;
 /** A set of hashes, with no object for any of them. */
 final class Hashes {
   private static final class Member extends Row {
-    static final Layout LAYOUT = new Layout();
-    static final Layout.Wide HASH = LAYOUT.wide();
+    static final RowLayout LAYOUT = new RowLayout();
+    static final RowLayout.Wide HASH = LAYOUT.wide();
 
     Member(Rows<Void> rows, int slot) {
       super(rows, slot);

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.context.Trickle;
+import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.relay.FrozenRecords;
 import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.relay.OpenRecord.AtVenue;
@@ -52,7 +52,7 @@ final class Matcher {
   /** Of bound offers and of matches, by the deciding clock. */
   private final Timers cutoffs = new Timers();
 
-  private final Trickle expiring = new Trickle();
+  private final TidyingPace expiring = new TidyingPace();
   private final UsedAttempts used;
   private int openRecords;
   private int openAttempts;

@@ -1,4 +1,7 @@
-/** What operators do to a whole ledger: stopping new work, and restoring it from a backup. */
+/**
+ * What operators do to a whole ledger: admitting children, stopping new work, and restoring it from
+ * a backup.
+ */
 @NullMarked
 package org.tidewater.ledger.operate;
 

@@ -39,21 +39,21 @@ final class LineReader {
   private @Nullable ClientId client;
   private Cause.@Nullable Proof proof;
 
-  Line read(ByteReader in) {
+  JournalLine read(ByteReader in) {
     int first = in.readByte();
     return switch (first & LineFormat.TYPE) {
       case LineFormat.POSTING, LineFormat.CONTINUED -> readPosting(first, in.readByte(), in);
       case LineFormat.VERSION_ONE_POSTING -> readVersionOnePosting(first, in);
       case LineFormat.BEGUN -> beginCheckpoint(in);
       case LineFormat.CARRIED ->
-          new Line.Carried(readPath(in), Asset.read(in), Compact.readNumber(in));
-      case LineFormat.THROUGH -> new Line.CarriedThrough(readPath(in));
-      case LineFormat.ENDED -> new Line.CheckpointEnded();
+          new JournalLine.Carried(readPath(in), Asset.read(in), Compact.readNumber(in));
+      case LineFormat.THROUGH -> new JournalLine.CarriedThrough(readPath(in));
+      case LineFormat.ENDED -> new JournalLine.CheckpointEnded();
       default -> throw new MalformedException("no such line in a journal: " + first);
     };
   }
 
-  private Line beginCheckpoint(ByteReader in) {
+  private JournalLine beginCheckpoint(ByteReader in) {
     Arrays.fill(accounts, null);
     Arrays.fill(assets, null);
     Arrays.fill(proofs, null);
@@ -63,10 +63,10 @@ final class LineReader {
     proof = null;
     sequence = in.readLong();
     timeMillis = in.readLong();
-    return new Line.CheckpointBegun();
+    return new JournalLine.CheckpointBegun();
   }
 
-  private Line.Posting readPosting(int flags, int news, ByteReader in) {
+  private JournalLine.Posting readPosting(int flags, int news, ByteReader in) {
     if ((news & LineFormat.KIND) >= KINDS.length) {
       throw new MalformedException("no such kind of posting");
     }
@@ -99,7 +99,7 @@ final class LineReader {
     Cause cause =
         new Cause(
             KINDS[news & LineFormat.KIND], origin, shown(flags), parentPosition, childPosition);
-    return new Line.Posting(
+    return new JournalLine.Posting(
         ++sequence, timeMillis, known(accounts[accountSlot]), asset, amount, balance, cause);
   }
 
@@ -133,7 +133,7 @@ final class LineReader {
     return new Cause.Origin(known(client), reference, in.readByte());
   }
 
-  private Line.Posting readVersionOnePosting(int flags, ByteReader in) {
+  private JournalLine.Posting readVersionOnePosting(int flags, ByteReader in) {
     Cause.Kind kind = in.readEnum(KINDS);
     timeMillis += Compact.readNumber(in);
     AccountPath account = readPath(in);
@@ -153,7 +153,7 @@ final class LineReader {
       proof = new Cause.Proof(HashLock.read(in), Secret.read(in));
     }
     Cause cause = new Cause(kind, origin, shown(flags), parentPosition, childPosition);
-    return new Line.Posting(++sequence, timeMillis, account, asset, amount, balance, cause);
+    return new JournalLine.Posting(++sequence, timeMillis, account, asset, amount, balance, cause);
   }
 
   private Cause.@Nullable Proof shown(int flags) {

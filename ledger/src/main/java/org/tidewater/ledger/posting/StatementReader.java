@@ -13,15 +13,15 @@ import org.tidewater.protocol.value.Asset;
  */
 public final class StatementReader {
   private final StatementQuery query;
-  private final Iterator<Line> lines;
+  private final Iterator<JournalLine> lines;
   private final SortedMap<Asset, Long> balances = new TreeMap<>();
-  private Line.@Nullable Posting next;
+  private JournalLine.@Nullable Posting next;
 
   /** Reads as far as the period's first movement. The period must be kept. */
   public StatementReader(Postings postings, StatementQuery query) {
     this.query = query;
     Checkpoint checkpoint = postings.checkpointFor(query.fromMillis());
-    lines = new Lines(postings.tape(), checkpoint);
+    lines = new JournalLines(postings.tape(), checkpoint);
     if (checkpoint.fromMillis() > 0) {
       readCheckpoint();
     }
@@ -35,13 +35,15 @@ public final class StatementReader {
   /** A posting amid a checkpoint counts only if no later line will carry its effect. */
   private void readCheckpoint() {
     AccountPath passed = null;
-    for (Line line = lines.next(); !(line instanceof Line.CheckpointEnded); line = lines.next()) {
-      if (line instanceof Line.CarriedThrough through) {
+    for (JournalLine line = lines.next();
+        !(line instanceof JournalLine.CheckpointEnded);
+        line = lines.next()) {
+      if (line instanceof JournalLine.CarriedThrough through) {
         passed = through.account();
-      } else if (line instanceof Line.Carried carried
+      } else if (line instanceof JournalLine.Carried carried
           && query.covers(carried.account(), carried.asset())) {
         add(carried.asset(), carried.balance());
-      } else if (line instanceof Line.Posting posting
+      } else if (line instanceof JournalLine.Posting posting
           && passed != null
           && posting.account().compareTo(passed) <= 0
           && query.covers(posting.account(), posting.asset())) {
@@ -58,8 +60,8 @@ public final class StatementReader {
   }
 
   /** The next movement, or null when the period has no more. */
-  public Line.@Nullable Posting nextMovement() {
-    Line.Posting movement = next;
+  public JournalLine.@Nullable Posting nextMovement() {
+    JournalLine.Posting movement = next;
     if (movement != null) {
       add(movement.asset(), movement.amount());
       next = read();
@@ -67,9 +69,9 @@ public final class StatementReader {
     return movement;
   }
 
-  private Line.@Nullable Posting read() {
+  private JournalLine.@Nullable Posting read() {
     while (lines.hasNext()) {
-      if (lines.next() instanceof Line.Posting posting) {
+      if (lines.next() instanceof JournalLine.Posting posting) {
         if (posting.timeMillis() >= query.toMillis()) {
           return null;
         }

@@ -2,7 +2,7 @@ package org.tidewater.ledger.relay;
 
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
-import org.tidewater.ledger.book.Stake;
+import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
@@ -30,7 +30,7 @@ final class Bookkeeper {
   Message.Settled settle(Message.Settled posting, OpenRecord record, Holder holder) {
     settled++;
     Leg leg = record.leg();
-    Stake stake = holder.stake(leg);
+    ResolvedLeg stake = holder.stake(leg);
     Cause cause = cause(posting, record, holder);
     if (posting.direction() == Direction.OUT) {
       book.debitLocked(stake, cause);
@@ -58,14 +58,16 @@ final class Bookkeeper {
   private void noteCredit(OpenRecord record, Leg leg) {
     if (!gate.isRoot() && !gate.goesToParent(record.scope())) {
       noteReturn(record);
-    } else if (record.isOwn() || !context.inflow().isEmpty()) {
-      context.inflow().credited(leg, record.isOwn(), book.total(leg.asset()), context.nowMillis());
+    } else if (record.isOwn() || !context.recentCredits().isEmpty()) {
+      context
+          .recentCredits()
+          .credited(leg, record.isOwn(), book.total(leg.asset()), context.nowMillis());
     }
   }
 
   private void noteReturn(OpenRecord record) {
     if (record.isOwn()) {
-      context.inflow().returned(record.asset());
+      context.recentCredits().returned(record.asset());
     }
   }
 

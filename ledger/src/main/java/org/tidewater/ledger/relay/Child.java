@@ -1,7 +1,7 @@
 package org.tidewater.ledger.relay;
 
 import org.tidewater.ledger.book.Account;
-import org.tidewater.ledger.book.Stake;
+import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Leg;
@@ -25,8 +25,8 @@ final class Child implements Holder {
   }
 
   @Override
-  public Stake stake(Leg leg) {
-    return Stake.of(omnibus, leg);
+  public ResolvedLeg stake(Leg leg) {
+    return ResolvedLeg.of(omnibus, leg);
   }
 
   @Override

@@ -1,14 +1,14 @@
 package org.tidewater.ledger.relay;
 
 import org.tidewater.ledger.book.Cause;
-import org.tidewater.ledger.book.Stake;
+import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Leg;
 
 /** Whoever is below a record: a child ledger, or one of this ledger's own instructions. */
 public sealed interface Holder permits Child, Holder.Owner {
   /** The accounts that pay or receive this leg. */
-  Stake stake(Leg leg);
+  ResolvedLeg stake(Leg leg);
 
   void tell(Message.Down message);
 

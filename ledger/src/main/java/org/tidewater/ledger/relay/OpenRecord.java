@@ -1,8 +1,8 @@
 package org.tidewater.ledger.relay;
 
-import org.tidewater.ledger.table.Layout;
-import org.tidewater.ledger.table.Layout.Field;
 import org.tidewater.ledger.table.Row;
+import org.tidewater.ledger.table.RowLayout;
+import org.tidewater.ledger.table.RowLayout.Field;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
@@ -38,8 +38,8 @@ public final class OpenRecord extends Row {
   private static final AtVenue[] AT_VENUE = AtVenue.values();
   private static final Kind[] KINDS = Kind.values();
 
-  private static final Layout LAYOUT = new Layout();
-  private static final Layout.Wide HASH = LAYOUT.wide();
+  private static final RowLayout LAYOUT = new RowLayout();
+  private static final RowLayout.Wide HASH = LAYOUT.wide();
   private static final Field CUTOFF = LAYOUT.word();
 
   /** An EXPECT of shares has no cut-off, so its tag takes that place. */

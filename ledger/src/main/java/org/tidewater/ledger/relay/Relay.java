@@ -9,11 +9,11 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.HoldingLookahead;
-import org.tidewater.ledger.book.Stake;
+import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Memory;
-import org.tidewater.ledger.context.Trickle;
+import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.table.Frozen;
@@ -50,7 +50,7 @@ public final class Relay {
   private final Records records;
   private final Allowances allowances;
   private final Bookkeeper bookkeeper;
-  private final Trickle withdrawing = new Trickle();
+  private final TidyingPace withdrawing = new TidyingPace();
   private final RecentPeak claimLateness = new RecentPeak();
 
   public Relay(
@@ -118,7 +118,7 @@ public final class Relay {
 
   private void lock(Holder holder, Message.Lock lock) {
     OpenRecord first = records.lock(lock.attempt(), Direction.OUT);
-    Stake stake = holder.stake(lock.terms().leg());
+    ResolvedLeg stake = holder.stake(lock.terms().leg());
     if (first != null
         || !gate.admitsLock(holder, lock.attempt(), lock.terms())
         || !stake.isFunded()) {
@@ -273,7 +273,7 @@ public final class Relay {
 
   /** Whether this ledger's own EXPECTs are too many to withdraw all at once. */
   public boolean hasCrowd() {
-    return records.ownExpects() > Trickle.STEPS_AT_ONCE;
+    return records.ownExpects() > TidyingPace.STEPS_AT_ONCE;
   }
 
   /** Whether the parent has room for an EXPECT of one of this ledger's own instructions. */
@@ -323,7 +323,7 @@ public final class Relay {
   }
 
   /** What a record that is not this ledger's own locks in its child's omnibus. */
-  public Stake stakeOfChild(OpenRecord record) {
+  public ResolvedLeg stakeOfChild(OpenRecord record) {
     return children.at(record.holderSlot()).stake(record.leg());
   }
 

@@ -22,44 +22,44 @@ public abstract class Row {
     return slot;
   }
 
-  protected final long get(Layout.Field field) {
+  protected final long get(RowLayout.Field field) {
     return (words[start + field.word()] >>> field.shift()) & field.mask();
   }
 
-  protected final void set(Layout.Field field, long value) {
+  protected final void set(RowLayout.Field field, long value) {
     int at = start + field.word();
     words[at] =
         (words[at] & ~(field.mask() << field.shift())) | ((value & field.mask()) << field.shift());
   }
 
-  protected final boolean is(Layout.Field flag) {
+  protected final boolean is(RowLayout.Field flag) {
     return get(flag) != 0;
   }
 
-  protected final void set(Layout.Field flag, boolean value) {
+  protected final void set(RowLayout.Field flag, boolean value) {
     set(flag, value ? 1 : 0);
   }
 
-  protected final <E extends Enum<E>> E get(Layout.Field field, E[] constants) {
+  protected final <E extends Enum<E>> E get(RowLayout.Field field, E[] constants) {
     return constants[(int) get(field)];
   }
 
   @SuppressWarnings("EnumOrdinal")
-  protected final void set(Layout.Field field, Enum<?> value) {
+  protected final void set(RowLayout.Field field, Enum<?> value) {
     set(field, value.ordinal());
   }
 
   @SuppressWarnings("EnumOrdinal")
-  protected final boolean is(Layout.Field field, Enum<?> value) {
+  protected final boolean is(RowLayout.Field field, Enum<?> value) {
     return get(field) == value.ordinal();
   }
 
-  protected final HashLock getHash(Layout.Wide field) {
+  protected final HashLock getHash(RowLayout.Wide field) {
     int at = start + field.word();
     return new HashLock(words[at], words[at + 1], words[at + 2], words[at + 3]);
   }
 
-  protected final boolean holds(Layout.Wide field, HashLock hash) {
+  protected final boolean holds(RowLayout.Wide field, HashLock hash) {
     int at = start + field.word();
     return words[at] == hash.word0()
         && words[at + 1] == hash.word1()
@@ -67,20 +67,20 @@ public abstract class Row {
         && words[at + 3] == hash.word3();
   }
 
-  protected final void set(Layout.Wide field, HashLock hash) {
+  protected final void set(RowLayout.Wide field, HashLock hash) {
     set(field, hash.word0(), hash.word1(), hash.word2(), hash.word3());
   }
 
-  protected final Secret getSecret(Layout.Wide field) {
+  protected final Secret getSecret(RowLayout.Wide field) {
     int at = start + field.word();
     return new Secret(words[at], words[at + 1], words[at + 2], words[at + 3]);
   }
 
-  protected final void set(Layout.Wide field, Secret secret) {
+  protected final void set(RowLayout.Wide field, Secret secret) {
     set(field, secret.word0(), secret.word1(), secret.word2(), secret.word3());
   }
 
-  private void set(Layout.Wide field, long word0, long word1, long word2, long word3) {
+  private void set(RowLayout.Wide field, long word0, long word1, long word2, long word3) {
     int at = start + field.word();
     words[at] = word0;
     words[at + 1] = word1;

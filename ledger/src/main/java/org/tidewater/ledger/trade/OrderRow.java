@@ -6,15 +6,15 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.StoredOrder;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
-import org.tidewater.ledger.book.Stake;
+import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.table.Layout;
-import org.tidewater.ledger.table.Layout.Field;
 import org.tidewater.ledger.table.Row;
+import org.tidewater.ledger.table.RowLayout;
+import org.tidewater.ledger.table.RowLayout.Field;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
@@ -39,9 +39,9 @@ abstract sealed class OrderRow extends Row permits PartyRow {
     }
   }
 
-  private static final Layout LAYOUT = new Layout();
-  private static final Layout.Wide HASH = LAYOUT.wide();
-  private static final Layout.Wide SECRET = LAYOUT.wide();
+  private static final RowLayout LAYOUT = new RowLayout();
+  private static final RowLayout.Wide HASH = LAYOUT.wide();
+  private static final RowLayout.Wide SECRET = LAYOUT.wide();
 
   /** A buyer has no secret, so its tag takes that place. */
   private static final Field TAG = SECRET.firstWord();
@@ -57,9 +57,9 @@ abstract sealed class OrderRow extends Row permits PartyRow {
 
   static final int WORDS = LAYOUT.words();
 
-  private final Rows<Brief> rows;
+  private final Rows<PartyDetails> rows;
 
-  OrderRow(Rows<Brief> rows, int slot) {
+  OrderRow(Rows<PartyDetails> rows, int slot) {
     super(rows, slot);
     this.rows = rows;
   }
@@ -89,7 +89,7 @@ abstract sealed class OrderRow extends Row permits PartyRow {
     }
     rows.attach(
         slot(),
-        new Brief(
+        new PartyDetails(
             Cause.Origin.of(client, request.reference(), order),
             StoredOrder.encode(request.reference(), order, scratch),
             fill(GIVES, order.gives(), book),
@@ -98,11 +98,11 @@ abstract sealed class OrderRow extends Row permits PartyRow {
   }
 
   /** Returns the stake if it is too large for the row. */
-  private @Nullable Stake fill(LegFields leg, @Nullable Split split, Book book) {
+  private @Nullable ResolvedLeg fill(LegFields leg, @Nullable Split split, Book book) {
     if (split == null) {
       return null;
     }
-    Stake stake = book.resolve(split);
+    ResolvedLeg stake = book.resolve(split);
     set(leg.asset(), split.asset().packed());
     set(leg.units(), split.leg().amount().units());
     set(leg.account(), stake.account(0).id());
@@ -115,12 +115,12 @@ abstract sealed class OrderRow extends Row permits PartyRow {
     return get(NUMBER);
   }
 
-  Brief brief() {
+  PartyDetails details() {
     return rows.attached(slot());
   }
 
-  void replace(Brief brief) {
-    rows.attach(slot(), brief);
+  void replace(PartyDetails details) {
+    rows.attach(slot(), details);
   }
 
   ClientId client() {
@@ -133,11 +133,11 @@ abstract sealed class OrderRow extends Row permits PartyRow {
 
   /** Decodes it, so it is not for a trade's usual path. */
   Order.Settle order() {
-    return StoredOrder.order(brief().stored(), hash());
+    return StoredOrder.order(details().stored(), hash());
   }
 
   Cause.Origin origin() {
-    return brief().origin();
+    return details().origin();
   }
 
   HashLock hash() {
@@ -161,7 +161,7 @@ abstract sealed class OrderRow extends Row permits PartyRow {
    * and terms so long that the collector may round them up to twice their size.
    */
   int heapBytes() {
-    return 1_400 + 1_150 * (weight() - 1) + 3 * brief().stored().length;
+    return 1_400 + 1_150 * (weight() - 1) + 3 * details().stored().length;
   }
 
   /** A buyer's, until it has made its one bid. */
@@ -231,11 +231,12 @@ abstract sealed class OrderRow extends Row permits PartyRow {
     return new Terms(kind(), scope(), leg, deadline());
   }
 
-  Stake stake(Direction direction, Book book) {
+  ResolvedLeg stake(Direction direction, Book book) {
     if (get(direction, GIVES.block(), GETS.block()) != 0) {
-      return requireNonNull(direction == Direction.OUT ? brief().gives() : brief().gets());
+      return requireNonNull(direction == Direction.OUT ? details().gives() : details().gets());
     }
-    return Stake.of(book.account(firstAccount(direction)), asset(direction), units(direction));
+    return ResolvedLeg.of(
+        book.account(firstAccount(direction)), asset(direction), units(direction));
   }
 
   Direction directionOf(Leg leg) {

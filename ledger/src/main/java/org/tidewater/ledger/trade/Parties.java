@@ -50,14 +50,14 @@ public final class Parties {
   private final PartyTable table;
   private final Dues dues;
   private final PartyViews views;
-  private final Waits waits;
+  private final WaitingParties waits;
 
   private final Pacer pacer;
 
   private final Timers timers = new Timers();
 
   /** A settlement date opens, and its cut-off comes, for every instruction at once. */
-  private final Turnstile turnstile = new Turnstile(timers);
+  private final PartyTimers partyTimers = new PartyTimers(timers);
 
   /** Those that have had a party here since this replica started, so that all share one name. */
   private final Map<ClientId, ClientId> clients = new LinkedHashMap<>();
@@ -81,7 +81,7 @@ public final class Parties {
     this.table = new PartyTable(context.salt());
     this.dues = new Dues(table, book);
 
-    this.waits = new Waits(context, table, relays, lagMillis, advance);
+    this.waits = new WaitingParties(context, table, relays, lagMillis, advance);
     this.views = new PartyViews(this, context);
     this.pacer = new Pacer(context, lagMillis);
   }
@@ -184,7 +184,7 @@ public final class Parties {
   void setTimer(PartyRow row, long millis) {
     if (millis != row.timerMillis()) {
       if (isRest(row)) {
-        turnstile.rests().clear(row.slot());
+        partyTimers.rests().clear(row.slot());
       }
       row.setTimer(millis);
       file(row);
@@ -194,7 +194,7 @@ public final class Parties {
   private void file(PartyRow row) {
     if (isRest(row)) {
       timers.clear(row.slot());
-      turnstile.rests().set(row.slot(), row.timerMillis(), row.number());
+      partyTimers.rests().set(row.slot(), row.timerMillis(), row.number());
     } else {
       timers.set(row.slot(), row.timerMillis(), row.number());
     }
@@ -261,7 +261,7 @@ public final class Parties {
     return pacer;
   }
 
-  Waits waits() {
+  WaitingParties waits() {
     return waits;
   }
 
@@ -303,9 +303,9 @@ public final class Parties {
     long nowMillis = context.nowMillis();
     pacer.runTimers();
     waits.crowd().runTimers(advance, size());
-    for (int slot = turnstile.poll(nowMillis);
+    for (int slot = partyTimers.poll(nowMillis);
         slot != Rows.NONE;
-        slot = turnstile.poll(nowMillis)) {
+        slot = partyTimers.poll(nowMillis)) {
       PartyRow row = table.at(slot);
       row.setTimer(Timers.NEVER);
       party(row).advance();
@@ -314,11 +314,11 @@ public final class Parties {
   }
 
   public long nextTimerMillis() {
-    return Math.min(turnstile.nextMillis(), waits.nextTimerMillis());
+    return Math.min(partyTimers.nextMillis(), waits.nextTimerMillis());
   }
 
   public Snapshot freeze() {
-    Rows<Brief> rows = table.rows().freeze();
+    Rows<PartyDetails> rows = table.rows().freeze();
     IntToLongFunction numbers = slot -> new PartyRow(rows, slot).number();
     Ladder ladder = context.ladder();
     Frozen state =
@@ -330,7 +330,7 @@ public final class Parties {
               }
             },
             waits.freeze(
-                Frozen.inOrder(Frozen.copyOf(pacer::write), Frozen.copyOf(turnstile::write))));
+                Frozen.inOrder(Frozen.copyOf(pacer::write), Frozen.copyOf(partyTimers::write))));
     return new Snapshot(state, numbers);
   }
 
@@ -347,7 +347,7 @@ public final class Parties {
         book,
         () -> {
           pacer.restore(in);
-          turnstile.restore(in);
+          partyTimers.restore(in);
         });
   }
 }

@@ -6,7 +6,7 @@ import static org.tidewater.protocol.value.Direction.OUT;
 
 import org.tidewater.ledger.archive.Ending;
 import org.tidewater.ledger.book.Cause;
-import org.tidewater.ledger.book.Stake;
+import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Result;
@@ -354,11 +354,11 @@ final class Party implements Holder.Owner {
   }
 
   @Override
-  public Stake stake(Leg leg) {
+  public ResolvedLeg stake(Leg leg) {
     return stake(row.directionOf(leg));
   }
 
-  private Stake stake(Direction direction) {
+  private ResolvedLeg stake(Direction direction) {
     return row.stake(direction, parties.book());
   }
 

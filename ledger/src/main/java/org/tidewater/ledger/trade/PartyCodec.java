@@ -3,11 +3,11 @@ package org.tidewater.ledger.trade;
 import java.util.List;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.OrderCodec;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Revision;
-import org.tidewater.ledger.command.Timeline;
 import org.tidewater.ledger.trade.PartyRow.Course;
 import org.tidewater.ledger.trade.PartyRow.Getting;
 import org.tidewater.ledger.trade.PartyRow.Giving;
@@ -76,7 +76,7 @@ final class PartyCodec {
     row.setHold(HoldState.read(in));
     row.setShadowed(in.readBoolean());
     row.setPriority(in.readByte());
-    row.setTimeline(Timeline.read(in));
+    row.setTimeline(Milestones.read(in));
     row.setPriorityRevision(Revision.read(in));
     return row;
   }

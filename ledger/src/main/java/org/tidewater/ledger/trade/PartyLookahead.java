@@ -9,7 +9,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.context.Inflow;
+import org.tidewater.ledger.context.RecentCredits;
 import org.tidewater.ledger.relay.RecordLookahead;
 import org.tidewater.ledger.table.Digests;
 import org.tidewater.protocol.value.Direction;
@@ -17,7 +17,7 @@ import org.tidewater.protocol.value.HashLock;
 
 /** Loads what some parties, and some new instructions, are about to need. */
 public final class PartyLookahead implements RecordLookahead.Owners {
-  private final Inflow inflow;
+  private final RecentCredits recentCredits;
   private final Parties parties;
   private final PartyTable table;
   private final HoldingLookahead holdings;
@@ -35,7 +35,7 @@ public final class PartyLookahead implements RecordLookahead.Owners {
 
   public PartyLookahead(
       Context context, Parties parties, Archive archive, HoldingLookahead holdings, int most) {
-    this.inflow = context.inflow();
+    this.recentCredits = context.recentCredits();
     this.parties = parties;
     this.table = parties.table();
     this.holdings = holdings;
@@ -93,7 +93,7 @@ public final class PartyLookahead implements RecordLookahead.Owners {
     for (int i = 0; i < size; i++) {
       noteHolding(table.at(slots[i]), postings[i]);
     }
-    return sum + inflow.touchKeys(credited);
+    return sum + recentCredits.touchKeys(credited);
   }
 
   private void noteHolding(PartyRow row, @Nullable Direction posting) {
@@ -102,7 +102,7 @@ public final class PartyLookahead implements RecordLookahead.Owners {
       holdings.note(row.firstAccount(leg), row.asset(leg), posting != Direction.OUT);
     }
     if (posting == Direction.IN) {
-      credited.add(inflow.digestOf(row.asset(leg)));
+      credited.add(recentCredits.digestOf(row.asset(leg)));
     }
   }
 
@@ -124,6 +124,6 @@ public final class PartyLookahead implements RecordLookahead.Owners {
     size = 0;
     return table.touch(references, hashes)
         + archive.touchNewest(archived)
-        + inflow.touchRows(credited);
+        + recentCredits.touchRows(credited);
   }
 }

@@ -2,11 +2,11 @@ package org.tidewater.ledger.trade;
 
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Ending;
+import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Timeline;
-import org.tidewater.ledger.table.Layout;
-import org.tidewater.ledger.table.Layout.Field;
+import org.tidewater.ledger.table.RowLayout;
+import org.tidewater.ledger.table.RowLayout.Field;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.ladder.Ladder;
@@ -43,7 +43,7 @@ final class PartyRow extends OrderRow {
   private static final Getting[] GETTINGS = Getting.values();
   private static final Course[] COURSES = Course.values();
 
-  private static final Layout LAYOUT = new Layout(OrderRow.WORDS);
+  private static final RowLayout LAYOUT = new RowLayout(OrderRow.WORDS);
   private static final Field GIVING_CUTOFF = LAYOUT.moment();
   private static final Field GIVING = LAYOUT.bits(2);
   private static final Field GETTING = LAYOUT.bits(2);
@@ -67,7 +67,7 @@ final class PartyRow extends OrderRow {
 
   static final int WIDTH = LAYOUT.words();
 
-  PartyRow(Rows<Brief> rows, int slot) {
+  PartyRow(Rows<PartyDetails> rows, int slot) {
     super(rows, slot);
   }
 
@@ -153,7 +153,10 @@ final class PartyRow extends OrderRow {
     set(COUNTED, true);
   }
 
-  /** False if it is nowhere among the {@link Waits}. Replicas may differ on when it is true. */
+  /**
+   * False if it is nowhere among the {@link WaitingParties}. Replicas may differ on when it is
+   * true.
+   */
   boolean mayBeWaiting() {
     return is(MAY_BE_WAITING);
   }
@@ -173,13 +176,13 @@ final class PartyRow extends OrderRow {
   }
 
   HoldState hold() {
-    return brief().hold();
+    return details().hold();
   }
 
   void setHold(HoldState hold) {
     set(HELD, hold.isHeld());
     if (!hold.equals(hold())) {
-      replace(brief().with(hold));
+      replace(details().with(hold));
     }
   }
 
@@ -251,8 +254,8 @@ final class PartyRow extends OrderRow {
     return get(LOCKED);
   }
 
-  Timeline timeline(Ladder ladder) {
-    return new Timeline(
+  Milestones timeline(Ladder ladder) {
+    return new Milestones(
         get(INSTRUCTED),
         ladder.expiryMillis(deadline()),
         get(FUNDED),
@@ -262,7 +265,7 @@ final class PartyRow extends OrderRow {
         get(RUNG));
   }
 
-  void setTimeline(Timeline timeline) {
+  void setTimeline(Milestones timeline) {
     noteInstructed(timeline.instructedMillis());
     noteFunded(timeline.fundedMillis());
     noteAttempt(timeline.lockedMillis(), timeline.cutoffMillis(), timeline.rungMillis());
@@ -285,7 +288,7 @@ final class PartyRow extends OrderRow {
     }
     return new Ending(
         reference(),
-        brief().stored(),
+        details().stored(),
         weight(),
         hash(),
         holdsSecret(),

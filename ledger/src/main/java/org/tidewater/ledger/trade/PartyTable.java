@@ -14,7 +14,7 @@ import org.tidewater.protocol.value.HashLock;
 
 /** The parties' rows. One is found by reference and by hash until it finishes. */
 final class PartyTable {
-  private final Rows<Brief> rows = new Rows<>(PartyRow.WIDTH);
+  private final Rows<PartyDetails> rows = new Rows<>(PartyRow.WIDTH);
   private final Index byNumber = new Index();
   private final Index byReference = new Index();
   private final Index byHash = new Index();
@@ -24,7 +24,7 @@ final class PartyTable {
     this.salt = salt;
   }
 
-  Rows<Brief> rows() {
+  Rows<PartyDetails> rows() {
     return rows;
   }
 

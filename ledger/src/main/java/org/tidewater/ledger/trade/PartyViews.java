@@ -14,7 +14,7 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.liquidity.Waiting;
+import org.tidewater.ledger.liquidity.WaitReasons;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Tree;
@@ -50,17 +50,18 @@ final class PartyViews {
   /** What each frozen row waits for now. Any one thread may take the answer. */
   Supplier<Function<PartyRow, Wait>> freezeWaits() {
     long nowMillis = context.nowMillis();
-    Supplier<Waiting> frozenRoom = parties.room().freezeWaiting();
+    Supplier<WaitReasons> frozenRoom = parties.room().freezeWaiting();
     long[] stranded = parties.waits().strandedNumbers();
     return () -> {
-      Waiting room = frozenRoom.get();
+      WaitReasons room = frozenRoom.get();
       Arrays.sort(stranded);
       return row ->
           waitOf(row, nowMillis, room, number -> Arrays.binarySearch(stranded, number) >= 0);
     };
   }
 
-  private static Wait waitOf(PartyRow row, long nowMillis, Waiting room, LongPredicate isStranded) {
+  private static Wait waitOf(
+      PartyRow row, long nowMillis, WaitReasons room, LongPredicate isStranded) {
     if (row.hasLock() || isPaidAhead(row)) {
       return LOCKED;
     } else if (row.isHeld()) {

@@ -6,12 +6,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.access.AccessCheck;
 import org.tidewater.ledger.access.Credentials;
-import org.tidewater.ledger.access.Warden;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
-import org.tidewater.ledger.book.Stake;
+import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
@@ -26,7 +26,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.operate.Restrictions;
-import org.tidewater.ledger.roster.Roster;
+import org.tidewater.ledger.operate.Roster;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
@@ -38,7 +38,7 @@ public final class Reception {
   private final Parties parties;
   private final Archive archive;
   private final Credentials credentials;
-  private final Warden warden;
+  private final AccessCheck accessCheck;
   private final Vetting vetting;
   private final Restrictions restrictions;
   private final Roster roster;
@@ -57,7 +57,7 @@ public final class Reception {
     this.parties = parties;
     this.archive = archive;
     this.credentials = new Credentials(context, this::hasInstructed);
-    this.warden = new Warden(credentials, this::lookUp);
+    this.accessCheck = new AccessCheck(credentials, this::lookUp);
     this.vetting = new Vetting(context, book, parties, archive, credentials);
   }
 
@@ -74,7 +74,7 @@ public final class Reception {
       case Access.Issue issue -> credentials.issue(issue.grant());
       case Access.Revoke revoke -> credentials.revoke(revoke);
       case Access.Signed signed -> {
-        Result.Refused refused = warden.check(signed);
+        Result.Refused refused = accessCheck.check(signed);
         yield refused != null
             ? refused
             : serve(
@@ -129,7 +129,7 @@ public final class Reception {
 
   /** What an instruction would be told if there were room for it, or DONE if it would be new. */
   public Result rehearse(Command.Request request, long nowMillis) {
-    Result answer = request instanceof Access.Signed signed ? warden.check(signed) : null;
+    Result answer = request instanceof Access.Signed signed ? accessCheck.check(signed) : null;
     Command.Instruct instruct = (Command.Instruct) Access.unsigned(request);
     if (answer == null) {
       answer = answerUnvetted(instruct);
@@ -215,13 +215,15 @@ public final class Reception {
       }
       case Order.Move move -> {
         Cause cause = Cause.local(Cause.Kind.MOVE, request);
-        book.debit(Stake.of(book.get(move.from()), move.leg()), cause);
-        book.credit(Stake.of(book.get(move.to()), move.leg()), cause);
+        book.debit(ResolvedLeg.of(book.get(move.from()), move.leg()), cause);
+        book.credit(ResolvedLeg.of(book.get(move.to()), move.leg()), cause);
       }
       case Order.Issue(AccountPath account, Leg leg) ->
-          book.credit(Stake.of(book.get(account), leg), Cause.local(Cause.Kind.ISSUE, request));
+          book.credit(
+              ResolvedLeg.of(book.get(account), leg), Cause.local(Cause.Kind.ISSUE, request));
       case Order.Redeem(AccountPath account, Leg leg) ->
-          book.debit(Stake.of(book.get(account), leg), Cause.local(Cause.Kind.REDEEM, request));
+          book.debit(
+              ResolvedLeg.of(book.get(account), leg), Cause.local(Cause.Kind.REDEEM, request));
     }
     return archive.addDone(request.client(), request.reference(), request.order());
   }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.Book;
-import org.tidewater.ledger.book.Stake;
+import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.ClientId;
@@ -99,7 +99,9 @@ final class Vetting {
 
   private Optional<Refused> checkFunds(AccountPath account, Leg leg) {
     return unless(
-        Stake.of(book.get(account), leg).isFunded(), Refusal.INSUFFICIENT_BALANCE, Field.AMOUNT);
+        ResolvedLeg.of(book.get(account), leg).isFunded(),
+        Refusal.INSUFFICIENT_BALANCE,
+        Field.AMOUNT);
   }
 
   private Optional<Refused> checkRoot(AccountPath account, Leg leg) {

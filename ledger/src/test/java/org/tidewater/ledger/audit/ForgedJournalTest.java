@@ -14,7 +14,7 @@ import org.tidewater.ledger.audit.ParentStatement.Settlement;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.posting.Checkpoint;
-import org.tidewater.ledger.posting.Line;
+import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.WrittenJournal;
 import org.tidewater.ledger.tape.FrozenTape;
 import org.tidewater.protocol.value.Asset;
@@ -119,7 +119,7 @@ class ForgedJournalTest {
   void theOpeningCheckpointMustEnd() {
     post("a", SHARE, 100, settledAt(1));
     start = new Checkpoint(head().end(), nowMillis);
-    journal.add(new Line.CheckpointBegun());
+    journal.add(new JournalLine.CheckpointBegun());
     move("a", "b", 5);
     assertThatThrownBy(this::failed).hasMessageContaining("never ends");
   }
@@ -144,7 +144,7 @@ class ForgedJournalTest {
   private void post(String account, Asset asset, long amount, Cause cause) {
     long balance = held(account).merge(asset, amount, Long::sum);
     journal.add(
-        new Line.Posting(
+        new JournalLine.Posting(
             ++sequence, nowMillis, new AccountPath(account), asset, amount, balance, cause));
   }
 
@@ -155,15 +155,16 @@ class ForgedJournalTest {
   /** Drops what came before, as if its keeping time had passed. */
   private void beginAtCheckpoint() {
     start = new Checkpoint(head().end(), ++nowMillis);
-    journal.add(new Line.CheckpointBegun());
+    journal.add(new JournalLine.CheckpointBegun());
     balances().forEach(journal::add);
-    journal.add(new Line.CheckpointEnded());
+    journal.add(new JournalLine.CheckpointEnded());
   }
 
-  private List<Line.Carried> balances() {
-    List<Line.Carried> lines = new ArrayList<>();
+  private List<JournalLine.Carried> balances() {
+    List<JournalLine.Carried> lines = new ArrayList<>();
     books.forEach((account, held) ->
-        held.forEach((asset, balance) -> lines.add(new Line.Carried(account, asset, balance))));
+        held.forEach(
+            (asset, balance) -> lines.add(new JournalLine.Carried(account, asset, balance))));
     lines.removeIf(line -> line.balance() == 0);
     return lines;
   }

@@ -231,8 +231,8 @@ class BookTest {
     return (Balances.Page) book.sheet(query).page(NO_LINKS);
   }
 
-  private Stake stake(AccountPath path, Asset asset, long units) {
-    return new Stake(asset, book.get(path), units, null);
+  private ResolvedLeg stake(AccountPath path, Asset asset, long units) {
+    return new ResolvedLeg(asset, book.get(path), units, null);
   }
 
   private <T> T pick(List<T> items) {

@@ -26,7 +26,7 @@ class LineFormatTest {
   void linesReadBackFromTheBeginningAndFromEachCheckpoint(@ForAll long seed) {
     Random random = new Random(seed);
     WrittenJournal mixed = new WrittenJournal();
-    List<Line> written = new ArrayList<>();
+    List<JournalLine> written = new ArrayList<>();
     List<Runnable> checks = new ArrayList<>();
     long millis = 0;
     for (int sequence = 1; sequence <= 3_000; sequence++) {
@@ -35,12 +35,12 @@ class LineFormatTest {
         int from = written.size();
         checks.add(() ->
             assertThat(read(mixed, address)).isEqualTo(written.subList(from, written.size())));
-        written.add(new Line.CheckpointBegun());
+        written.add(new JournalLine.CheckpointBegun());
         mixed.add(written.getLast());
       }
       millis += random.nextInt(2) * random.nextLong(1_000);
       written.add(
-          new Line.Posting(
+          new JournalLine.Posting(
               sequence,
               millis,
               new AccountPath("a/" + random.nextInt(600)),
@@ -85,12 +85,12 @@ class LineFormatTest {
     assertThat(read(journal, 0)).containsExactly(own(1, 1), own(2, 2), own(3, 1));
   }
 
-  private static Line own(long sequence, long trade) {
+  private static JournalLine own(long sequence, long trade) {
     Secret secret = new Secret(trade, 0, 0, 0);
     Cause.Origin origin = new Cause.Origin(new ClientId("desk"), new Reference("t-" + trade), 1);
     Cause.Proof proof = new Cause.Proof(secret.hash(), secret);
     Cause cause = new Cause(Cause.Kind.TRADE, origin, proof, sequence, 0);
-    return new Line.Posting(sequence, 5, new AccountPath("main"), EURO, 1, sequence, cause);
+    return new JournalLine.Posting(sequence, 5, new AccountPath("main"), EURO, 1, sequence, cause);
   }
 
   @Test
@@ -101,17 +101,17 @@ class LineFormatTest {
     assertThatThrownBy(() -> read(journal, first)).isInstanceOf(MalformedException.class);
   }
 
-  private static Line relayed(long number) {
+  private static JournalLine relayed(long number) {
     Secret secret = new Secret(number, 0, 0, 0);
     Cause.Proof proof = new Cause.Proof(secret.hash(), secret);
     Cause cause = new Cause(Cause.Kind.TRADE, null, proof, 9_000_000 + number, 5_000_000 + number);
-    return new Line.Posting(
+    return new JournalLine.Posting(
         number, 5, new AccountPath("a-child"), EURO, 100_000, 10_000_000 + 100_000 * number, cause);
   }
 
-  private static List<Line> read(WrittenJournal from, long address) {
-    List<Line> lines = new ArrayList<>();
-    new Lines(from.freeze(), new Checkpoint(address, 0)).forEachRemaining(lines::add);
+  private static List<JournalLine> read(WrittenJournal from, long address) {
+    List<JournalLine> lines = new ArrayList<>();
+    new JournalLines(from.freeze(), new Checkpoint(address, 0)).forEachRemaining(lines::add);
     return lines;
   }
 }

@@ -15,10 +15,10 @@ public final class WrittenJournal {
   private final Book book = new Book(Salt.NONE, (_, _) -> {}, (_, _, _, _) -> {});
   private final LineWriter writer = new LineWriter(book, tape, true);
 
-  public void add(Line... lines) {
-    for (Line line : lines) {
+  public void add(JournalLine... lines) {
+    for (JournalLine line : lines) {
       switch (line) {
-        case Line.Posting p ->
+        case JournalLine.Posting p ->
             writer.post(
                 p.timeMillis(),
                 account(p.account()),
@@ -26,10 +26,10 @@ public final class WrittenJournal {
                 p.amount(),
                 p.balance(),
                 p.cause());
-        case Line.CheckpointBegun _ -> writer.beginCheckpoint();
-        case Line.Carried c -> writer.carry(account(c.account()), c.asset(), c.balance());
-        case Line.CarriedThrough through -> writer.carriedThrough(through.account());
-        case Line.CheckpointEnded _ -> writer.endCheckpoint();
+        case JournalLine.CheckpointBegun _ -> writer.beginCheckpoint();
+        case JournalLine.Carried c -> writer.carry(account(c.account()), c.asset(), c.balance());
+        case JournalLine.CarriedThrough through -> writer.carriedThrough(through.account());
+        case JournalLine.CheckpointEnded _ -> writer.endCheckpoint();
       }
     }
   }

@@ -22,10 +22,10 @@ class TableTest {
   private record Due(long millis, long rank, int slot) {}
 
   private static final class Cell extends Row {
-    static final Layout LAYOUT = new Layout();
-    static final Layout.Field FLAG = LAYOUT.flag();
-    static final Layout.Field MOMENT = LAYOUT.moment();
-    static final Layout.Field WORD = LAYOUT.word();
+    static final RowLayout LAYOUT = new RowLayout();
+    static final RowLayout.Field FLAG = LAYOUT.flag();
+    static final RowLayout.Field MOMENT = LAYOUT.moment();
+    static final RowLayout.Field WORD = LAYOUT.word();
 
     Cell(Rows<String> rows, int slot) {
       super(rows, slot);

@@ -15,9 +15,9 @@ import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.replica.log.Image;
+import org.tidewater.replica.log.EntryRun;
+import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Lineage;
-import org.tidewater.replica.log.Run;
 import org.tidewater.replica.port.Disk;
 import org.tidewater.replica.store.DiskShelf;
 import org.tidewater.replica.store.Store;
@@ -105,7 +105,7 @@ public final class BackupReader {
     Store.seed(
         disk,
         config.name(),
-        new Image(ledger.freeze(), Lineage.NONE, Run.emptyAfter(heading.position())));
+        new LedgerImage(ledger.freeze(), Lineage.NONE, EntryRun.emptyAfter(heading.position())));
     return ledger;
   }
 

@@ -19,9 +19,9 @@ final class Election {
    */
   private static final int INSISTENT_TRIALS = 2;
 
-  private final Seat seat;
+  private final RaftContext context;
   private final RaftLog log;
-  private final Vigil vigil;
+  private final LeaderWatch leaderWatch;
 
   /** Who would vote for this replica in the next term, and who has in this. Empty if unasked. */
   private final BitSet backers = new BitSet();
@@ -36,11 +36,11 @@ final class Election {
   private int trials;
   private long nextTrialMillis;
 
-  Election(Seat seat, RaftLog log, Vigil vigil) {
-    this.seat = seat;
+  Election(RaftContext context, RaftLog log, LeaderWatch leaderWatch) {
+    this.context = context;
     this.log = log;
-    this.vigil = vigil;
-    Vote saved = seat.store().vote();
+    this.leaderWatch = leaderWatch;
+    Vote saved = context.store().vote();
     int lastTerm = log.last().term();
     this.vote = saved.term() >= lastTerm ? saved : new Vote(lastTerm, Vote.NOBODY);
   }
@@ -52,7 +52,7 @@ final class Election {
   /** Moves to this term or stays in a later one, and votes for nobody else there. */
   void spendVote(int term) {
     if (term > term() || vote.candidate() == Vote.NOBODY) {
-      save(new Vote(Math.max(term, term()), seat.self()));
+      save(new Vote(Math.max(term, term()), context.self()));
     }
   }
 
@@ -81,7 +81,7 @@ final class Election {
   void runTimers(long nowMillis) {
     if (nowMillis >= dueMillis()) {
       trials++;
-      backers.set(seat.self());
+      backers.set(context.self());
       ask(true, term() + 1, nowMillis);
     }
   }
@@ -95,10 +95,10 @@ final class Election {
   }
 
   void stand(long nowMillis) {
-    save(new Vote(term() + 1, seat.self()));
+    save(new Vote(term() + 1, context.self()));
     withdraw();
     trials = 0;
-    voters.set(seat.self());
+    voters.set(context.self());
     ask(false, term(), nowMillis);
   }
 
@@ -108,11 +108,11 @@ final class Election {
       return false;
     }
     int order = trial.last().compareTo(log.last());
-    boolean goesFirst = order == 0 && seat.self() < candidate && !backers.isEmpty();
+    boolean goesFirst = order == 0 && context.self() < candidate && !backers.isEmpty();
     if (order < 0 || (goesFirst && trials <= INSISTENT_TRIALS)) {
       // It has given up on the leader, perhaps since it refused this replica.
       if (!backers.isEmpty()) {
-        seat.peers().send(candidate, new PeerMessage.VoteRequest(true, term() + 1, log.last()));
+        context.peers().send(candidate, new PeerMessage.VoteRequest(true, term() + 1, log.last()));
       }
       return false;
     }
@@ -141,7 +141,7 @@ final class Election {
       return false;
     }
     tally.set(from);
-    if (tally.cardinality() < seat.majority()) {
+    if (tally.cardinality() < context.majority()) {
       return false;
     }
     if (reply.trial()) {
@@ -161,19 +161,19 @@ final class Election {
 
   private void ask(boolean trial, int term, long nowMillis) {
     PeerMessage request = new PeerMessage.VoteRequest(trial, term, log.last());
-    seat.others().forEach(peer -> seat.peers().send(peer, request));
+    context.others().forEach(peer -> context.peers().send(peer, request));
     postpone(nowMillis);
   }
 
   private void postpone(long nowMillis) {
-    int patience = vigil.patienceMillis(nowMillis);
-    nextTrialMillis = nowMillis + patience / 2 + seat.random().nextInt(patience);
+    int patience = leaderWatch.patienceMillis(nowMillis);
+    nextTrialMillis = nowMillis + patience / 2 + context.random().nextInt(patience);
   }
 
   private void save(Vote latest) {
     if (!latest.equals(vote)) {
       vote = latest;
-      seat.store().save(latest);
+      context.store().save(latest);
     }
   }
 }

@@ -33,7 +33,7 @@ public final class Handover {
 
   /** Begins one unasked if a follower would do better. Returns when it is next due. */
   public long step(long nowMillis) {
-    int quicker = raft.relief().successor();
+    int quicker = raft.slowDiskHandover().successor();
     if (quicker != Vote.NOBODY) {
       begin(quicker, nowMillis);
     }

@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.replica.answer.Vitals;
+import org.tidewater.replica.answer.LeaderFigures;
 import org.tidewater.replica.log.Entry;
 import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.Position;
-import org.tidewater.replica.log.Run;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.wire.PeerMessage;
 
@@ -27,13 +27,13 @@ public final class RaftGroup {
   /** As long as a client's call can last. */
   private static final int CLIENT_MILLIS = 4_000;
 
-  private final Seat seat;
+  private final RaftContext context;
   private final RaftLog log;
   private final Retention retention;
-  private final Vigil vigil;
+  private final LeaderWatch leaderWatch;
   private final Election election;
   private final LogClock logClock;
-  private final Relief relief;
+  private final SlowDiskHandover slowDiskHandover;
   private @Nullable Replication leading;
   private long committed;
   private long polled;
@@ -41,14 +41,14 @@ public final class RaftGroup {
   private long clientUntilMillis;
 
   /** Holds a log whose entries up to {@code applied} are applied. It is idle until started. */
-  public RaftGroup(Seat seat, Run entries, long applied) {
-    this.seat = seat;
+  public RaftGroup(RaftContext context, EntryRun entries, long applied) {
+    this.context = context;
     log = new RaftLog(entries);
-    retention = new Retention(seat, log);
-    vigil = new Vigil(seat);
-    election = new Election(seat, log, vigil);
-    logClock = new LogClock(seat.clock(), seat.size());
-    relief = new Relief(seat);
+    retention = new Retention(context, log);
+    leaderWatch = new LeaderWatch(context);
+    election = new Election(context, log, leaderWatch);
+    logClock = new LogClock(context.clock(), context.size());
+    slowDiskHandover = new SlowDiskHandover(context);
     committed = applied;
     polled = applied;
   }
@@ -62,7 +62,7 @@ public final class RaftGroup {
     long now = now();
     if (message.term() > term() && !message.isHypothetical()) {
       leading = null;
-      vigil.giveUp();
+      leaderWatch.giveUp();
       election.enter(message.term(), now);
     }
     boolean current = message.term() == term();
@@ -71,7 +71,7 @@ public final class RaftGroup {
       case PeerMessage.Appended reply -> {
         if (current && leading != null) {
           logClock.report(from, reply.wallMillis());
-          relief.report(from, reply.quickDisk(), reply.stolenPercent());
+          slowDiskHandover.report(from, reply.quickDisk(), reply.stolenPercent());
           leading.receive(from, reply, now);
           committed = leading.committed();
         }
@@ -92,7 +92,7 @@ public final class RaftGroup {
       }
       case PeerMessage.Invitation _ -> {
         if (current && from == leader()) {
-          vigil.giveUp();
+          leaderWatch.giveUp();
           election.stand(now);
         }
       }
@@ -100,17 +100,17 @@ public final class RaftGroup {
   }
 
   private void follow(int leader, PeerMessage.Append append, long nowMillis) {
-    Run run = append.run();
+    EntryRun run = append.run();
     if (append.term() < term()) {
       // The reply's term deposes it. Its echo must confirm nothing, should it lead again by then.
       refuse(leader, run, PeerMessage.Echo.NONE);
       return;
     }
     if (leading != null) {
-      throw new IllegalStateException(seat.ledger() + ": two leaders in term " + term());
+      throw new IllegalStateException(context.ledger() + ": two leaders in term " + term());
     }
-    vigil.heard(leader, append, nowMillis);
-    if (vigil.leader() != Vote.NOBODY) {
+    leaderWatch.heard(leader, append, nowMillis);
+    if (leaderWatch.leader() != Vote.NOBODY) {
       election.leaderKnown();
     }
     leaderCommitted = Math.max(leaderCommitted, append.committed());
@@ -121,10 +121,11 @@ public final class RaftGroup {
     }
     committed = Math.max(committed, Math.min(append.committed(), run.last().index()));
     if (append.wantsReply()) {
-      long wallMillis = seat.clock().wallMillis();
-      boolean quick = seat.store().health().isQuick();
-      int stolen = seat.clock().stolenPercent();
-      seat.peers()
+      long wallMillis = context.clock().wallMillis();
+      boolean quick = context.store().health().isQuick();
+      int stolen = context.clock().stolenPercent();
+      context
+          .peers()
           .send(
               leader,
               new PeerMessage.Appended(
@@ -139,7 +140,7 @@ public final class RaftGroup {
   }
 
   /** Makes the log agree with a run, and returns false if the run does not join on to it. */
-  private boolean take(Run run) {
+  private boolean take(EntryRun run) {
     if (run.previous().index() > log.lastIndex() || log.contradicts(run.previous())) {
       return false;
     }
@@ -150,32 +151,34 @@ public final class RaftGroup {
         if (entry.index() <= committed) {
           return false;
         }
-        append(new Run(log.position(entry.index() - 1), entries.subList(i, entries.size())));
+        append(new EntryRun(log.position(entry.index() - 1), entries.subList(i, entries.size())));
         break;
       }
     }
     return true;
   }
 
-  private void append(Run run) {
+  private void append(EntryRun run) {
     run.entries().forEach(log::add);
-    seat.store().save(run, committed);
+    context.store().save(run, committed);
   }
 
-  private void refuse(int leader, Run run, PeerMessage.Echo echo) {
+  private void refuse(int leader, EntryRun run, PeerMessage.Echo echo) {
     long previous = run.previous().index();
     long hint = previous > log.lastIndex() ? log.lastIndex() : committed;
-    seat.peers()
+    context
+        .peers()
         .send(
             leader,
-            new PeerMessage.Mismatch(term(), previous + 1, hint, echo, seat.clock().wallMillis()));
+            new PeerMessage.Mismatch(
+                term(), previous + 1, hint, echo, context.clock().wallMillis()));
   }
 
   private void doubted(int by, long nowMillis) {
     if (leading != null) {
       leading.follower(by).dueMillis = 0;
     } else {
-      vigil.doubt(nowMillis);
+      leaderWatch.doubt(nowMillis);
     }
   }
 
@@ -190,15 +193,15 @@ public final class RaftGroup {
       doubted(candidate, nowMillis);
     }
     int term = granted ? request.term() : term();
-    seat.peers().send(candidate, new PeerMessage.VoteReply(request.trial(), term, granted));
+    context.peers().send(candidate, new PeerMessage.VoteReply(request.trial(), term, granted));
   }
 
   private void lead(long nowMillis) {
-    leading = new Replication(seat, log, term(), committed, nowMillis);
+    leading = new Replication(context, log, term(), committed, nowMillis);
     leading.followers().forEach(follower -> follower.next = election.firstLacked(follower.peer));
     election.leaderKnown();
     // Clients at any replica may have been waiting for this election.
-    seat.others().forEach(this::attend);
+    context.others().forEach(this::attend);
     // Until an entry of its own term commits, a leader cannot know what else has.
     propose(EntryBody.blank());
   }
@@ -241,11 +244,11 @@ public final class RaftGroup {
   /** Only for a leader. */
   public void propose(byte[] body) {
     Objects.requireNonNull(leading);
-    append(new Run(log.last(), List.of(new Entry(term(), log.lastIndex() + 1, body))));
+    append(new EntryRun(log.last(), List.of(new Entry(term(), log.lastIndex() + 1, body))));
   }
 
-  Relief relief() {
-    return relief;
+  SlowDiskHandover slowDiskHandover() {
+    return slowDiskHandover;
   }
 
   /** Asks a follower to stand for election, if it holds the whole log. Returns whether it does. */
@@ -253,7 +256,7 @@ public final class RaftGroup {
     attend(peer);
     boolean level = leading != null && leading.follower(peer).match == log.lastIndex();
     if (level) {
-      seat.peers().send(peer, new PeerMessage.Invitation(term()));
+      context.peers().send(peer, new PeerMessage.Invitation(term()));
     }
     return level;
   }
@@ -265,7 +268,7 @@ public final class RaftGroup {
 
   /** Keeps a replica up to date for a while, because a client there may be waiting. */
   public void attend(int replica) {
-    if (leading != null && replica != seat.self()) {
+    if (leading != null && replica != context.self()) {
       leading.attend(replica, now());
     }
   }
@@ -291,7 +294,7 @@ public final class RaftGroup {
 
   /** Hears that a client or a neighbour is waiting for the leader, which may be gone. */
   public void wantLeader() {
-    vigil.want();
+    leaderWatch.want();
   }
 
   /**
@@ -299,7 +302,7 @@ public final class RaftGroup {
    * followers that still hear it refuse the trial vote, and its next append puts things back.
    */
   public void giveUpOnLeader() {
-    vigil.giveUp();
+    leaderWatch.giveUp();
   }
 
   /** Opens a turn. Unless it {@code mayStand}, it only ever follows, or stands when invited. */
@@ -307,7 +310,7 @@ public final class RaftGroup {
     if (leading != null && leading.isAbandoned(nowMillis)) {
       leading = null;
     }
-    vigil.runTimers(nowMillis);
+    leaderWatch.runTimers(nowMillis);
     election.allowStanding(mayStand);
     if (leader() == Vote.NOBODY) {
       election.runTimers(nowMillis);
@@ -320,7 +323,7 @@ public final class RaftGroup {
     if (leading != null) {
       return leading.flush(nowMillis);
     }
-    return leader() == Vote.NOBODY ? election.dueMillis() : vigil.dueMillis();
+    return leader() == Vote.NOBODY ? election.dueMillis() : leaderWatch.dueMillis();
   }
 
   /** Keeps what follows a copy for its taker, unless that grows larger than another copy. */
@@ -349,13 +352,13 @@ public final class RaftGroup {
   }
 
   /** The log after a position that it holds, or null if that part has been trimmed. */
-  public @Nullable Run after(Position position) {
+  public @Nullable EntryRun after(Position position) {
     if (position.index() < log.start().index()) {
       return null;
     }
     return position.index() >= log.lastIndex()
-        ? Run.emptyAfter(position)
-        : new Run(position, log.after(position.index(), Long.MAX_VALUE).entries());
+        ? EntryRun.emptyAfter(position)
+        : new EntryRun(position, log.after(position.index(), Long.MAX_VALUE).entries());
   }
 
   public Position last() {
@@ -368,7 +371,7 @@ public final class RaftGroup {
 
   /** The leader's number, or {@link Vote#NOBODY}. */
   public int leader() {
-    return leading != null ? seat.self() : vigil.leader();
+    return leading != null ? context.self() : leaderWatch.leader();
   }
 
   /** The highest commit index that any leader has told of. */
@@ -377,17 +380,17 @@ public final class RaftGroup {
   }
 
   /** None unless this replica leads. */
-  public List<Vitals.Follower> followerVitals() {
+  public List<LeaderFigures.Follower> followerVitals() {
     if (leading == null) {
       return List.of();
     }
     return leading.followers().stream()
         .map(follower ->
-            new Vitals.Follower(
+            new LeaderFigures.Follower(
                 follower.peer,
                 log.lastIndex() - follower.match,
                 logClock.offsetMillis(follower.peer)))
-        .sorted(Comparator.comparingInt(Vitals.Follower::replica))
+        .sorted(Comparator.comparingInt(LeaderFigures.Follower::replica))
         .toList();
   }
 
@@ -396,6 +399,6 @@ public final class RaftGroup {
   }
 
   private long now() {
-    return seat.clock().monotonicMillis();
+    return context.clock().monotonicMillis();
   }
 }

@@ -3,8 +3,8 @@ package org.tidewater.replica.consensus;
 import java.util.ArrayList;
 import java.util.List;
 import org.tidewater.replica.log.Entry;
+import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.Position;
-import org.tidewater.replica.log.Run;
 
 /** The end of the log, in memory. It starts at or before the last entry that was applied. */
 final class RaftLog {
@@ -15,7 +15,7 @@ final class RaftLog {
   private Position start;
   private long bytesBeforeStart;
 
-  RaftLog(Run entries) {
+  RaftLog(EntryRun entries) {
     start = entries.previous();
     entries.entries().forEach(this::add);
   }
@@ -54,12 +54,12 @@ final class RaftLog {
   }
 
   /** The entries after an index, up to the first that takes their size to {@code mostBytes}. */
-  Run after(long index, long mostBytes) {
+  EntryRun after(long index, long mostBytes) {
     List<Entry> entries = new ArrayList<>();
     for (long end = index; end < lastIndex() && bytesBetween(index, end) < mostBytes; end++) {
       entries.add(entry(end + 1));
     }
-    return new Run(position(index), entries);
+    return new EntryRun(position(index), entries);
   }
 
   /** Adds an entry in place of any with the same or a later index. */

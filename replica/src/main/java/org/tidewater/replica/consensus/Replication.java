@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import org.tidewater.replica.log.Run;
+import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.wire.PeerMessage;
 
 /**
@@ -55,7 +55,7 @@ final class Replication {
 
   private record Confirmation(long round, Runnable confirmed) {}
 
-  private final Seat seat;
+  private final RaftContext context;
   private final RaftLog log;
   private final int term;
 
@@ -77,17 +77,17 @@ final class Replication {
   /** Since when no majority has answered in time. */
   private long strandedSinceMillis = NEVER;
 
-  Replication(Seat seat, RaftLog log, int term, long committed, long nowMillis) {
-    this.seat = seat;
+  Replication(RaftContext context, RaftLog log, int term, long committed, long nowMillis) {
+    this.context = context;
     this.log = log;
     this.term = term;
     this.committed = committed;
     this.followers =
-        IntStream.range(1, seat.size())
-            .mapToObj(
-                n -> new Progress((seat.self() + n) % seat.size(), log.lastIndex() + 1, nowMillis))
+        IntStream.range(1, context.size())
+            .mapToObj(n ->
+                new Progress((context.self() + n) % context.size(), log.lastIndex() + 1, nowMillis))
             .toList();
-    followers.stream().skip(seat.majority() - 1).forEach(follower -> follower.spare = true);
+    followers.stream().skip(context.majority() - 1).forEach(follower -> follower.spare = true);
   }
 
   List<Progress> followers() {
@@ -95,7 +95,7 @@ final class Replication {
   }
 
   Progress follower(int peer) {
-    return followers.get(Math.floorMod(peer - seat.self(), seat.size()) - 1);
+    return followers.get(Math.floorMod(peer - context.self(), context.size()) - 1);
   }
 
   long committed() {
@@ -141,7 +141,7 @@ final class Replication {
   void receive(int peer, PeerMessage.Mismatch reply, long nowMillis) {
     Progress follower = follower(peer);
     if (isCutOff(follower, nowMillis)) {
-      follower.copyFromMillis = nowMillis + seat.random().nextInt(COPY_SPREAD_MILLIS);
+      follower.copyFromMillis = nowMillis + context.random().nextInt(COPY_SPREAD_MILLIS);
     }
     follower.answered(reply.echo(), nowMillis);
     follower.refused(reply);
@@ -181,7 +181,7 @@ final class Replication {
       for (Progress other : followers) {
         replicas += measure.applyAsLong(other) >= value ? 1 : 0;
       }
-      best = replicas >= seat.majority() ? Math.max(best, value) : best;
+      best = replicas >= context.majority() ? Math.max(best, value) : best;
     }
     return best;
   }
@@ -189,7 +189,7 @@ final class Replication {
   /** A spare that has overtaken a follower that is counted on takes its place. */
   private void promoteIfQuicker(Progress quick, long nowMillis) {
     boolean anyMayYield =
-        !seat.sharesHost() || waitingSinceMillis <= nowMillis - SHARED_HANDICAP_MILLIS;
+        !context.sharesHost() || waitingSinceMillis <= nowMillis - SHARED_HANDICAP_MILLIS;
     for (int i = followers.size() - 1; i >= 0 && quick.spare; i--) {
       Progress slow = followers.get(i);
       if (!slow.spare && quick.isAheadOf(slow) && (anyMayYield || followers.indexOf(quick) < i)) {
@@ -247,7 +247,7 @@ final class Replication {
   }
 
   private int patienceMillis(Progress follower, long nowMillis) {
-    return seat.stalls().patienceMillis(nowMillis) + follower.roundTrip.millis();
+    return context.stalls().patienceMillis(nowMillis) + follower.roundTrip.millis();
   }
 
   private long update(Progress follower, long nowMillis) {
@@ -276,7 +276,7 @@ final class Replication {
   private long heldUntilMillis(Progress follower, long nowMillis) {
     long sent = follower.next - 1;
     if (!follower.spare
-        || log.lastIndex() - sent >= seat.lagEntries()
+        || log.lastIndex() - sent >= context.lagEntries()
         || log.bytesBetween(sent, log.lastIndex()) >= LAG_BYTES) {
       return nowMillis;
     }
@@ -294,7 +294,7 @@ final class Replication {
   private void send(Progress follower, long nowMillis) {
     boolean trimmed = follower.next <= log.start().index();
     boolean bearsEntries = !trimmed && (follower.freshProbe || hasEntriesFor(follower));
-    Run run =
+    EntryRun run =
         log.after(
             trimmed ? log.start().index() : follower.next - 1, bearsEntries ? APPEND_BYTES : 0);
     follower.probing |= trimmed;
@@ -320,7 +320,8 @@ final class Replication {
             (int) (follower.dueMillis - nowMillis),
             patienceMillis(follower, nowMillis),
             strandedSinceMillis != NEVER);
-    seat.peers()
+    context
+        .peers()
         .send(
             follower.peer,
             new PeerMessage.Append(

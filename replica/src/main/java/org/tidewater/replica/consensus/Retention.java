@@ -13,13 +13,13 @@ final class Retention {
 
   private static final int SPARE_SHARE_OF_ENTRIES = 32;
 
-  private final Seat seat;
+  private final RaftContext context;
   private final RaftLog log;
   private final CopyHolds copyHolds;
   private long leaderDropped;
 
-  Retention(Seat seat, RaftLog log) {
-    this.seat = seat;
+  Retention(RaftContext context, RaftLog log) {
+    this.context = context;
     this.log = log;
     this.copyHolds = new CopyHolds(log);
   }
@@ -30,13 +30,13 @@ final class Retention {
   }
 
   void holdFor(int peer, long copiedIndex, long copyBytes) {
-    copyHolds.add(peer, copiedIndex, seat.retainedBytes() + copyBytes);
+    copyHolds.add(peer, copiedIndex, context.retainedBytes() + copyBytes);
   }
 
   void trim(@Nullable Replication leading, long applied, long nowMillis) {
     long unneeded = leading == null ? leaderDropped : leading.firstNeeded(nowMillis) - 1;
     long unheld =
-        leading == null ? applied : copyHolds.droppable(leading, applied - seat.lagEntries());
+        leading == null ? applied : copyHolds.droppable(leading, applied - context.lagEntries());
     long through = log.start().index();
     while (through < Math.min(applied, unheld) && mayGo(through + 1, applied, unneeded)) {
       through++;
@@ -51,10 +51,10 @@ final class Retention {
     long bytes = log.bytesBetween(index - 1, applied);
     return index <= unneeded
         ? bytes > SPARE_BYTES || entries > spareEntries()
-        : bytes > seat.retainedBytes() || entries > seat.retainedEntries();
+        : bytes > context.retainedBytes() || entries > context.retainedEntries();
   }
 
   private int spareEntries() {
-    return Math.max(seat.retainedEntries() / SPARE_SHARE_OF_ENTRIES, seat.lagEntries());
+    return Math.max(context.retainedEntries() / SPARE_SHARE_OF_ENTRIES, context.lagEntries());
   }
 }

@@ -38,7 +38,7 @@ public final class LinkEnd {
 
   private final Ledger ledger;
   private final Link link;
-  private final Pathfinder paths;
+  private final PathChooser paths;
   private int leader = Vote.NOBODY;
 
   // Outward.
@@ -59,10 +59,10 @@ public final class LinkEnd {
   private long ackAt = NEVER;
   private long gapReportedAfter = -1;
 
-  LinkEnd(Ledger ledger, Link link, Courier courier) {
+  LinkEnd(Ledger ledger, Link link, LinkCarrier carrier) {
     this.ledger = ledger;
     this.link = link;
-    this.paths = new Pathfinder(courier);
+    this.paths = new PathChooser(carrier);
     acknowledged = link.acknowledged();
     sent = acknowledged;
     stalled = link.isStalled();

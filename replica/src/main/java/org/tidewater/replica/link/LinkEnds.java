@@ -19,12 +19,12 @@ public final class LinkEnds {
   private boolean awaitsAcknowledgement;
 
   /** Announces the new leader to every neighbour. */
-  public LinkEnds(Ledger ledger, Map<LedgerName, Courier> couriers) {
-    couriers.forEach((neighbour, courier) -> add(ledger, neighbour, courier));
+  public LinkEnds(Ledger ledger, Map<LedgerName, LinkCarrier> carriers) {
+    carriers.forEach((neighbour, carrier) -> add(ledger, neighbour, carrier));
   }
 
-  public void add(Ledger ledger, LedgerName neighbour, Courier courier) {
-    LinkEnd end = new LinkEnd(ledger, ledger.links().get(neighbour), courier);
+  public void add(Ledger ledger, LedgerName neighbour, LinkCarrier carrier) {
+    LinkEnd end = new LinkEnd(ledger, ledger.links().get(neighbour), carrier);
     byNeighbour.put(neighbour, end);
     ends.add(end);
   }

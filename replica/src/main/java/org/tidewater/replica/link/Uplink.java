@@ -15,7 +15,7 @@ import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.wire.Outgoing;
-import org.tidewater.replica.wire.Peers;
+import org.tidewater.replica.wire.PeerSender;
 import org.tidewater.replica.wire.Route;
 
 /** One replica's neighbours: where each lives, and the way there. It outlasts leaderships. */
@@ -24,13 +24,13 @@ public final class Uplink {
   private final int self;
   private final Ports ports;
   private final Outgoing outgoing;
-  private final Peers peers;
-  private final Map<LedgerName, Courier> couriers = new LinkedHashMap<>();
+  private final PeerSender peers;
+  private final Map<LedgerName, LinkCarrier> carriers = new LinkedHashMap<>();
   private final Map<LedgerName, List<HostId>> hosts = new HashMap<>();
   private final Map<LedgerName, RandomGenerator> nonces = new HashMap<>();
   private int newcomersMet;
 
-  public Uplink(ReplicaConfig config, int self, Ports ports, Outgoing outgoing, Peers peers) {
+  public Uplink(ReplicaConfig config, int self, Ports ports, Outgoing outgoing, PeerSender peers) {
     this.config = config;
     this.self = self;
     this.ports = ports;
@@ -39,19 +39,19 @@ public final class Uplink {
     config.neighbours().forEach(this::add);
   }
 
-  private Courier add(LedgerName neighbour, List<HostId> itsHosts) {
+  private LinkCarrier add(LedgerName neighbour, List<HostId> itsHosts) {
     Route route = outgoing.route(config.name(), self, neighbour, itsHosts);
-    Courier courier =
-        new Courier(neighbour, route, self, config.members().size(), peers, ports.clock());
+    LinkCarrier carrier =
+        new LinkCarrier(neighbour, route, self, config.members().size(), peers, ports.clock());
     hosts.put(neighbour, itsHosts);
-    couriers.put(neighbour, courier);
-    return courier;
+    carriers.put(neighbour, carrier);
+    return carrier;
   }
 
   /**
    * A child's hosts come from the log, so a replica that was down or has lost its disk has them.
    */
-  public void meet(List<Newcomer> joined, BiConsumer<LedgerName, Courier> onMet) {
+  public void meet(List<Newcomer> joined, BiConsumer<LedgerName, LinkCarrier> onMet) {
     while (newcomersMet < joined.size()) {
       Newcomer child = joined.get(newcomersMet++);
       ports.network().meet(config.name(), child);
@@ -66,15 +66,15 @@ public final class Uplink {
   }
 
   /** In the order in which the neighbours were met. */
-  public Map<LedgerName, Courier> couriers() {
-    return Collections.unmodifiableMap(couriers);
+  public Map<LedgerName, LinkCarrier> carriers() {
+    return Collections.unmodifiableMap(carriers);
   }
 
   /** Does nothing if that ledger is not a neighbour. */
-  public void withCourier(LedgerName neighbour, Consumer<Courier> action) {
-    Courier courier = couriers.get(neighbour);
-    if (courier != null) {
-      action.accept(courier);
+  public void withCourier(LedgerName neighbour, Consumer<LinkCarrier> action) {
+    LinkCarrier carrier = carriers.get(neighbour);
+    if (carrier != null) {
+      action.accept(carrier);
     }
   }
 

@@ -78,7 +78,7 @@ public final class EntryBody {
   }
 
   /** Throws {@link MalformedException} unless this ledger's rules wrote every entry. */
-  public static void checkRules(Run run, Ledger ledger) {
+  public static void checkRules(EntryRun run, Ledger ledger) {
     for (Entry entry : run.entries()) {
       if (entry.body().length > 0) {
         var _ = open(entry.body(), ledger);

@@ -4,15 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.Snapshot;
+import org.tidewater.replica.consensus.RaftContext;
 import org.tidewater.replica.consensus.RaftGroup;
-import org.tidewater.replica.consensus.Seat;
 import org.tidewater.replica.log.Entry;
 import org.tidewater.replica.log.EntryBody;
-import org.tidewater.replica.log.Image;
+import org.tidewater.replica.log.EntryRun;
+import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Lineage;
+import org.tidewater.replica.log.LogReplay;
 import org.tidewater.replica.log.Position;
-import org.tidewater.replica.log.Replay;
-import org.tidewater.replica.log.Run;
 import org.tidewater.replica.rejoin.Copy;
 import org.tidewater.replica.rejoin.Fork;
 
@@ -21,8 +21,8 @@ final class AppliedLog {
   /** A follower further behind than this catches up before it acknowledges any more. */
   private static final int MOST_UNAPPLIED = 128;
 
-  private final Seat seat;
-  private final Member.Listener listener;
+  private final RaftContext context;
+  private final GroupMember.Listener listener;
   private final CrossCheck crossCheck;
   private final Deferral deferral = new Deferral();
   private RaftGroup raft;
@@ -30,25 +30,29 @@ final class AppliedLog {
   private Position applied;
   private Lineage lineage;
 
-  AppliedLog(Seat seat, Member.Listener listener, CrossCheck crossCheck, Replay recovered) {
-    this.seat = seat;
+  AppliedLog(
+      RaftContext context,
+      GroupMember.Listener listener,
+      CrossCheck crossCheck,
+      LogReplay recovered) {
+    this.context = context;
     this.listener = listener;
     this.crossCheck = crossCheck;
     adopt(recovered);
   }
 
-  private void adopt(Replay replay) {
+  private void adopt(LogReplay replay) {
     ledger = replay.ledger();
     applied = replay.applied();
     lineage = replay.lineage();
     crossCheck.startAt(applied, ledger.digest());
-    raft = new RaftGroup(seat, replay.log(), applied.index());
+    raft = new RaftGroup(context, replay.log(), applied.index());
   }
 
   /** Goes on from a copy's entries, after the books in {@code replay}. Its node is not started. */
-  void continueWith(Replay replay, Copy copy) {
-    Run tail = copy.image().tail();
-    seat.store().save(tail, copy.committed());
+  void continueWith(LogReplay replay, Copy copy) {
+    EntryRun tail = copy.image().tail();
+    context.store().save(tail, copy.committed());
     replay.add(tail, copy.committed());
     adopt(replay);
     listener.skipped();
@@ -56,7 +60,7 @@ final class AppliedLog {
 
   /** Whether committed entries should wait no longer. */
   boolean isDue() {
-    return deferral.isDue(raft, seat.clock().monotonicMillis());
+    return deferral.isDue(raft, context.clock().monotonicMillis());
   }
 
   long dueMillis(long nowMillis) {
@@ -75,7 +79,7 @@ final class AppliedLog {
       bytes += entry.body().length;
     }
     if (bytes > 0 && !raft.hasCommitted()) {
-      deferral.drained(seat.clock().monotonicMillis());
+      deferral.drained(context.clock().monotonicMillis());
     }
     return bytes;
   }
@@ -88,30 +92,30 @@ final class AppliedLog {
   }
 
   /** A copy may lack pages of history, and the last way to make them may be from this log. */
-  void applyIncludedIn(Image image) {
+  void applyIncludedIn(LedgerImage image) {
     applyCommitted();
     requireNonNull(raft.after(applied)).entries().stream()
         .takeWhile(entry -> image.includes(entry.position()))
         .forEach(this::apply);
   }
 
-  Image freeze() {
-    return new Image(ledger.freeze(), lineage, requireNonNull(raft.after(applied)));
+  LedgerImage freeze() {
+    return new LedgerImage(ledger.freeze(), lineage, requireNonNull(raft.after(applied)));
   }
 
   Copy copyAfter(int peer, Position itsApplied) {
     applyCommitted();
-    raft.holdFor(peer, applied.index(), seat.store().snapshotBytes());
-    Run rest = Fork.isShownBy(applied, lineage, itsApplied) ? null : raft.after(itsApplied);
+    raft.holdFor(peer, applied.index(), context.store().snapshotBytes());
+    EntryRun rest = Fork.isShownBy(applied, lineage, itsApplied) ? null : raft.after(itsApplied);
     return new Copy(
         raft.term(),
         applied.index(),
-        rest == null ? freeze() : new Image(Snapshot.NONE, Lineage.NONE, rest));
+        rest == null ? freeze() : new LedgerImage(Snapshot.NONE, Lineage.NONE, rest));
   }
 
   /** The books as they are, with no entries after them. */
-  Replay books() {
-    return new Replay(ledger, applied, lineage);
+  LogReplay books() {
+    return new LogReplay(ledger, applied, lineage);
   }
 
   RaftGroup raft() {

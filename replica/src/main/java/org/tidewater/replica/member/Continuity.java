@@ -1,6 +1,6 @@
 package org.tidewater.replica.member;
 
-import org.tidewater.replica.rollback.RollbackGuard;
+import org.tidewater.replica.rejoin.RollbackGuard;
 
 /**
  * Whether the group is known not to have just come back on old disks: it is new, or it has had a

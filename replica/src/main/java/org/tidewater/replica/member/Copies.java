@@ -2,7 +2,7 @@ package org.tidewater.replica.member;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.replica.consensus.Seat;
+import org.tidewater.replica.consensus.RaftContext;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.rejoin.Copy;
@@ -14,7 +14,7 @@ import org.tidewater.replica.wire.PeerMessage;
 
 /** A replica's trade in copies and pages of history: those that it gives, and those it fetches. */
 final class Copies {
-  private final Seat seat;
+  private final RaftContext context;
   private final Sessions sessions;
   private final AppliedLog log;
   private final Observer observer;
@@ -23,14 +23,19 @@ final class Copies {
   private final PageExchange pages;
   private @Nullable CopyFetch fetch;
 
-  Copies(Seat seat, Sessions sessions, AppliedLog log, Observer observer, Consumer<Copy> fetched) {
-    this.seat = seat;
+  Copies(
+      RaftContext context,
+      Sessions sessions,
+      AppliedLog log,
+      Observer observer,
+      Consumer<Copy> fetched) {
+    this.context = context;
     this.sessions = sessions;
     this.log = log;
     this.observer = observer;
     this.fetched = fetched;
-    source = new CopySource(sessions, seat.random(), seat.store(), log::copyAfter);
-    pages = new PageExchange(sessions, seat, log::ledger, observer);
+    source = new CopySource(sessions, context.random(), context.store(), log::copyAfter);
+    pages = new PageExchange(sessions, context, log::ledger, observer);
   }
 
   void receive(int peer, PeerMessage.CopyRequest request) {
@@ -59,8 +64,8 @@ final class Copies {
     if (fetch != null || peer == Vote.NOBODY) {
       return false;
     }
-    fetch = new CopyFetch(sessions, pages, peer, seat.random().nextLong(), log.applied(), now());
-    observer.notice(seat.ledger() + ": copying from replica " + peer);
+    fetch = new CopyFetch(sessions, pages, peer, context.random().nextLong(), log.applied(), now());
+    observer.notice(context.ledger() + ": copying from replica " + peer);
     return true;
   }
 
@@ -77,7 +82,7 @@ final class Copies {
     source.expire(nowMillis);
     pages.repair(nowMillis);
     if (fetch != null && fetch.hasFailed(nowMillis)) {
-      observer.notice(seat.ledger() + ": gave up a copy, since its source fell silent");
+      observer.notice(context.ledger() + ": gave up a copy, since its source fell silent");
       fetch = null;
     }
   }
@@ -89,6 +94,6 @@ final class Copies {
   }
 
   private long now() {
-    return seat.clock().monotonicMillis();
+    return context.clock().monotonicMillis();
   }
 }

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.replica.consensus.Seat;
+import org.tidewater.replica.consensus.RaftContext;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.port.Observer;
@@ -33,7 +33,7 @@ public final class CrossCheck {
     long differedAt = NEVER;
   }
 
-  private final Seat seat;
+  private final RaftContext context;
   private final Observer observer;
   private final Consumer<String> outvoted;
   private final long[] digests = new long[REMEMBERED];
@@ -48,15 +48,15 @@ public final class CrossCheck {
   private boolean news;
   private boolean disputed;
 
-  CrossCheck(Seat seat, Observer observer, Consumer<String> outvoted) {
-    this.seat = seat;
+  CrossCheck(RaftContext context, Observer observer, Consumer<String> outvoted) {
+    this.context = context;
     this.observer = observer;
     this.outvoted = outvoted;
   }
 
   /** For books that come from a disk or a copy. What was known of the last ones is void. */
   void startAt(Position position, long digest) {
-    witnesses = Stream.generate(Witness::new).limit(seat.size()).toList();
+    witnesses = Stream.generate(Witness::new).limit(context.size()).toList();
     disputed = false;
     firstIndex = position.index();
     applied(position, digest);
@@ -100,7 +100,7 @@ public final class CrossCheck {
     if (asked || nowMillis - reportedMillis >= (disputed ? DISPUTE_REPORT_MILLIS : calmMillis)) {
       asked = false;
       reportedMillis = nowMillis;
-      for (int peer = 0; peer < seat.size(); peer++) {
+      for (int peer = 0; peer < context.size(); peer++) {
         report(peer);
       }
     } else if (moved
@@ -136,29 +136,29 @@ public final class CrossCheck {
     for (Witness witness : witnesses) {
       long index = witness.differedAt;
       long withThis = 1 + witnesses.stream().filter(other -> other.agreedAt >= index).count();
-      if (witness.agreedAt >= index || withThis > seat.size() / 2) {
+      if (witness.agreedAt >= index || withThis > context.size() / 2) {
         witness.differedAt = NEVER;
       } else {
         differing++;
       }
     }
-    if (differing > seat.size() / 2) {
+    if (differing > context.size() / 2) {
       outvoted.accept("its running digest differs from a majority's by index " + applied.index());
     } else if (differing > 0 && !disputed) {
       asked = true;
       observer.warn(
-          seat.ledger()
+          context.ledger()
               + ": a peer's running digest differs; serving nobody until a majority has decided");
     } else if (differing == 0 && disputed) {
-      observer.notice(seat.ledger() + ": a majority has the same books as this replica");
+      observer.notice(context.ledger() + ": a majority has the same books as this replica");
     }
     disputed = differing > 0;
   }
 
   private void report(int peer) {
     reportedIndex = applied.index();
-    if (peer != seat.self()) {
-      seat.peers().send(peer, new PeerMessage.Digest(applied, digests[slot(applied)], disputed));
+    if (peer != context.self()) {
+      context.peers().send(peer, new PeerMessage.Digest(applied, digests[slot(applied)], disputed));
     }
   }
 

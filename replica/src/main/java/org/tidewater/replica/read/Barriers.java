@@ -32,10 +32,10 @@ public final class Barriers {
   private final LinkEnds links;
   private final Function<LedgerName, RandomGenerator> nonces;
   private final Map<Tree, SyncRounds> rounds = new EnumMap<>(Tree.class);
-  private final Waiter.Quota readQuota = new Waiter.Quota(MAX_READS);
-  private final Map<LedgerName, Waiter.Quota> syncQuotas = new HashMap<>();
-  private final List<Waiter> arrived = new ArrayList<>();
-  private final List<Waiter> confirming = new ArrayList<>();
+  private final FreshnessWaiter.Quota readQuota = new FreshnessWaiter.Quota(MAX_READS);
+  private final Map<LedgerName, FreshnessWaiter.Quota> syncQuotas = new HashMap<>();
+  private final List<FreshnessWaiter> arrived = new ArrayList<>();
+  private final List<FreshnessWaiter> confirming = new ArrayList<>();
   private boolean confirmed;
   private boolean askedAbove;
 
@@ -60,7 +60,7 @@ public final class Barriers {
       await(
           EnumSet.of(sync.tree()),
           asker,
-          syncQuotas.computeIfAbsent(asker, _ -> new Waiter.Quota(MAX_SYNCS_OF_A_CHILD)),
+          syncQuotas.computeIfAbsent(asker, _ -> new FreshnessWaiter.Quota(MAX_SYNCS_OF_A_CHILD)),
           () -> from.reply(replica, new LinkFrame.Synced(sync.nonce(), from.link().sent())));
     }
   }
@@ -70,9 +70,9 @@ public final class Barriers {
   }
 
   private void await(
-      Set<Tree> trees, @Nullable LedgerName asker, Waiter.Quota quota, Runnable reply) {
+      Set<Tree> trees, @Nullable LedgerName asker, FreshnessWaiter.Quota quota, Runnable reply) {
     if (!quota.isSpent()) {
-      arrived.add(new Waiter(trees, asker, quota, reply));
+      arrived.add(new FreshnessWaiter(trees, asker, quota, reply));
     }
   }
 
@@ -101,7 +101,7 @@ public final class Barriers {
     return askedAbove || !confirming.isEmpty();
   }
 
-  private void askAbove(Waiter waiter) {
+  private void askAbove(FreshnessWaiter waiter) {
     for (Tree tree : Tree.values()) {
       boolean relevant = waiter.covers(tree) && ledger.config().branch(tree) != null;
       LedgerName target = relevant ? ledger.syncTarget(tree, waiter.asker()) : null;

@@ -20,10 +20,10 @@ final class SyncRounds {
   private static final class Round {
     final long nonce;
     final long sentMillis;
-    final List<Waiter> waiters;
+    final List<FreshnessWaiter> waiters;
     long position = UNANSWERED;
 
-    Round(long nonce, long sentMillis, List<Waiter> waiters) {
+    Round(long nonce, long sentMillis, List<FreshnessWaiter> waiters) {
       this.nonce = nonce;
       this.sentMillis = sentMillis;
       this.waiters = waiters;
@@ -34,7 +34,7 @@ final class SyncRounds {
   private final LinkEnd end;
   private final RandomGenerator nonces;
   private final ArrayDeque<Round> rounds = new ArrayDeque<>();
-  private final List<Waiter> unsent = new ArrayList<>();
+  private final List<FreshnessWaiter> unsent = new ArrayList<>();
   private int waiting;
   private long soughtMillis;
 
@@ -44,7 +44,7 @@ final class SyncRounds {
     this.nonces = nonces;
   }
 
-  void add(Waiter waiter) {
+  void add(FreshnessWaiter waiter) {
     waiter.addStep();
     unsent.add(waiter);
   }
@@ -70,7 +70,8 @@ final class SyncRounds {
         break;
       }
       waiting -= rounds.removeFirst().waiters.size();
-      oldest.waiters.forEach(applied ? Waiter::completeStep : Waiter::abandonStep);
+      oldest.waiters.forEach(
+          applied ? FreshnessWaiter::completeStep : FreshnessWaiter::abandonStep);
     }
     if (!unsent.isEmpty() || (!rounds.isEmpty() && nowMillis >= retryMillis())) {
       send(nowMillis);

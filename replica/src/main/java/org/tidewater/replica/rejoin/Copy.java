@@ -6,16 +6,16 @@ import org.tidewater.ledger.Snapshot;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.replica.log.Entry;
-import org.tidewater.replica.log.Image;
+import org.tidewater.replica.log.EntryRun;
+import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Lineage;
-import org.tidewater.replica.log.Run;
 
 /**
  * A peer's whole log from some point on.
  *
  * @param image has no state if the log reaches back to what the asker had applied
  */
-public record Copy(int term, long committed, Image image) {
+public record Copy(int term, long committed, LedgerImage image) {
   private static final int PART_BYTES = 1 << 20;
 
   /** A heading, then each chunk of state, then the entries in runs. It is slow. */
@@ -26,7 +26,7 @@ public record Copy(int term, long committed, Image image) {
     image.lineage().write(heading);
     parts.add(heading.writeInt(state.size()).toArray());
     parts.addAll(state);
-    for (Run run : image.tail().split(PART_BYTES)) {
+    for (EntryRun run : image.tail().split(PART_BYTES)) {
       ByteWriter out = new ByteWriter();
       run.write(out);
       parts.add(out.toArray());
@@ -40,13 +40,13 @@ public record Copy(int term, long committed, Image image) {
     long committed = heading.readLong();
     Lineage lineage = Lineage.read(heading);
     int firstRun = 1 + heading.readInt();
-    List<Run> runs =
-        parts.stream().skip(firstRun).map(part -> Run.read(new ByteReader(part))).toList();
+    List<EntryRun> runs =
+        parts.stream().skip(firstRun).map(part -> EntryRun.read(new ByteReader(part))).toList();
     List<Entry> entries = runs.stream().flatMap(run -> run.entries().stream()).toList();
-    Run tail = new Run(runs.getFirst().previous(), entries);
+    EntryRun tail = new EntryRun(runs.getFirst().previous(), entries);
     return new Copy(
         term,
         committed,
-        new Image(Snapshot.of(List.copyOf(parts.subList(1, firstRun))), lineage, tail));
+        new LedgerImage(Snapshot.of(List.copyOf(parts.subList(1, firstRun))), lineage, tail));
   }
 }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.wire.PeerMessage;
-import org.tidewater.replica.wire.Peers;
+import org.tidewater.replica.wire.PeerSender;
 
 /**
  * Fetches one copy from one peer, a part at a time, and then the pages of history that it names.
@@ -20,7 +20,7 @@ public final class CopyFetch {
 
   private static final int MOST_PATIENCE_MILLIS = 10_000;
 
-  private final Peers peers;
+  private final PeerSender peers;
   private final PageExchange pages;
   private final int peer;
   private final long id;
@@ -33,7 +33,7 @@ public final class CopyFetch {
   private long giveUpMillis;
 
   public CopyFetch(
-      Peers peers, PageExchange pages, int peer, long id, Position applied, long nowMillis) {
+      PeerSender peers, PageExchange pages, int peer, long id, Position applied, long nowMillis) {
     this.peers = peers;
     this.pages = pages;
     this.peer = peer;

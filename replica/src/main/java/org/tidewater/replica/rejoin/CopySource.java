@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.store.ReplicaStore;
 import org.tidewater.replica.wire.PeerMessage;
-import org.tidewater.replica.wire.Peers;
+import org.tidewater.replica.wire.PeerSender;
 
 /**
  * Serves copies. Each is frozen when its first part is asked for and encoded in the background, and
@@ -44,14 +44,14 @@ public final class CopySource {
     }
   }
 
-  private final Peers peers;
+  private final PeerSender peers;
   private final RandomGenerator random;
   private final ReplicaStore store;
   private final BiFunction<Integer, Position, Copy> freeze;
   private final Map<Integer, Offer> offers = new TreeMap<>();
 
   public CopySource(
-      Peers peers,
+      PeerSender peers,
       RandomGenerator random,
       ReplicaStore store,
       BiFunction<Integer, Position, Copy> freeze) {

@@ -1,9 +1,9 @@
 package org.tidewater.replica.rejoin;
 
 import org.tidewater.replica.log.Entry;
+import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.Position;
-import org.tidewater.replica.log.Run;
 
 /**
  * Tells that the group has gone on without an entry that one replica has applied. Raft rules that
@@ -17,7 +17,7 @@ public final class Fork {
   private Fork() {}
 
   /** The run must be from a leader of the replica's term or a later one. */
-  public static boolean isShownBy(Run leaders, Position applied) {
+  public static boolean isShownBy(EntryRun leaders, Position applied) {
     for (Entry entry : leaders.entries()) {
       if (clash(entry.position(), applied)) {
         return true;

@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
-import org.tidewater.replica.consensus.Seat;
+import org.tidewater.replica.consensus.RaftContext;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.store.DiskShelf;
 import org.tidewater.replica.wire.PeerMessage;
-import org.tidewater.replica.wire.Peers;
+import org.tidewater.replica.wire.PeerSender;
 
 /**
  * Passes pages of history between replicas: those that a copy names and this disk lacks, and those
@@ -24,7 +24,7 @@ public final class PageExchange {
   private static final int RUN_BYTES = 1 << 20;
   private static final byte[] LACKING = {};
 
-  private final Peers peers;
+  private final PeerSender peers;
   private final DiskShelf shelf;
   private final Supplier<Ledger> ledger;
   private final PageRepair repair;
@@ -32,11 +32,12 @@ public final class PageExchange {
   /** Pages past the ledger's own, kept track of so that a broken copy need not start again. */
   private final Map<Series, Extent> fetched = new EnumMap<>(Series.class);
 
-  public PageExchange(Peers peers, Seat seat, Supplier<Ledger> ledger, Observer observer) {
+  public PageExchange(
+      PeerSender peers, RaftContext context, Supplier<Ledger> ledger, Observer observer) {
     this.peers = peers;
-    this.shelf = seat.store().shelf();
+    this.shelf = context.store().shelf();
     this.ledger = ledger;
-    this.repair = new PageRepair(peers, seat, this::own, observer);
+    this.repair = new PageRepair(peers, context, this::own, observer);
   }
 
   /** Returns whether it took a copy further. */

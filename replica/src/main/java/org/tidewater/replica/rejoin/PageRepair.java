@@ -8,11 +8,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
-import org.tidewater.replica.consensus.Seat;
+import org.tidewater.replica.consensus.RaftContext;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.store.DiskShelf;
 import org.tidewater.replica.wire.PeerMessage;
-import org.tidewater.replica.wire.Peers;
+import org.tidewater.replica.wire.PeerSender;
 
 /**
  * Checks stretches of a replica's own history, a few pages a turn, and replaces damaged pages from
@@ -27,8 +27,8 @@ final class PageRepair {
   /** A page that only an absent peer may have must not keep a replica from serving for ever. */
   private static final int PATIENCE_MILLIS = 5_000;
 
-  private final Peers peers;
-  private final Seat seat;
+  private final PeerSender peers;
+  private final RaftContext context;
   private final DiskShelf shelf;
   private final Function<Series, Extent> kept;
   private final Observer observer;
@@ -49,10 +49,11 @@ final class PageRepair {
   private long mended;
   private long abandoned;
 
-  PageRepair(Peers peers, Seat seat, Function<Series, Extent> kept, Observer observer) {
+  PageRepair(
+      PeerSender peers, RaftContext context, Function<Series, Extent> kept, Observer observer) {
     this.peers = peers;
-    this.seat = seat;
-    this.shelf = seat.store().shelf();
+    this.context = context;
+    this.shelf = context.store().shelf();
     this.kept = kept;
     this.observer = observer;
   }
@@ -92,8 +93,8 @@ final class PageRepair {
       Extent damaged = findDamage();
       if (damaged != null) {
         askMillis = nowMillis + RETRY_MILLIS;
-        asked = asked % (seat.size() - 1) + 1;
-        peers.send((seat.self() + asked) % seat.size(), new PeerMessage.PageRequest(damaged));
+        asked = asked % (context.size() - 1) + 1;
+        peers.send((context.self() + asked) % context.size(), new PeerMessage.PageRequest(damaged));
       }
     }
   }
@@ -147,7 +148,7 @@ final class PageRepair {
       warn(++mended, "were damaged, and have been replaced from a peer");
       advanceTo(number + 1);
       return true;
-    } else if (lacking.add(peer) && lacking.size() == seat.size() - 1) {
+    } else if (lacking.add(peer) && lacking.size() == context.size() - 1) {
       warn(++abandoned, "are damaged on every replica, so statements that need them will fail");
       advanceTo(number + 1);
     }
@@ -157,7 +158,7 @@ final class PageRepair {
   /** Ever less often, since one lost file is a thousand pages. */
   private void warn(long pages, String what) {
     if (Long.bitCount(pages) == 1) {
-      observer.warn(seat.ledger() + ": pages of history " + what + " (" + pages + " so far)");
+      observer.warn(context.ledger() + ": pages of history " + what + " (" + pages + " so far)");
     }
   }
 

@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
-import org.tidewater.replica.wire.Standing;
+import org.tidewater.replica.wire.ReplicaStanding;
 
 /**
  * Decides when a replica that has just started may take part and may vote. It cannot tell whether
@@ -17,7 +17,7 @@ public final class Rejoin {
   /** A standing older than this does not show that a peer is there to copy from. */
   private static final int FRESH_MILLIS = 1_000;
 
-  private record Report(Standing standing, long heardMillis) {}
+  private record Report(ReplicaStanding standing, long heardMillis) {}
 
   private final int size;
   private final Map<Integer, Report> reports = new TreeMap<>();
@@ -35,7 +35,7 @@ public final class Rejoin {
    * rejoining were then all doing so when it began. Otherwise an entry could pass from one peer to
    * another between their answers, and be in neither.
    */
-  public void report(int peer, int answeredRound, Standing standing, long nowMillis) {
+  public void report(int peer, int answeredRound, ReplicaStanding standing, long nowMillis) {
     if (answeredRound != round) {
       round = answeredRound;
       reports.clear();
@@ -44,17 +44,18 @@ public final class Rejoin {
     highestTerm = Math.max(highestTerm, standing.term());
     if (reportsSuffice()) {
       // Any sufficient set is safe, and nobody may still hold the end of an earlier set's log.
-      Position best = standings().map(Standing::last).max(Position::compareTo).orElseThrow();
+      Position best = standings().map(ReplicaStanding::last).max(Position::compareTo).orElseThrow();
       goal = goal == null || goal.isAfter(best) ? best : goal;
     }
   }
 
   /** Whether every majority that this replica was ever in has an intact member among them. */
   private boolean reportsSuffice() {
-    return reports.size() == size - 1 || standings().filter(Standing::voting).count() > size / 2;
+    return reports.size() == size - 1
+        || standings().filter(ReplicaStanding::voting).count() > size / 2;
   }
 
-  private Stream<Standing> standings() {
+  private Stream<ReplicaStanding> standings() {
     return reports.values().stream().map(Report::standing);
   }
 
@@ -90,7 +91,7 @@ public final class Rejoin {
     int best = Vote.NOBODY;
     Position bestLast = last;
     for (var entry : reports.entrySet()) {
-      Standing standing = entry.getValue().standing();
+      ReplicaStanding standing = entry.getValue().standing();
       if (nowMillis - entry.getValue().heardMillis() > FRESH_MILLIS) {
         continue;
       }

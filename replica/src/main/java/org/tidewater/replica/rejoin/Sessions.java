@@ -10,9 +10,9 @@ import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.wire.Epoch;
 import org.tidewater.replica.wire.Frame;
 import org.tidewater.replica.wire.PeerMessage;
-import org.tidewater.replica.wire.Peers;
+import org.tidewater.replica.wire.PeerSender;
+import org.tidewater.replica.wire.ReplicaStanding;
 import org.tidewater.replica.wire.Route;
-import org.tidewater.replica.wire.Standing;
 
 /**
  * Keeps out messages from a peer's earlier life, which may acknowledge entries that its disk has
@@ -26,21 +26,21 @@ import org.tidewater.replica.wire.Standing;
  * and drops the votes and acknowledgements that it holds. So nothing that a lost disk said is
  * counted together with what a peer said after answering its successor.
  */
-public final class Sessions implements Peers {
+public final class Sessions implements PeerSender {
   private static final int GREETING_GAP_MILLIS = 100;
   private static final int REMEMBERED_INCARNATIONS = 256;
 
   public interface Listener {
-    Standing standing();
+    ReplicaStanding standing();
 
     /** This peer may have lost entries since it was last heard. */
-    void restarted(int peer, Standing standing);
+    void restarted(int peer, ReplicaStanding standing);
 
     /** Any peer may have lost what it voted for or acknowledged so far. */
     void recount();
 
     /** The peer's standing at some moment after it heard of this incarnation and round. */
-    void answered(int peer, int round, Standing standing);
+    void answered(int peer, int round, ReplicaStanding standing);
   }
 
   private static final class Session {

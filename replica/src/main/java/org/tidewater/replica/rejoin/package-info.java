@@ -1,4 +1,7 @@
-/** Coming back with a disk that may be old or empty: sessions, the right to vote, and copies. */
+/**
+ * Coming back with a disk that may be old or empty: sessions, the right to vote, copies, and
+ * noticing that a whole ledger has gone back in time.
+ */
 @NullMarked
 package org.tidewater.replica.rejoin;
 

@@ -70,7 +70,7 @@ public final class LogPage {
 
   /** Any of a host's files, without the trailers that could cut through what a search looks for. */
   public static byte[] searchable(String name, byte[] file) {
-    if (!name.startsWith(WriteAheadLog.PREFIX) && !Spares.isSpare(name)) {
+    if (!name.startsWith(WriteAheadLog.PREFIX) && !SpareSegments.isSpare(name)) {
       return file;
     }
     ByteArrayOutputStream out = new ByteArrayOutputStream(file.length);

@@ -10,11 +10,11 @@ import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
-import org.tidewater.replica.log.Image;
+import org.tidewater.replica.log.EntryRun;
+import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Lineage;
+import org.tidewater.replica.log.LogReplay;
 import org.tidewater.replica.log.Position;
-import org.tidewater.replica.log.Replay;
-import org.tidewater.replica.log.Run;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.port.Disk;
 
@@ -28,11 +28,11 @@ public final class ReplicaStore {
   private final LedgerConfig config;
   private final WriteAheadLog wal;
   private final Snapshots snapshots;
-  private final Chores chores;
+  private final BackgroundDiskWork diskWork;
   private final DiskShelf shelf;
   private final Salt salt;
-  private @Nullable Replay replay;
-  private @Nullable Supplier<Image> source;
+  private @Nullable LogReplay replay;
+  private @Nullable Supplier<LedgerImage> source;
   private Vote vote = Vote.NONE;
   private boolean doubted;
   private long snapshotBytes;
@@ -45,16 +45,16 @@ public final class ReplicaStore {
       LedgerConfig config,
       WriteAheadLog wal,
       Snapshots snapshots,
-      Chores chores,
+      BackgroundDiskWork diskWork,
       Disk disk,
       Salt salt) {
     this.salt = salt;
     this.config = config;
     this.wal = wal;
     this.snapshots = snapshots;
-    this.chores = chores;
+    this.diskWork = diskWork;
     this.shelf = new DiskShelf(disk, config);
-    replay = new Replay(new Ledger(config, shelf, salt), Position.START, Lineage.NONE);
+    replay = new LogReplay(new Ledger(config, shelf, salt), Position.START, Lineage.NONE);
   }
 
   /**
@@ -62,14 +62,14 @@ public final class ReplicaStore {
    *
    * @throws PageLostException if its outcomes are damaged, without which no entry can be applied
    */
-  void startFrom(Image saved) {
+  void startFrom(LedgerImage saved) {
     replay = thaw(saved);
     snapshotBytes = saved.state().chunks().stream().mapToLong(chunk -> chunk.length).sum();
   }
 
-  private Replay thaw(Image image) {
+  private LogReplay thaw(LedgerImage image) {
     Ledger ledger = Ledger.restore(config, image.state().chunks(), shelf, salt);
-    return new Replay(ledger, image.position(), image.lineage());
+    return new LogReplay(ledger, image.position(), image.lineage());
   }
 
   public DiskHealth health() {
@@ -85,9 +85,9 @@ public final class ReplicaStore {
    *
    * @param source freezes the replica whenever compaction needs a snapshot of it
    */
-  public Replay open(Supplier<Image> source) {
+  public LogReplay open(Supplier<LedgerImage> source) {
     this.source = source;
-    Replay recovered = Objects.requireNonNull(replay);
+    LogReplay recovered = Objects.requireNonNull(replay);
     replay = null;
     return recovered;
   }
@@ -130,7 +130,7 @@ public final class ReplicaStore {
   }
 
   /** Adds entries in place of any with the same or a later index. */
-  public void save(Run run, long committed) {
+  public void save(EntryRun run, long committed) {
     if (!run.entries().isEmpty()) {
       run.write(begin(ENTRIES).writeLong(committed));
       needCurrentSegment();
@@ -141,7 +141,7 @@ public final class ReplicaStore {
    * Replaces the snapshot and the log with a peer's, whose pages are on the shelf already, and then
    * hands over the result.
    */
-  public void install(Image image, Consumer<Replay> done) {
+  public void install(LedgerImage image, Consumer<LogReplay> done) {
     snapshots.write(
         config.name(),
         image,
@@ -156,12 +156,12 @@ public final class ReplicaStore {
 
   /** Does work that is too long for the loop. {@code done} runs as a later turn opens. */
   public <T> void inBackground(Supplier<T> work, Consumer<T> done) {
-    chores.run(work::get, done);
+    diskWork.run(work::get, done);
   }
 
   /** Frees every earlier segment of this replica's records, even of uncommitted entries. */
   void compact() {
-    Image image = Objects.requireNonNull(source).get();
+    LedgerImage image = Objects.requireNonNull(source).get();
     oldestNeededNext = NO_SEGMENT;
     save(image.tail(), image.position().index());
     snapshots.write(
@@ -182,7 +182,7 @@ public final class ReplicaStore {
       case DOUBT -> doubted = in.readBoolean();
       case ENTRIES -> {
         long committed = in.readLong();
-        if (Objects.requireNonNull(replay).add(Run.read(in), committed)) {
+        if (Objects.requireNonNull(replay).add(EntryRun.read(in), committed)) {
           needCurrentSegment();
         }
       }

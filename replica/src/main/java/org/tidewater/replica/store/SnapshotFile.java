@@ -11,10 +11,10 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
-import org.tidewater.replica.log.Image;
+import org.tidewater.replica.log.EntryRun;
+import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.Position;
-import org.tidewater.replica.log.Run;
 import org.tidewater.replica.port.Disk;
 
 /**
@@ -43,7 +43,7 @@ final class SnapshotFile {
   }
 
   /** Only one may be written at a time. Returns the file's size. */
-  static long write(Disk disk, LedgerName ledger, Image image) throws IOException {
+  static long write(Disk disk, LedgerName ledger, LedgerImage image) throws IOException {
     ByteWriter header = new ByteWriter().writeInt(MAGIC).writeByte(VERSION);
     ledger.write(header);
     image.position().write(header);
@@ -76,7 +76,7 @@ final class SnapshotFile {
   }
 
   /** Returns null if the file is damaged, and throws if it is sound but not for this reader. */
-  static @Nullable Image read(Disk disk, LedgerName ledger) throws IOException {
+  static @Nullable LedgerImage read(Disk disk, LedgerName ledger) throws IOException {
     List<byte[]> blocks;
     try (Disk.File file = disk.open(name(ledger))) {
       blocks = readSoundBlocks(file);
@@ -98,7 +98,9 @@ final class SnapshotFile {
         version == 1
             ? header.readInt() == blocks.size()
             : blocks.size() > 1 && blocks.removeLast().length == 0;
-    return whole ? new Image(Snapshot.of(blocks), lineage, Run.emptyAfter(position)) : null;
+    return whole
+        ? new LedgerImage(Snapshot.of(blocks), lineage, EntryRun.emptyAfter(position))
+        : null;
   }
 
   private static List<byte[]> readSoundBlocks(Disk.File file) throws IOException {

@@ -6,7 +6,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.replica.log.Image;
+import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.port.Disk;
 
 /** Writes snapshots in the background, one at a time and in order. Each replica has at most two. */
@@ -14,7 +14,7 @@ final class Snapshots {
   private record Written<T>(T prepared, long bytes) {}
 
   private final Disk disk;
-  private final Chores chores;
+  private final BackgroundDiskWork diskWork;
   private final Syncs syncs;
 
   /** The first has been started. */
@@ -22,10 +22,10 @@ final class Snapshots {
 
   private long written;
 
-  Snapshots(Disk disk, Chores chores, Syncs syncs) {
+  Snapshots(Disk disk, BackgroundDiskWork diskWork, Syncs syncs) {
     this.syncs = syncs;
     this.disk = disk;
-    this.chores = chores;
+    this.diskWork = diskWork;
   }
 
   /**
@@ -34,13 +34,13 @@ final class Snapshots {
    */
   <T> void write(
       LedgerName ledger,
-      Image image,
+      LedgerImage image,
       DiskShelf shelf,
       Supplier<T> prepare,
       BiConsumer<T, Long> done) {
     DiskShelf.Unsynced pages = shelf.takeUnsynced();
     enqueue(() ->
-        chores.run(
+        diskWork.run(
             () -> {
               T prepared = prepare.get();
               List<Extent> named = image.state().extents();
@@ -60,7 +60,7 @@ final class Snapshots {
   /** In the same line as the snapshots, since a later one relies on these pages being durable. */
   void syncAhead(List<DiskShelf.Unsynced> shelves) {
     enqueue(() ->
-        chores.run(
+        diskWork.run(
             () -> {
               for (DiskShelf.Unsynced pages : shelves) {
                 pages.syncAll();

@@ -17,7 +17,7 @@ import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.config.Tuning;
-import org.tidewater.replica.log.Image;
+import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.port.Disk;
 import org.tidewater.replica.port.Ports;
 
@@ -46,7 +46,7 @@ public final class Store implements Closeable {
 
   private final Tuning tuning;
   private final Syncs syncs;
-  private final Chores chores;
+  private final BackgroundDiskWork diskWork;
   private final Snapshots snapshots;
   private final WriteAheadLog wal;
   private final Map<LedgerName, ReplicaStore> replicas = new LinkedHashMap<>();
@@ -64,13 +64,13 @@ public final class Store implements Closeable {
   /** Recovers. Damage is reported and survived, but a disk meant for another reader is refused. */
   public Store(HostConfig config, Ports ports) throws IOException {
     tuning = config.tuning();
-    chores = new Chores(ports.background());
+    diskWork = new BackgroundDiskWork(ports.background());
     int busyBytes = Math.min(BUSY_BATCH_BYTES, tuning.segmentBytes() / SEGMENT_PER_BUSY_BATCH);
     syncs =
         new Syncs(ports.background(), ports.clock(), config.replicas().size() > 1 ? 0 : busyBytes);
-    snapshots = new Snapshots(ports.disk(), chores, syncs);
+    snapshots = new Snapshots(ports.disk(), diskWork, syncs);
     syncFound(ports.disk());
-    wal = new WriteAheadLog(ports, chores, syncs, tuning.segmentBytes());
+    wal = new WriteAheadLog(ports, diskWork, syncs, tuning.segmentBytes());
     budgetShare = ports.randomness().stream("compaction").nextDouble(0.75, 1);
     budgetBytes = tuning.logBytes();
     try {
@@ -81,7 +81,7 @@ public final class Store implements Closeable {
                 replica.ledger(),
                 wal,
                 snapshots,
-                chores,
+                diskWork,
                 ports.disk(),
                 new Salt(ports.randomness().stream("salt/" + replica.name()).nextLong()));
         store.shelf().widenOldFiles();
@@ -113,7 +113,7 @@ public final class Store implements Closeable {
    */
   private static void syncFound(Disk disk) throws IOException {
     for (String name : disk.list()) {
-      if (!Spares.isSpare(name)) {
+      if (!SpareSegments.isSpare(name)) {
         try (Disk.File file = disk.open(name)) {
           file.sync();
         }
@@ -125,7 +125,7 @@ public final class Store implements Closeable {
   private static void readSnapshot(LedgerName ledger, ReplicaStore store, Ports ports)
       throws IOException {
     String file = SnapshotFile.name(ledger);
-    Image saved = SnapshotFile.read(ports.disk(), ledger);
+    LedgerImage saved = SnapshotFile.read(ports.disk(), ledger);
     if (saved == null) {
       store.doubt();
       ports.observer().warn(file + " is damaged; what it held must come from peers");
@@ -149,7 +149,7 @@ public final class Store implements Closeable {
   }
 
   /** Gives an unused disk a ledger to start from, whose pages must be durable on it already. */
-  public static void seed(Disk disk, LedgerName ledger, Image image) throws IOException {
+  public static void seed(Disk disk, LedgerName ledger, LedgerImage image) throws IOException {
     SnapshotFile.write(disk, ledger, image);
   }
 
@@ -171,7 +171,7 @@ public final class Store implements Closeable {
   /** Follows up finished background work. It opens a turn. */
   public void collect() throws IOException {
     syncs.collect();
-    reviewDue |= chores.collect();
+    reviewDue |= diskWork.collect();
   }
 
   /** Whether no sync is under way. */

@@ -23,7 +23,7 @@ final class WriteAheadLog implements Closeable {
   private final Observer observer;
   private final RandomGenerator salts;
   private final int segmentBytes;
-  private final Spares spares;
+  private final SpareSegments spares;
   private final Syncs syncs;
   private final SegmentWriter writer;
 
@@ -39,14 +39,15 @@ final class WriteAheadLog implements Closeable {
   private long firstLength;
   private long writtenBytes;
 
-  WriteAheadLog(Ports ports, Chores chores, Syncs syncs, int segmentBytes) throws IOException {
+  WriteAheadLog(Ports ports, BackgroundDiskWork diskWork, Syncs syncs, int segmentBytes)
+      throws IOException {
     this.disk = ports.disk();
     this.syncs = syncs;
     this.writer = new SegmentWriter(disk);
     this.observer = ports.observer();
     this.salts = ports.randomness().stream("wal");
     this.segmentBytes = segmentBytes;
-    this.spares = new Spares(disk, chores, syncs, segmentBytes);
+    this.spares = new SpareSegments(disk, diskWork, syncs, segmentBytes);
   }
 
   /**

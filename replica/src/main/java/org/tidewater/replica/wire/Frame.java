@@ -8,7 +8,8 @@ public sealed interface Frame permits Frame.Hello, Frame.Peer, Frame.Detoured, L
    * @param answering the receiver's epoch, as far as the sender knows
    * @param token what the receiver must put in its {@link Peer} frames
    */
-  record Hello(Epoch epoch, Epoch answering, int token, boolean wantsReply, Standing standing)
+  record Hello(
+      Epoch epoch, Epoch answering, int token, boolean wantsReply, ReplicaStanding standing)
       implements Frame {}
 
   /** A message within a session. */

@@ -61,7 +61,7 @@ public final class PacketCodec {
         hello.epoch().write(out.writeByte(1));
         hello.answering().write(out);
         out.writeInt(hello.token()).writeBoolean(hello.wantsReply());
-        Standing standing = hello.standing();
+        ReplicaStanding standing = hello.standing();
         standing.last().write(out.writeInt(standing.term()));
         out.writeInt(standing.leader())
             .writeBoolean(standing.voting())
@@ -83,7 +83,7 @@ public final class PacketCodec {
               Epoch.read(in),
               in.readInt(),
               in.readBoolean(),
-              new Standing(
+              new ReplicaStanding(
                   in.readInt(),
                   Position.read(in),
                   in.readInt(),

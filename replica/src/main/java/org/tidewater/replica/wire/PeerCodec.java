@@ -9,9 +9,9 @@ import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
+import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Requests;
-import org.tidewater.replica.log.Run;
 
 /** Encodes the messages between replicas of one ledger. */
 final class PeerCodec {
@@ -114,7 +114,7 @@ final class PeerCodec {
       case 1 ->
           new PeerMessage.Append(
               in.readInt(),
-              Run.read(in),
+              EntryRun.read(in),
               in.readLong(),
               in.readLong(),
               readEcho(in),

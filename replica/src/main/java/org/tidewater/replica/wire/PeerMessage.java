@@ -6,9 +6,9 @@ import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Requests;
-import org.tidewater.replica.log.Run;
 
 /** A message between two replicas of one ledger. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -50,7 +50,7 @@ public sealed interface PeerMessage {
    */
   record Append(
       int term,
-      Run run,
+      EntryRun run,
       long committed,
       long droppedThrough,
       Echo echo,

@@ -18,7 +18,7 @@ public final class Intake {
   private record Seen(long appliedIndex, long atMillis) {}
 
   private final int term;
-  private final Backlog backlog;
+  private final RequestBacklog backlog;
   private final ArrayDeque<PeerMessage.Forward> waiting = new ArrayDeque<>();
   private final SequencedMap<Long, Seen> seen = new LinkedHashMap<>();
 
@@ -27,7 +27,7 @@ public final class Intake {
 
   public Intake(int term, int maxRequests) {
     this.term = term;
-    this.backlog = new Backlog(maxRequests);
+    this.backlog = new RequestBacklog(maxRequests);
   }
 
   /** Gives the objection to send back, if there is one. A repeat is ignored. */

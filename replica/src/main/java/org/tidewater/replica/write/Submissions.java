@@ -5,28 +5,28 @@ import java.util.function.Consumer;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
-import org.tidewater.replica.call.Call;
-import org.tidewater.replica.call.Calls;
+import org.tidewater.replica.call.LeaderCall;
+import org.tidewater.replica.call.LeaderCalls;
 import org.tidewater.replica.log.Requests;
-import org.tidewater.replica.member.Member;
+import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.wire.PeerMessage;
-import org.tidewater.replica.wire.Peers;
+import org.tidewater.replica.wire.PeerSender;
 
 /**
  * The batches that clients submitted at this replica. Each is sent to the leader of one term, and
  * answered when it is applied here. Once an entry of a later term is applied without it, it can
  * never commit, so it goes to the new leader: a failover neither loses it nor repeats it.
  */
-public final class Submissions implements Member.Listener {
+public final class Submissions implements GroupMember.Listener {
   private static final int MAX_BATCH_BYTES = 2 << 20;
 
-  private final Calls<List<Result>, Submission> calls;
-  private final Backlog backlog;
+  private final LeaderCalls<List<Result>, Submission> calls;
+  private final RequestBacklog backlog;
   private int round;
 
   public Submissions(long firstId, int maxRequests) {
-    this.calls = new Calls<>(firstId);
-    this.backlog = new Backlog(maxRequests);
+    this.calls = new LeaderCalls<>(firstId);
+    this.backlog = new RequestBacklog(maxRequests);
   }
 
   public void add(
@@ -41,7 +41,7 @@ public final class Submissions implements Member.Listener {
   }
 
   /** Sends and expires what is due, and returns when more will be. */
-  public long step(Member member, Peers peers, long nowMillis) {
+  public long step(GroupMember member, PeerSender peers, long nowMillis) {
     return calls.step(member, peers, nowMillis);
   }
 
@@ -92,7 +92,7 @@ public final class Submissions implements Member.Listener {
     return backlog.count();
   }
 
-  private final class Submission extends Call<List<Result>> {
+  private final class Submission extends LeaderCall<List<Result>> {
     private final Requests requests;
     private final long addedMillis;
     private long since;

@@ -9,17 +9,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.log.Entry;
+import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.Position;
-import org.tidewater.replica.log.Run;
 import org.tidewater.replica.wire.PeerMessage;
-import org.tidewater.replica.wire.Peers;
+import org.tidewater.replica.wire.PeerSender;
 
 /** Which follower a leader counts on, and when the other gets its entries. */
 class SpareTest {
   private static final int FIRST = 1;
   private static final int SECOND = 2;
 
-  private final RaftLog log = new RaftLog(Run.emptyAfter(Position.START));
+  private final RaftLog log = new RaftLog(EntryRun.emptyAfter(Position.START));
   private final List<Integer> sentEntries = new ArrayList<>();
   private boolean hasClient;
 
@@ -71,16 +71,17 @@ class SpareTest {
   }
 
   private Replication leader(boolean sharesHost) {
-    Peers peers =
+    PeerSender peers =
         (peer, message) -> {
           if (message instanceof PeerMessage.Append append && !append.run().entries().isEmpty()) {
             sentEntries.add(peer);
           }
         };
     LedgerName name = new LedgerName("csd");
-    Seat seat =
-        new Seat(name, 0, 3, 8192, 64 << 20, sharesHost, null, new Stalls(), null, null, peers);
-    return new Replication(seat, log, 1, 0, 1_000);
+    RaftContext context =
+        new RaftContext(
+            name, 0, 3, 8192, 64 << 20, sharesHost, null, new Stalls(), null, null, peers);
+    return new Replication(context, log, 1, 0, 1_000);
   }
 
   /** Asks both at once. The winner answers after so long, and the other just after it. */

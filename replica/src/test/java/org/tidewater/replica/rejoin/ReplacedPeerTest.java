@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
-import org.tidewater.replica.wire.Standing;
+import org.tidewater.replica.wire.ReplicaStanding;
 
 class ReplacedPeerTest {
   private static final Position SHORT = new Position(1, 5);
@@ -15,14 +15,14 @@ class ReplacedPeerTest {
   @Test
   void aRejoiningReplicaWaitsForTheSuccessorAndNotForWhatItReplaced() {
     Rejoin rejoin = new Rejoin(3);
-    rejoin.report(2, 0, new Standing(1, SHORT, Vote.NOBODY, true, false), 10);
+    rejoin.report(2, 0, new ReplicaStanding(1, SHORT, Vote.NOBODY, true, false), 10);
 
     rejoin.discard(2);
-    rejoin.report(1, 0, new Standing(2, SHORT, Vote.NOBODY, true, false), 20);
+    rejoin.report(1, 0, new ReplicaStanding(2, SHORT, Vote.NOBODY, true, false), 20);
     rejoin.review(SHORT);
     assertThat(rejoin.isVoting()).isFalse();
 
-    rejoin.report(2, 0, new Standing(2, LONG, Vote.NOBODY, true, false), 30);
+    rejoin.report(2, 0, new ReplicaStanding(2, LONG, Vote.NOBODY, true, false), 30);
     rejoin.review(SHORT);
     assertThat(rejoin.isVoting()).isFalse();
     rejoin.review(LONG);
@@ -32,8 +32,8 @@ class ReplacedPeerTest {
   @Test
   void aWholeSetOfAnswersIsVoidIfOneCameFromTheReplacedMachine() {
     Rejoin rejoin = new Rejoin(3);
-    rejoin.report(1, 0, new Standing(1, SHORT, Vote.NOBODY, true, false), 10);
-    rejoin.report(2, 0, new Standing(1, SHORT, Vote.NOBODY, true, false), 10);
+    rejoin.report(1, 0, new ReplicaStanding(1, SHORT, Vote.NOBODY, true, false), 10);
+    rejoin.report(2, 0, new ReplicaStanding(1, SHORT, Vote.NOBODY, true, false), 10);
 
     rejoin.discard(2);
     rejoin.review(SHORT);

@@ -6,7 +6,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
-import org.tidewater.replica.wire.Standing;
+import org.tidewater.replica.wire.ReplicaStanding;
 
 /** Replicas 0, 1 and 2 of five held an entry. Each loses its disk, but never all three at once. */
 class SuccessiveLossesTest {
@@ -70,7 +70,7 @@ class SuccessiveLossesTest {
   }
 
   private void report(int peer, Position last, boolean voting) {
-    rejoin.report(peer, round, new Standing(1, last, Vote.NOBODY, voting, true), 0);
+    rejoin.report(peer, round, new ReplicaStanding(1, last, Vote.NOBODY, voting, true), 0);
   }
 
   private boolean votesWith(Position last) {

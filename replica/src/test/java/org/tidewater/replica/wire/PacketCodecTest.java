@@ -20,9 +20,9 @@ import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.log.Entry;
+import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Requests;
-import org.tidewater.replica.log.Run;
 import org.tidewater.replica.log.Vote;
 
 class PacketCodecTest {
@@ -32,7 +32,7 @@ class PacketCodecTest {
   static List<Envelope> oneOfEach() {
     Position position = new Position(2, 3);
     Requests requests = Requests.of(List.of(new Command.ClearAlarms(Revision.ANY)));
-    Run run = new Run(position, List.of(new Entry(2, 4, new byte[] {5})));
+    EntryRun run = new EntryRun(position, List.of(new Entry(2, 4, new byte[] {5})));
     PeerMessage.Echo echo = new PeerMessage.Echo(3, 4);
     Stream<Frame> peers =
         Stream.of(
@@ -65,7 +65,7 @@ class PacketCodecTest {
                 new Epoch(2, 6),
                 3,
                 true,
-                new Standing(4, position, Vote.NOBODY, false, true)),
+                new ReplicaStanding(4, position, Vote.NOBODY, false, true)),
             new LinkFrame.Messages(
                 1, 2, List.of(new Message.Wanted(new Secret(1, 2, 3, 4).hash()))),
             new Frame.Detoured(2, LinkFrame.Probe.CALL),

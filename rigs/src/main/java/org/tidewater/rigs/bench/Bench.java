@@ -36,7 +36,7 @@ import org.tidewater.harness.audit.ReadAudit;
 import org.tidewater.harness.audit.ReplayFigures;
 import org.tidewater.harness.audit.ResultFiles;
 import org.tidewater.harness.audit.TimedRead;
-import org.tidewater.harness.audit.Waits;
+import org.tidewater.harness.audit.WaitTimes;
 import org.tidewater.harness.replay.FinalAnswers;
 import org.tidewater.harness.replay.PreparedReplay;
 import org.tidewater.harness.replay.Replay;
@@ -203,8 +203,8 @@ public final class Bench {
     Ideal ideal = result(settling);
     List<String> otherWaits = new ArrayList<>();
     for (Scenario.Window window : scenario.windows()) {
-      Waits waits =
-          new Waits(
+      WaitTimes waits =
+          new WaitTimes(
               trades,
               answers,
               index -> ideal.settlesAtOnce(index) && window.has(trades.get(index)));
@@ -214,7 +214,7 @@ public final class Bench {
     List<Check> checks = new ArrayList<>(result(auditing));
     if (probes.readsPerSecond() > 0) {
       checks.add(ReadAudit.of(opening, answers, replayed.readings()));
-      Waits waits = new Waits(replayed.readings());
+      WaitTimes waits = new WaitTimes(replayed.readings());
       otherWaits.add("Reads:    %s, over %d fresh balance reads".formatted(waits, waits.count()));
     }
     ReplayFigures figures = ReplayFigures.of(trades, ideal, answers);

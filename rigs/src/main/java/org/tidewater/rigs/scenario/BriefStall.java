@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
-import org.tidewater.harness.audit.Waits;
+import org.tidewater.harness.audit.WaitTimes;
 import org.tidewater.harness.generate.Flood;
 import org.tidewater.harness.replay.FinalAnswers;
 import org.tidewater.harness.workload.Trade;
@@ -74,7 +74,8 @@ final class BriefStall implements Callable<Integer> {
         IntStream.range(0, trades.size())
             .filter(n ->
                 !answers.isSettled(n)
-                    || answers.finalMillis(n) - trades.get(n).buyerAtMillis() > Waits.BOUND_MILLIS)
+                    || answers.finalMillis(n) - trades.get(n).buyerAtMillis()
+                        > WaitTimes.BOUND_MILLIS)
             .mapToLong(n -> trades.get(n).buyerAtMillis())
             .reduce(RESUME_MILLIS, Math::max);
     scenario.say(
@@ -83,11 +84,11 @@ final class BriefStall implements Callable<Integer> {
             "  the last trade to wait over 1 s was due %.1f s after the stall; sales were put off %,d times",
             (lastSlowMillis - RESUME_MILLIS) / 1_000.0,
             answers.putOffs()));
-    Waits later =
-        new Waits(
+    WaitTimes later =
+        new WaitTimes(
             trades, answers, n -> trades.get(n).buyerAtMillis() >= RESUME_MILLIS + RECOVERY_MILLIS);
     scenario.check(
-        later.percentileMillis(99) <= Waits.BOUND_MILLIS,
+        later.percentileMillis(99) <= WaitTimes.BOUND_MILLIS,
         "from ten seconds after the stall, p99 is within 1 s: " + later);
     scenario.check(
         answers.settledTrades() == trades.size(),

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.tidewater.harness.audit.Waits;
+import org.tidewater.harness.audit.WaitTimes;
 import org.tidewater.harness.generate.Flood;
 import org.tidewater.harness.replay.FinalAnswers;
 import org.tidewater.harness.replay.Replay;
@@ -149,8 +149,8 @@ final class DueAtOnce implements Callable<Integer> {
             crowd,
             (lastMillis - DATE_MILLIS) / 1_000.0,
             100 * share));
-    Waits others =
-        new Waits(
+    WaitTimes others =
+        new WaitTimes(
             trades,
             answers,
             n ->
@@ -161,7 +161,7 @@ final class DueAtOnce implements Callable<Integer> {
         IntStream.range(crowd, trades.size()).allMatch(answers::isSettled),
         "every other trade settled");
     scenario.check(
-        others.percentileMillis(99) <= Waits.BOUND_MILLIS,
+        others.percentileMillis(99) <= WaitTimes.BOUND_MILLIS,
         "while the crowd settled, their p99 was within 1 s: " + others);
   }
 }

@@ -10,7 +10,7 @@ import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.NodeProcess;
-import org.tidewater.harness.audit.Waits;
+import org.tidewater.harness.audit.WaitTimes;
 import org.tidewater.rigs.proxy.Proxies;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,7 +41,7 @@ final class LostSite extends Subcommand {
               Settings.DEFAULT.withRouting(wires),
               (network, leader) -> part(network, wires, site(leader)));
       scenario.check(
-          result.before().percentileMillis(99) <= Waits.BOUND_MILLIS,
+          result.before().percentileMillis(99) <= WaitTimes.BOUND_MILLIS,
           "p99 was within 1 s with three sites");
       scenario.check(
           result.during().percentileMillis(99) <= OUTAGE_P99_MILLIS,

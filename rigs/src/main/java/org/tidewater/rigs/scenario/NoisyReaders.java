@@ -17,7 +17,7 @@ import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.harness.audit.Ideal;
 import org.tidewater.harness.audit.IdealSettler;
-import org.tidewater.harness.audit.Waits;
+import org.tidewater.harness.audit.WaitTimes;
 import org.tidewater.harness.generate.Load;
 import org.tidewater.harness.generate.Recipe;
 import org.tidewater.harness.workload.Trade;
@@ -69,8 +69,8 @@ final class NoisyReaders extends Subcommand {
     scenario.say("The waits of " + target + "'s own trades:");
     for (int n = 0; n < rounds.size(); n++) {
       var window = new Scenario.Window(rounds.get(n).name(), startOf(n), startOf(n + 1));
-      Waits waits =
-          new Waits(
+      WaitTimes waits =
+          new WaitTimes(
               trades,
               summary.answers(),
               index ->

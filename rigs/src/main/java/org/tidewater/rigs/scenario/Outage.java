@@ -9,7 +9,7 @@ import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.harness.audit.Ideal;
 import org.tidewater.harness.audit.IdealSettler;
-import org.tidewater.harness.audit.Waits;
+import org.tidewater.harness.audit.WaitTimes;
 import org.tidewater.harness.generate.Load;
 import org.tidewater.harness.generate.Recipe;
 import org.tidewater.harness.workload.Trade;
@@ -34,7 +34,7 @@ final class Outage {
   }
 
   /** The waits before the outage, and over its ten seconds. */
-  record Result(Waits before, Waits during) {}
+  record Result(WaitTimes before, WaitTimes during) {}
 
   @Option(names = "--workload", paramLabel = "NAME", description = "Default: medium.")
   String recipe = "medium";
@@ -89,10 +89,10 @@ final class Outage {
     return victims + " silent for ten seconds, and then restarted";
   }
 
-  private static Waits waits(
+  private static WaitTimes waits(
       Workload workload, Summary summary, Ideal ideal, long fromMillis, long toMillis) {
     List<Trade> trades = workload.trades();
-    return new Waits(
+    return new WaitTimes(
         trades,
         summary.answers(),
         index ->

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.Settings;
-import org.tidewater.harness.audit.Waits;
+import org.tidewater.harness.audit.WaitTimes;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -22,7 +22,7 @@ final class SilentMachine extends Subcommand {
   public Integer call() throws IOException, InterruptedException {
     Outage.Result result = outage.play(scenario, Settings.DEFAULT, (_, leader) -> List.of(leader));
     scenario.check(
-        result.during().percentileMillis(99) <= Waits.BOUND_MILLIS,
+        result.during().percentileMillis(99) <= WaitTimes.BOUND_MILLIS,
         "p99 was within 1 s during the outage");
     return scenario.verdict();
   }

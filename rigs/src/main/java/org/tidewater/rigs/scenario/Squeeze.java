@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.tidewater.cli.command.Subcommand;
-import org.tidewater.harness.audit.Waits;
+import org.tidewater.harness.audit.WaitTimes;
 import org.tidewater.harness.generate.Flood;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
@@ -141,7 +141,7 @@ final class Squeeze extends Subcommand {
         round.answers().settledTrades(),
         round.trades().size(),
         round.cpuMillisATrade(),
-        new Waits(round.trades(), round.answers(), round.answers()::isSettled),
+        new WaitTimes(round.trades(), round.answers(), round.answers()::isSettled),
         round.answers().refusals());
     return new Stress(round, gauges, capacity, millis);
   }

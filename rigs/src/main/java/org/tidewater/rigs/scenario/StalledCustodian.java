@@ -31,7 +31,7 @@ import org.tidewater.api.json.LedgerStatus.Work;
 import org.tidewater.api.json.Timeline;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.local.LocalNetwork;
-import org.tidewater.harness.audit.Waits;
+import org.tidewater.harness.audit.WaitTimes;
 import org.tidewater.harness.generate.StalledBranch;
 import org.tidewater.harness.replay.FinalAnswers;
 import org.tidewater.harness.workload.Trade;
@@ -64,10 +64,10 @@ final class StalledCustodian extends Subcommand {
   private record Sample(long locks, long expects, long refunds, long lapses) {}
 
   /** What became of the other trades in one part of the run, in trades a second. */
-  private record Phase(String name, double offered, double settled, Waits waits) {
+  private record Phase(String name, double offered, double settled, WaitTimes waits) {
     boolean isUnharmed() {
       return settled >= LEAST_SHARE_OF_RATE * offered
-          && waits.percentileMillis(99) <= Waits.BOUND_MILLIS;
+          && waits.percentileMillis(99) <= WaitTimes.BOUND_MILLIS;
     }
 
     @Override
@@ -194,7 +194,7 @@ final class StalledCustodian extends Subcommand {
             .filter(other.and(answers::isSettled))
             .filter(index -> isWithin(answers.finalMillis(index), fromMillis, toMillis))
             .count();
-    Waits waits = new Waits(trades, answers, other.and(offered));
+    WaitTimes waits = new WaitTimes(trades, answers, other.and(offered));
     double seconds = (toMillis - fromMillis) / 1_000.0;
     return new Phase(name, waits.count() / seconds, settled / seconds, waits);
   }

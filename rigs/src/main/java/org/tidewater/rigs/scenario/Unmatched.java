@@ -3,7 +3,7 @@ package org.tidewater.rigs.scenario;
 import java.io.IOException;
 import java.util.List;
 import org.tidewater.cli.command.Subcommand;
-import org.tidewater.harness.audit.Waits;
+import org.tidewater.harness.audit.WaitTimes;
 import org.tidewater.harness.generate.UnmatchedSales;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
@@ -39,10 +39,11 @@ final class Unmatched extends Subcommand {
     Workload workload = UnmatchedSales.generate(scenario.seed, sellers, sales, rate);
     List<Trade> trades = workload.trades();
     Summary summary = scenario.run(workload, workload.topology().names(), Scenario.CALM);
-    Waits waits = new Waits(trades, summary.answers(), index -> trades.get(index).hasBuyer());
+    WaitTimes waits =
+        new WaitTimes(trades, summary.answers(), index -> trades.get(index).hasBuyer());
     scenario.check(summary.answers().settledTrades() == waits.count(), "every other trade settled");
     scenario.check(
-        waits.percentileMillis(99) <= Waits.BOUND_MILLIS, "their p99 is within 1 s: " + waits);
+        waits.percentileMillis(99) <= WaitTimes.BOUND_MILLIS, "their p99 is within 1 s: " + waits);
     return scenario.verdict();
   }
 }

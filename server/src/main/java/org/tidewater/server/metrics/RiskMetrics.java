@@ -7,7 +7,7 @@ import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.view.Exposure;
 import org.tidewater.replica.answer.HostStats;
-import org.tidewater.replica.answer.Vitals;
+import org.tidewater.replica.answer.LeaderFigures;
 
 /** The figures that warn of trouble before a trade is late. */
 final class RiskMetrics {
@@ -42,10 +42,10 @@ final class RiskMetrics {
     page.gauge("memory.limit.bytes", (long) ledger.limits().memoryMib() << 20);
   }
 
-  static void addGroup(Scrape page, Vitals vitals) {
+  static void addGroup(Scrape page, LeaderFigures vitals) {
     page.gauge("replicas", vitals.replicas());
     page.seconds("queue.delay", vitals.queueDelayMillis());
-    for (Vitals.Follower follower : vitals.followers()) {
+    for (LeaderFigures.Follower follower : vitals.followers()) {
       String[] tag = {"follower", Integer.toString(follower.replica())};
       page.gauge("follower.lag.entries", follower.lag(), tag);
       page.flag("follower.heard", follower.clockOffsetMillis().isPresent(), tag);

@@ -18,7 +18,7 @@ import org.tidewater.api.text.Decimals;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Subtree;
-import org.tidewater.ledger.posting.Line;
+import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.StatementQuery;
 import org.tidewater.ledger.posting.StatementReader;
 import org.tidewater.protocol.value.Asset;
@@ -63,7 +63,7 @@ public final class StatementViews {
     opening.values().removeIf(units -> units == 0);
     writer.open(heading, balances(opening));
     Set<Asset> shown = new TreeSet<>(opening.keySet());
-    for (Line.Posting posting = reader.nextMovement();
+    for (JournalLine.Posting posting = reader.nextMovement();
         posting != null;
         posting = reader.nextMovement()) {
       shown.add(posting.asset());
@@ -82,7 +82,7 @@ public final class StatementViews {
         .toList();
   }
 
-  private Statement.Movement movement(Line.Posting posting) {
+  private Statement.Movement movement(JournalLine.Posting posting) {
     Cause cause = posting.cause();
     AccountPath top = viewer.top();
     Cause.Origin origin = cause.origin();

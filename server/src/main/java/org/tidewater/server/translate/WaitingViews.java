@@ -10,11 +10,11 @@ import org.tidewater.api.json.Waiting;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.api.text.SettlementDay;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Timeline;
 import org.tidewater.protocol.value.Tree;
 
 /** Says what an open instruction waits for, from nothing but this side's own state. */
@@ -23,7 +23,7 @@ final class WaitingViews {
 
   static @Nullable Waiting of(Instruction instruction, long nowMillis) {
     Standing standing = instruction.standing();
-    Timeline timeline = instruction.timeline();
+    Milestones timeline = instruction.timeline();
     if (standing == null
         || timeline == null
         || !(instruction.order() instanceof Order.Settle order)) {

@@ -12,8 +12,8 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.ReplicaConfig;
+import org.tidewater.replica.log.LogReplay;
 import org.tidewater.replica.log.Position;
-import org.tidewater.replica.log.Replay;
 import org.tidewater.replica.port.Disk;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.port.Ports;
@@ -108,7 +108,7 @@ public final class LogEnds {
     }
   }
 
-  private void saveIfFurthest(LedgerName ledger, Replay replay) throws IOException {
+  private void saveIfFurthest(LedgerName ledger, LogReplay replay) throws IOException {
     Position end = replay.log().last();
     Position best = furthest.get(ledger);
     if (best == null || end.isAfter(best)) {

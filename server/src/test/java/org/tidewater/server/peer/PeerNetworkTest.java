@@ -140,13 +140,13 @@ class PeerNetworkTest {
 
   @Test
   void aConnectionEndsWhenItsCertificateDoes() throws Exception {
-    Identity brief = ALDER.issue(LOOPBACK, 0, Duration.ofSeconds(6));
-    try (Socket open = connect(brief, "alder-1", "harbor-0")) {
+    Identity details = ALDER.issue(LOOPBACK, 0, Duration.ofSeconds(6));
+    try (Socket open = connect(details, "alder-1", "harbor-0")) {
       assertThat(received.take()).isEqualTo("alder-1 sent 5 bytes");
       awaitClosed(open);
     }
     assertThat(Instant.now().plusMillis(100))
-        .isAfter(brief.certificate().getNotAfter().toInstant());
+        .isAfter(details.certificate().getNotAfter().toInstant());
   }
 
   @Test

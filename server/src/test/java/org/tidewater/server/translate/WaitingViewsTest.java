@@ -8,6 +8,7 @@ import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Waiting;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Revision;
@@ -15,7 +16,6 @@ import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Timeline;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
@@ -53,7 +53,7 @@ class WaitingViewsTest {
             DUE_MILLIS,
             0,
             0,
-            Timeline.start(1, 50_000),
+            new Milestones(1, 50_000, 0, 0, 0, 0, 0),
             held);
 
     Waiting waiting = WaitingViews.of(sale, nowMillis);

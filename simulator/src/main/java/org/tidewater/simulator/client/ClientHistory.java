@@ -120,7 +120,7 @@ public final class ClientHistory {
   void tell(Instruction instruction) {
     SimulatedParty party = party(instruction);
     if (party.outcome().isEmpty()) {
-      world.trace().note(() -> party + " is " + instruction.status() + brief(instruction.hash()));
+      world.trace().note(() -> party + " is " + instruction.status() + details(instruction.hash()));
     }
     listeners.forEach(listener -> listener.telling(party, instruction));
     boolean wasOpen = party.outcome().isEmpty();
@@ -149,7 +149,7 @@ public final class ClientHistory {
     listeners.forEach(listener -> listener.read(reading));
   }
 
-  private static String brief(@Nullable HashLock hash) {
+  private static String details(@Nullable HashLock hash) {
     return hash == null ? "" : " under " + hash;
   }
 }

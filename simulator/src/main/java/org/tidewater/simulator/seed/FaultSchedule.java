@@ -70,10 +70,10 @@ final class FaultSchedule {
       ambush(at, ledger -> wave(ledger, draws::cutUplink));
       at += gapMillis;
     }
-    Consumer<SimulatedMachine> brief =
+    Consumer<SimulatedMachine> details =
         machine -> healAfter(dice.pick(repertoire).apply(machine), dice.anyScale(20, 10_000));
     for (; at < lastDeadlineMillis - gapMillis; at += gapMillis) {
-      ambush(at, ledger -> wave(ledger, brief));
+      ambush(at, ledger -> wave(ledger, details));
     }
     return lastDeadlineMillis;
   }

@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.context.Inflow;
-import org.tidewater.ledger.liquidity.Blur;
+import org.tidewater.ledger.context.RecentCredits;
+import org.tidewater.ledger.liquidity.PauseDraw;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.message.Message;
@@ -129,21 +129,21 @@ final class LinkObserver implements BareNetwork.Tap {
   private Sighting sighting(Payment payment) {
     Ladder ladder = Ladder.DEFAULT;
     long lastMillis = ladder.expiryMillis(payment.terms().deadline()) - ladder.allowanceMillis();
-    Inflow inflow = new Inflow(Salt.NONE);
+    RecentCredits recentCredits = new RecentCredits(Salt.NONE);
     List<Sighting.Lag> lags = new ArrayList<>();
     List<HashLock> hashes = new ArrayList<>();
     for (Credit credit : credits) {
       if (credit.atMillis() > payment.atMillis()) {
         break;
       }
-      inflow.credited(credit.leg(), true, 0, credit.atMillis());
+      recentCredits.credited(credit.leg(), true, 0, credit.atMillis());
       if (suspects.contains(credit.hash())) {
-        long gapMillis = inflow.gapMillis(payment.terms().leg(), credit.atMillis());
+        long gapMillis = recentCredits.gapMillis(payment.terms().leg(), credit.atMillis());
         hashes.add(credit.hash());
         lags.add(
             new Sighting.Lag(
                 payment.atMillis() - credit.atMillis(),
-                Blur.windowMillis(gapMillis, Math.max(0, lastMillis - credit.atMillis())),
+                PauseDraw.windowMillis(gapMillis, Math.max(0, lastMillis - credit.atMillis())),
                 delayed.contains(credit.hash())));
       }
     }

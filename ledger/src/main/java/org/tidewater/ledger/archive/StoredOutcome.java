@@ -1,0 +1,160 @@
+package org.tidewater.ledger.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Milestones;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.OrderCodec;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.tape.Compact;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * A finished instruction as it is stored. The client, the event and the reference come first, so
+ * that a search can pass over a record without decoding the rest.
+ *
+ * @param client its number in this ledger's archive
+ */
+record StoredOutcome(int client, Instruction instruction) {
+  private static final Status[] STATUSES = Status.values();
+
+  // The byte after the order. Release 0.1 had a boolean there.
+  private static final int STATUS = 0x0f;
+  private static final int CANCEL_REQUESTED = 0x10;
+  private static final int VERSION_TWO = 0x80;
+
+  /** What follows the order. */
+  private record End(
+      @Nullable HashLock hash,
+      Status status,
+      boolean cancelRequested,
+      long finishedMillis,
+      @Nullable Milestones timeline) {}
+
+  /** Chooses among records by their first three fields. */
+  interface Filter {
+    /** {@code rest} is at the reference, and must stay there. */
+    boolean wants(int client, long event, ByteReader rest);
+  }
+
+  boolean heldSecret() {
+    return instruction.order() instanceof Order.Settle settle && settle.holdsSecret();
+  }
+
+  @Nullable HashLock usedHash() {
+    return usedHash(instruction.hash(), heldSecret(), instruction.status());
+  }
+
+  /** The hash that rule 10 must remember. A ticket may be used again after a cancellation. */
+  static @Nullable HashLock usedHash(@Nullable HashLock hash, boolean heldSecret, Status status) {
+    return heldSecret || status != Status.CANCELLED ? hash : null;
+  }
+
+  static void write(int client, long event, Ending ending, long finishedMillis, ByteWriter out) {
+    Compact.writeNumber(client, out);
+    Compact.writeNumber(event, out);
+    out.writeRaw(ending.stored(), 0, ending.stored().length);
+    out.writeByte(flags(ending));
+    Compact.writeNear(finishedMillis, ending.deadlineMillis(), out);
+    if (ending.hash() != null) {
+      ending.hash().write(out);
+      write(requireNonNull(ending.timeline()), finishedMillis, ending.deadlineMillis(), out);
+    }
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Statuses are only ever appended.
+  private static int flags(Ending ending) {
+    return VERSION_TWO
+        | (ending.cancelRequested() ? CANCEL_REQUESTED : 0)
+        | ending.status().ordinal();
+  }
+
+  /** Each time is given by its distance from the one that is usually nearest. */
+  private static void write(Milestones times, long finishedMillis, long deadline, ByteWriter out) {
+    Compact.writeNear(times.instructedMillis(), finishedMillis, out);
+    Compact.writeNear(times.expiryMillis(), deadline, out);
+    Compact.writeNear(times.fundedMillis(), times.instructedMillis(), out);
+    Compact.writeNumber(times.attempts(), out);
+    Compact.writeNear(times.lockedMillis(), times.attempts() == 0 ? 0 : finishedMillis, out);
+    Compact.writeNear(times.cutoffMillis(), times.lockedMillis(), out);
+    Compact.writeNear(times.rungMillis(), times.cutoffMillis(), out);
+  }
+
+  static @Nullable StoredOutcome read(ByteReader in, Filter filter) {
+    int client = (int) Compact.readNumber(in);
+    long event = Compact.readNumber(in);
+    if (!filter.wants(client, event, in)) {
+      return null;
+    }
+    String reference = Compact.readText(in);
+    Order order = OrderCodec.read(in);
+    End end = (in.peekByte(0) & VERSION_TWO) != 0 ? readEnd(order, in) : readVersionOneEnd(in);
+    if (order instanceof Order.Settle settle && !settle.holdsSecret() && settle.ticket() == null) {
+      order = settle.withTicket(settle.ticketFor(requireNonNull(end.hash())));
+    }
+    return new StoredOutcome(
+        client,
+        new Instruction(
+            new Reference(reference),
+            order,
+            end.hash(),
+            end.status(),
+            end.cancelRequested(),
+            0,
+            event,
+            end.finishedMillis(),
+            end.timeline(),
+            null));
+  }
+
+  private static End readEnd(Order order, ByteReader in) {
+    int flags = in.readByte();
+    Status status = STATUSES[flags & STATUS];
+    boolean cancelRequested = (flags & CANCEL_REQUESTED) != 0;
+    if (!(order instanceof Order.Settle settle)) {
+      return new End(null, status, cancelRequested, Compact.readNear(in, 0), null);
+    }
+    long deadlineMillis = settle.deadline().epochMillis();
+    long finishedMillis = Compact.readNear(in, deadlineMillis);
+    HashLock hash = HashLock.read(in);
+    Milestones timeline = readTimeline(in, finishedMillis, deadlineMillis);
+    return new End(hash, status, cancelRequested, finishedMillis, timeline);
+  }
+
+  private static Milestones readTimeline(ByteReader in, long finishedMillis, long deadlineMillis) {
+    long instructed = Compact.readNear(in, finishedMillis);
+    long expiry = Compact.readNear(in, deadlineMillis);
+    long funded = Compact.readNear(in, instructed);
+    int attempts = (int) Compact.readNumber(in);
+    long locked = Compact.readNear(in, attempts == 0 ? 0 : finishedMillis);
+    long cutoff = Compact.readNear(in, locked);
+    long rung = Compact.readNear(in, cutoff);
+    return new Milestones(instructed, expiry, funded, attempts, locked, cutoff, rung);
+  }
+
+  private static End readVersionOneEnd(ByteReader in) {
+    HashLock hash = in.readNullable(HashLock::read);
+    var _ = in.readBoolean(); // Whether it had a ticket, which follows from the order.
+    Status status = in.readEnum(STATUSES);
+    boolean cancelRequested = in.readBoolean();
+    long finishedMillis = Compact.readNumber(in);
+    Milestones timeline = in.readNullable(_ -> readVersionOneTimeline(in, finishedMillis));
+    return new End(hash, status, cancelRequested, finishedMillis, timeline);
+  }
+
+  private static Milestones readVersionOneTimeline(ByteReader in, long finishedMillis) {
+    return new Milestones(
+        Compact.readNear(in, finishedMillis),
+        Compact.readNear(in, finishedMillis),
+        Compact.readNear(in, finishedMillis),
+        (int) Compact.readNumber(in),
+        Compact.readNear(in, finishedMillis),
+        Compact.readNear(in, finishedMillis),
+        Compact.readNear(in, finishedMillis));
+  }
+}

@@ -1,0 +1,85 @@
+package org.tidewater.ledger.context;
+
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Terms;
+
+/**
+ * Folds every result, posting and message that a ledger gives out into 64 bits. Each step can be
+ * undone, so once two digests differ, no inputs that they share bring them together again.
+ *
+ * <p>It catches accidents and not forgers, so a step is one multiplication, and allocates nothing.
+ */
+public final class RunningDigest {
+  private static final long ODD = 0x9e3779b97f4a7c15L;
+
+  private long value;
+
+  public long value() {
+    return value;
+  }
+
+  public void resumeAt(long stored) {
+    value = stored;
+  }
+
+  /** {@code outcomes} is how many instructions have finished, which a timer may have changed. */
+  @SuppressWarnings("EnumOrdinal") // Digests are compared only under the same rules.
+  public void answered(Result result, long outcomes) {
+    mix(
+        outcomes * ODD
+            + switch (result) {
+              case Result.Done _ -> 1;
+              case Result.Refused refused -> 2 + ((long) refused.reason().ordinal() << 8);
+              case Result.Accepted(Instruction now, boolean created) ->
+                  (created ? 3 : 4) + ((long) now.status().ordinal() << 8) + (now.event() << 16);
+            });
+  }
+
+  public void posted(int accountHash, Asset asset, long amount) {
+    mix(asset.packed() + accountHash);
+    mix(amount);
+  }
+
+  public void sent(LedgerName neighbour, Message message) {
+    // Not the records' own hash codes: an enum's differs from one JVM to the next.
+    mix(
+        neighbour.value().hashCode()
+            + switch (message) {
+              case Message.Expect m -> 1 + m.hash().word0() + of(m.terms()) + m.tag().bits();
+              case Message.Wanted m -> 2 + m.hash().word0();
+              case Message.Unwanted m -> 3 + m.hash().word0();
+              case Message.Ready m -> 4 + of(m.attempt());
+              case Message.Lock m -> 6 + of(m.attempt()) + of(m.terms()) + m.tag().bits();
+              case Message.Matched m -> 20 + of(m.attempt()) + m.tag().bits();
+              case Message.Locked m -> 7 + of(m.attempt());
+              case Message.Claim m -> 8 + of(m.attempt());
+              case Message.Decided m -> 9 + of(m.attempt());
+              case Message.Settled m -> 10 + of(m.attempt()) + (m.balance().units() << 5);
+              case Message.Refunded m -> 11 + of(m.attempt());
+              case Message.Withdraw m -> 12 + m.hash().word0();
+              case Message.Gone m -> 13 + m.hash().word0();
+              case Message.Decline m -> 14 + of(m.attempt());
+              case Message.Allowance m -> 16 + ((long) m.expects() << 5);
+              case Message.Ping m -> 17 + ((long) m.lagMillis() << 5);
+              case Message.Pong m -> 18 + ((long) m.lagMillis() << 5);
+              case Message.Watermark m -> 15 + m.reached().epochMillis() * ODD;
+            });
+  }
+
+  private static long of(Attempt attempt) {
+    return attempt.hash().word0() + attempt.cutoff().epochMillis() * ODD;
+  }
+
+  private static long of(Terms terms) {
+    return terms.leg().asset().packed() + (terms.leg().amount().units() << 5);
+  }
+
+  private void mix(long word) {
+    value = Long.rotateLeft((value ^ word) * ODD, 29);
+  }
+}

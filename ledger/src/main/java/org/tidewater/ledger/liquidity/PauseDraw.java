@@ -1,0 +1,101 @@
+package org.tidewater.ledger.liquidity;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.LongFunction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.Sha256;
+
+/**
+ * Draws the pause that a short instruction takes once it is funded. Without it, whoever saw the
+ * credit would see the trade follow, and could measure the account. A pause is spread evenly over a
+ * window that depends only on what the parent sees: credits, the whole leg, and the deadline.
+ */
+public final class PauseDraw {
+  /** The window spans this many gaps between credits, any of which could then be the one. */
+  private static final int GAPS = 8;
+
+  /**
+   * A counterparty sees only its own credits, and a parent can fake a busy ledger. So however
+   * frequent credits are, the window takes this part of the time that is not urgent.
+   */
+  private static final int LEAST_PARTS = 6;
+
+  private static final long URGENT_MILLIS = 30_000;
+  private static final long LEAST_AT_MOST_MILLIS = 60_000;
+
+  /** It takes at most this part of the time left, so that a chain of short trades still settles. */
+  private static final int MOST_PARTS = 4;
+
+  private static final long MOST_MILLIS = 3_600_000;
+
+  private final Context context;
+  private final LongFunction<Order.Settle> orders;
+
+  // The key. A trade's own secret would not do, since the whole route learns it afterwards.
+  private long keyHigh;
+  private long keyLow;
+  private long draws;
+
+  PauseDraw(Context context, LongFunction<Order.Settle> orders) {
+    this.context = context;
+    this.orders = orders;
+  }
+
+  void stir(long entropy) {
+    long mixed = keyHigh ^ entropy;
+    keyHigh = keyLow;
+    keyLow = mixed;
+  }
+
+  /** How long one that has just been funded is to pause. */
+  long pauseMillis(Waiter waiter) {
+    Leg leg = requireNonNull(orders.apply(waiter.number()).gives()).leg();
+    if (!context.recentCredits().couldPointToACredit(leg)) {
+      return 0;
+    }
+    long gapMillis = context.recentCredits().gapMillis(leg, context.nowMillis());
+    return draw(windowMillis(gapMillis, leftMillis(waiter, context.ladder().allowanceMillis())));
+  }
+
+  /** The rule is no secret. {@code spareMillis} runs until the allowance before expiry. */
+  public static long windowMillis(long gapMillis, long spareMillis) {
+    long leastMillis = Math.min((spareMillis - URGENT_MILLIS) / LEAST_PARTS, LEAST_AT_MOST_MILLIS);
+    long coverMillis = GAPS * Math.min(gapMillis, MOST_MILLIS);
+    return Math.min(
+        Math.max(coverMillis, leastMillis), Math.min(spareMillis / MOST_PARTS, MOST_MILLIS));
+  }
+
+  /** How long the pauses of others may hold this one back. */
+  long patienceMillis(Waiter waiter) {
+    return leftMillis(waiter, context.ladder().shortestAttemptMillis()) / MOST_PARTS;
+  }
+
+  /** The time until a margin before its expiry. */
+  private long leftMillis(Waiter waiter, long marginMillis) {
+    long expiryMillis = context.ladder().expiryMillis(orders.apply(waiter.number()).deadline());
+    return Math.max(0, expiryMillis - marginMillis - context.nowMillis());
+  }
+
+  /** From 0 to the window's end, evenly. */
+  long draw(long windowMillis) {
+    byte[] input =
+        new ByteWriter().writeLong(keyHigh).writeLong(keyLow).writeLong(++draws).toArray();
+    long bits = new ByteReader(Sha256.newDigest().digest(input)).readLong();
+    return Long.remainderUnsigned(bits, windowMillis + 1);
+  }
+
+  void write(ByteWriter out) {
+    out.writeLong(keyHigh).writeLong(keyLow).writeLong(draws);
+  }
+
+  void restore(ByteReader in) {
+    keyHigh = in.readLong();
+    keyLow = in.readLong();
+    draws = in.readLong();
+  }
+}

@@ -1,0 +1,123 @@
+package org.tidewater.ledger.liquidity;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Rows;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * All that a snapshot says of the lines, as facts that never change and are only replaced. The
+ * lines keep the same facts in their own orders. So a freeze need not walk them: another thread
+ * sorts the facts back into lines.
+ */
+final class WaitingFacts {
+  /** Something true of one line. */
+  sealed interface Fact
+      permits WaitingLine.Head, Seniority.Standing, Earmarks.Earmark, Pauses.Pause, Liens.Lien {
+    /** The line's serial number. */
+    long line();
+
+    /** Where the fact is in the register. */
+    int slot();
+  }
+
+  private final Rows<Fact> facts = new Rows<>(0);
+  private long serial;
+
+  /** Greater each time. Replicas agree on the order of these, and not on their values. */
+  long nextSerial() {
+    return ++serial;
+  }
+
+  <F extends Fact> F add(IntFunction<F> atSlot) {
+    F fact = atSlot.apply(facts.add());
+    facts.attach(fact.slot(), fact);
+    return fact;
+  }
+
+  void remove(Fact fact) {
+    facts.remove(fact.slot());
+  }
+
+  Frozen freeze() {
+    Rows<Fact> frozen = facts.freeze();
+    return out -> {
+      Map<Long, List<Fact>> lines =
+          frozen
+              .slots()
+              .mapToObj(frozen::attached)
+              .collect(groupingBy(Fact::line, TreeMap::new, toList()));
+      out.writeList(lines.values(), WaitingFacts::writeLine);
+    };
+  }
+
+  Supplier<WaitReasons> freezeWaiting() {
+    Rows<Fact> frozen = facts.freeze();
+    return () -> {
+      LongStream.Builder unfunded = LongStream.builder();
+      LongStream.Builder paused = LongStream.builder();
+      for (int slot : frozen.slots().toArray()) {
+        switch (frozen.attached(slot)) {
+          case Seniority.Standing standing -> unfunded.add(standing.waiter().number());
+          case Pauses.Pause pause -> paused.add(pause.waiter().number());
+          case WaitingLine.Head head -> {
+            Turn turn = head.turn();
+            if (turn != null && !turn.isWoken()) {
+              unfunded.add(turn.waiter().number());
+            }
+          }
+          case Earmarks.Earmark _, Liens.Lien _ -> {}
+        }
+      }
+      return new Numbers(unfunded.build().sorted().toArray(), paused.build().sorted().toArray());
+    };
+  }
+
+  @SuppressWarnings("ArrayRecordComponent") // They are never compared or changed.
+  private record Numbers(long[] unfunded, long[] paused) implements WaitReasons {
+    @Override
+    public boolean isShort(long number) {
+      return Arrays.binarySearch(unfunded, number) >= 0;
+    }
+
+    @Override
+    public boolean isPaused(long number) {
+      return Arrays.binarySearch(paused, number) >= 0;
+    }
+  }
+
+  /** As {@link WaitingLine#restore} expects it. */
+  private static void writeLine(List<Fact> facts, ByteWriter out) {
+    WaitingLine.Head head =
+        sorted(facts, WaitingLine.Head.class, comparingLong(Fact::line)).getFirst();
+    List<Seniority.Standing> standings = sorted(facts, Seniority.Standing.class, Seniority.BY_DUE);
+    head.spot().account().write(out);
+    head.spot().asset().write(out);
+    out.writeList(
+        standings.stream().map(Seniority.Standing::waiter).sorted().toList(), Waiter::write);
+    out.writeNullable(head.turn(), Turn::write).writeLong(head.slack());
+    out.writeList(
+        sorted(facts, Earmarks.Earmark.class, comparingLong(Earmarks.Earmark::serial)),
+        Earmarks.Earmark::write);
+    out.writeLong(head.flow()).writeLong(head.nextTurnFlow());
+    out.writeList(standings, Seniority.Standing::write);
+    out.writeList(sorted(facts, Pauses.Pause.class, Pauses.BY_END), Pauses.Pause::write);
+    out.writeList(sorted(facts, Liens.Lien.class, Liens.BY_LAPSE), Liens.Lien::write);
+    head.backlog().write(out);
+  }
+
+  private static <F> List<F> sorted(List<Fact> facts, Class<F> kind, Comparator<? super F> order) {
+    return facts.stream().filter(kind::isInstance).map(kind::cast).sorted(order).toList();
+  }
+}

@@ -1,0 +1,228 @@
+package org.tidewater.ledger.trade;
+
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.relay.OpenRecord;
+import org.tidewater.ledger.relay.Relay;
+import org.tidewater.ledger.table.Rows;
+import org.tidewater.ledger.view.Locks;
+import org.tidewater.ledger.view.OpenInstructions;
+import org.tidewater.ledger.view.OpenInstructions.Cursor;
+import org.tidewater.ledger.view.OpenInstructions.Stage;
+import org.tidewater.ledger.view.Scan;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Tree;
+
+/**
+ * Lists a ledger's open work for those who may see it. Each page takes one pass over that work, in
+ * short steps.
+ */
+public final class OpenWorkLister {
+  private static final int WEIGHT_A_STEP = 2_500;
+
+  private final Parties parties;
+  private final PartyViews views;
+
+  public OpenWorkLister(Parties parties) {
+    this.parties = parties;
+    this.views = parties.views();
+  }
+
+  /**
+   * Of those that are open now, each is counted and listed as it stands when the scan reaches it.
+   * {@code wallMillis} judges what is overdue.
+   */
+  public Scan<OpenInstructions> open(OpenInstructions.Query query, long wallMillis) {
+    PagePicker picker =
+        new PagePicker(Objects.requireNonNullElse(query.after(), Cursor.START), query.limit());
+    Map<Stage, Integer> counts = new EnumMap<>(Stage.class);
+    Rows<PartyDetails> rows = parties.table().rows();
+    long lastNumber = parties.lastNumber();
+    return scan(
+        rows.slots().iterator(),
+        slot -> {
+          PartyRow row = rows.has(slot) ? new PartyRow(rows, slot) : null;
+          if (row == null || row.isFinished() || row.number() > lastNumber) {
+            return 1;
+          }
+          Stage stage = count(row, views.waitOf(row), query, wallMillis, counts);
+          if (stage != null) {
+            picker.offer(stage, place(row), () -> views.of(row));
+          }
+          return row.weight();
+        },
+        () -> picker.page(counts));
+  }
+
+  /** All that the query matches, as they are now. Any thread may take the answer, once. */
+  public Supplier<OpenInstructions> allOpen(OpenInstructions.Query query, long wallMillis) {
+    PartyTable table = parties.table();
+    Supplier<Function<PartyRow, PartyViews.Wait>> frozenWaits = views.freezeWaits();
+    Rows<PartyDetails> frozen = table.rows().freeze();
+    return () -> {
+      List<Listed> listed = new ArrayList<>();
+      Map<Stage, Integer> counts = new EnumMap<>(Stage.class);
+      Function<PartyRow, PartyViews.Wait> waits = frozenWaits.get();
+      for (int slot : frozen.slots().toArray()) {
+        PartyRow row = new PartyRow(frozen, slot);
+        PartyViews.Wait wait = waits.apply(row);
+        Stage stage = row.isFinished() ? null : count(row, wait, query, wallMillis, counts);
+        if (stage != null) {
+          listed.add(new Listed(stage, place(row), slot, wait));
+        }
+      }
+      listed.sort(Comparator.comparing(Listed::stage).thenComparing(Listed::place));
+      return new OpenInstructions(rowsOf(listed, frozen), counts, null);
+    };
+  }
+
+  private record Listed(
+      Stage stage, OpenInstructions.Place place, int slot, PartyViews.Wait waits) {}
+
+  /** All the rows at once would take as much heap again as the parties, so each is made in turn. */
+  private List<OpenInstructions.Row> rowsOf(List<Listed> listed, Rows<PartyDetails> frozen) {
+    return new AbstractList<>() {
+      @Override
+      public OpenInstructions.Row get(int index) {
+        Listed one = listed.get(index);
+        PartyRow row = new PartyRow(frozen, one.slot());
+        return new OpenInstructions.Row(
+            one.stage(), one.place(), views.of(row, row.reference(), row.order(), one.waits()));
+      }
+
+      @Override
+      public int size() {
+        return listed.size();
+      }
+    };
+  }
+
+  /** Counts a party that the query matches, and gives its stage if it is to be listed too. */
+  private @Nullable Stage count(
+      PartyRow row,
+      PartyViews.Wait wait,
+      OpenInstructions.Query query,
+      long wallMillis,
+      Map<Stage, Integer> counts) {
+    if (!matches(query, row)) {
+      return null;
+    }
+    Stage stage = stage(row, wait.status(), wallMillis);
+    counts.merge(stage, 1, Integer::sum);
+    return query.stages().contains(stage) ? stage : null;
+  }
+
+  private static OpenInstructions.Place place(PartyRow row) {
+    return new OpenInstructions.Place(row.deadline().epochMillis(), row.client(), row.reference());
+  }
+
+  /** {@code visit} returns the weight of the item that it was given. */
+  private static <E, T> Scan<T> scan(Iterator<E> rest, ToIntFunction<E> visit, Supplier<T> answer) {
+    return () -> {
+      for (int weight = 0; weight < WEIGHT_A_STEP && rest.hasNext(); ) {
+        weight += visit.applyAsInt(rest.next());
+      }
+      return rest.hasNext() ? Optional.empty() : Optional.of(answer.get());
+    };
+  }
+
+  private Stage stage(PartyRow row, Status status, long wallMillis) {
+    return switch (status) {
+      case LOCKED -> wallMillis > views.dueMillis(row) ? Stage.OVERDUE : Stage.LOCKED;
+      case SHORT -> Stage.SHORT;
+      case HELD -> Stage.HELD;
+      case SCHEDULED -> Stage.SCHEDULED;
+      case PENDING -> Stage.PENDING;
+      case SETTLED, EXPIRED, CANCELLED, IRREGULAR -> throw new IllegalStateException("not open");
+    };
+  }
+
+  private static boolean matches(OpenInstructions.Query query, PartyRow row) {
+    Order.Settle order = row.order();
+    return query.viewer().covers(order)
+        && (query.client() == null || query.client().equals(row.client()))
+        && (query.side() == null || query.side() == order.side())
+        && ((query.account() == null && query.asset() == null)
+            || matches(query, order.securities())
+            || matches(query, order.cash()));
+  }
+
+  private static boolean matches(OpenInstructions.Query query, @Nullable Split split) {
+    AccountPath account = query.account();
+    return split != null
+        && (query.asset() == null || query.asset().equals(split.asset()))
+        && (account == null
+            || split.allocations().stream().anyMatch(share -> account.contains(share.account())));
+  }
+
+  private record Entry(Relay relay, OpenRecord record) {}
+
+  /** One snapshot, however many steps it takes. */
+  public Scan<Locks> locks(Locks.Query query, List<Tree> trees) {
+    Rows<PartyDetails> owners = parties.table().rows().freeze();
+    List<Iterator<Entry>> records = new ArrayList<>();
+    for (Tree tree : trees) {
+      Relay relay = parties.relay(tree);
+      records.add(
+          relay.records().freeze().all().map(record -> new Entry(relay, record)).iterator());
+    }
+    Shortlist<Locks.Place, Locks.Row> shortlist = new Shortlist<>(query.after(), query.limit());
+    return scan(
+        Stream.generate(() -> records.stream().filter(Iterator::hasNext).findFirst())
+            .takeWhile(Optional::isPresent)
+            .map(rest -> rest.get().next())
+            .iterator(),
+        entry -> entry.record().isPayment() ? offer(entry, owners, query, shortlist) : 1,
+        () -> new Locks(List.copyOf(shortlist.page().values()), shortlist.next()));
+  }
+
+  private int offer(
+      Entry entry,
+      Rows<PartyDetails> owners,
+      Locks.Query query,
+      Shortlist<Locks.Place, Locks.Row> shortlist) {
+    OpenRecord lock = entry.record();
+    PartyRow owner = lock.isOwn() ? new PartyRow(owners, lock.holderSlot()) : null;
+    ResolvedLeg stake =
+        owner == null
+            ? entry.relay().stakeOfChild(lock)
+            : owner.stake(Direction.OUT, parties.book());
+    PartyRow shown = owner != null && query.viewer().covers(owner.order()) ? owner : null;
+    for (int share = 0; share < stake.shares(); share++) {
+      AccountPath account = stake.account(share).path();
+      long units = stake.units(share);
+      if (query.accounts().covers(account)
+          && (query.asset() == null || query.asset().equals(stake.asset()))) {
+        Locks.Place place = new Locks.Place(account, stake.asset(), lock.attempt());
+        shortlist.offer(
+            place,
+            () ->
+                new Locks.Row(
+                    place,
+                    new Amount(units),
+                    entry.relay().rungMillis(place.attempt().cutoff()),
+                    shown == null ? null : shown.client(),
+                    shown == null ? null : shown.reference()));
+      }
+    }
+    return stake.shares();
+  }
+}

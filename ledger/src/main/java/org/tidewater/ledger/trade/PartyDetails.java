@@ -1,0 +1,30 @@
+package org.tidewater.ledger.trade;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.archive.StoredOrder;
+import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.book.ResolvedLeg;
+
+/**
+ * The part of a party that is not numbers. Only a hold replaces it.
+ *
+ * @param stored its reference and order, from {@link StoredOrder}
+ * @param gives the accounts that pay, if there are several; likewise {@code gets}
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never changed or compared.
+record PartyDetails(
+    Cause.Origin origin,
+    byte[] stored,
+    @Nullable ResolvedLeg gives,
+    @Nullable ResolvedLeg gets,
+    HoldState hold) {
+  /** Only starts the loads of its bytes. */
+  long touch() {
+    String reference = origin.reference().value();
+    return (long) stored[stored.length - 1] + reference.charAt(reference.length() - 1);
+  }
+
+  PartyDetails with(HoldState next) {
+    return new PartyDetails(origin, stored, gives, gets, next);
+  }
+}

@@ -1,0 +1,82 @@
+package org.tidewater.ledger.trade;
+
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * Funded parties that need a parent which is not taking work. An attempt could only lock their
+ * counterparties for nothing, so they ask for none until the link moves again.
+ */
+final class StrandedParties {
+  private final Predicate<Tree> isBlocked;
+  private final NavigableSet<Long> inSecurities = new TreeSet<>();
+  private final NavigableSet<Long> inCash = new TreeSet<>();
+
+  /** Every command asks, and the sets are cold. */
+  private boolean everUsed;
+
+  StrandedParties(Predicate<Tree> isBlocked) {
+    this.isBlocked = isBlocked;
+  }
+
+  private NavigableSet<Long> in(Tree tree) {
+    return tree == Tree.CASH ? inCash : inSecurities;
+  }
+
+  private boolean isEmpty() {
+    return inSecurities.isEmpty() && inCash.isEmpty();
+  }
+
+  void add(Tree tree, long number) {
+    everUsed = true;
+    in(tree).add(number);
+  }
+
+  void remove(long number) {
+    if (!isEmpty()) {
+      inSecurities.remove(number);
+      inCash.remove(number);
+    }
+  }
+
+  boolean contains(long number) {
+    return !isEmpty() && (inSecurities.contains(number) || inCash.contains(number));
+  }
+
+  Stream<Long> numbers() {
+    return Stream.concat(inSecurities.stream(), inCash.stream());
+  }
+
+  boolean canResume() {
+    return everUsed && (canResume(Tree.SECURITIES) || canResume(Tree.CASH));
+  }
+
+  private boolean canResume(Tree tree) {
+    return !in(tree).isEmpty() && !isBlocked.test(tree);
+  }
+
+  /** Oldest first, for as long as the link has room. */
+  void resume(LongConsumer advance) {
+    while (canResume()) {
+      advance.accept((canResume(Tree.SECURITIES) ? inSecurities : inCash).removeFirst());
+    }
+  }
+
+  void write(ByteWriter out) {
+    for (Tree tree : Tree.values()) {
+      out.writeList(in(tree), (one, to) -> to.writeLong(one));
+    }
+  }
+
+  void restore(ByteReader from) {
+    for (Tree tree : Tree.values()) {
+      from.readList(ByteReader::readLong).forEach(number -> add(tree, number));
+    }
+  }
+}

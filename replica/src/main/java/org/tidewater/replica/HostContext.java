@@ -1,0 +1,29 @@
+package org.tidewater.replica;
+
+import java.util.function.Consumer;
+import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.consensus.Stalls;
+import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.port.Ports;
+import org.tidewater.replica.store.Store;
+import org.tidewater.replica.wire.Outgoing;
+
+/**
+ * What a host's replicas share.
+ *
+ * @param entryBody scratch space, for one entry at a time
+ * @param later holds a client's callback until the replicas have had their turn
+ */
+record HostContext(
+    HostConfig config,
+    Ports ports,
+    Store store,
+    Outgoing outgoing,
+    DueReplicas agenda,
+    Stalls stalls,
+    EntryBody entryBody,
+    Consumer<Runnable> later) {
+  long nowMillis() {
+    return ports.clock().monotonicMillis();
+  }
+}

@@ -1,0 +1,40 @@
+package org.tidewater.replica.consensus;
+
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.port.Clock;
+import org.tidewater.replica.store.ReplicaStore;
+import org.tidewater.replica.wire.PeerSender;
+
+/**
+ * What a replica's Raft node is built on, and what outlasts it when a copy replaces the log.
+ *
+ * @param self this replica's number among {@code size}
+ * @param sharesHost whether other ledgers have replicas on its host
+ */
+public record RaftContext(
+    LedgerName ledger,
+    int self,
+    int size,
+    int retainedEntries,
+    long retainedBytes,
+    boolean sharesHost,
+    Clock clock,
+    Stalls stalls,
+    RandomGenerator random,
+    ReplicaStore store,
+    PeerSender peers) {
+  int majority() {
+    return size / 2 + 1;
+  }
+
+  /** The most entries that are saved up for a spare follower. */
+  int lagEntries() {
+    return Math.min(64, retainedEntries / 4);
+  }
+
+  IntStream others() {
+    return IntStream.range(0, size).filter(peer -> peer != self);
+  }
+}

@@ -1,0 +1,430 @@
+package org.tidewater.replica.member;
+
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.config.ReplicaConfig;
+import org.tidewater.replica.consensus.RaftContext;
+import org.tidewater.replica.consensus.RaftGroup;
+import org.tidewater.replica.consensus.Stalls;
+import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.log.LedgerImage;
+import org.tidewater.replica.log.LogReplay;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.log.Vote;
+import org.tidewater.replica.port.Clock;
+import org.tidewater.replica.port.Observer;
+import org.tidewater.replica.port.Ports;
+import org.tidewater.replica.rejoin.Copy;
+import org.tidewater.replica.rejoin.Fork;
+import org.tidewater.replica.rejoin.Rejoin;
+import org.tidewater.replica.rejoin.Sessions;
+import org.tidewater.replica.store.ReplicaStore;
+import org.tidewater.replica.wire.Frame;
+import org.tidewater.replica.wire.PeerMessage;
+import org.tidewater.replica.wire.ReplicaStanding;
+import org.tidewater.replica.wire.Route;
+
+/** One replica's place in its group: it rejoins, follows or leads, and stops if it diverges. */
+public final class GroupMember {
+  private static final int PROBE_MILLIS = 200;
+
+  /** After a start, the others give the preferred leader this long to stand alone. */
+  private static final int HEAD_START_MILLIS = 750;
+
+  /** The most of its log that a replica keeps in memory for one that lags. */
+  private static final long RETAINED_BYTES = 64 << 20;
+
+  public interface Listener extends EntryBody.Results {
+    /** A copy has taken the ledger past entries whose results nobody here saw. */
+    void skipped();
+  }
+
+  private enum Stage {
+    PROBING,
+    RUNNING,
+    /** Writing a peer's snapshot. The old Raft node is left untouched, and then replaced. */
+    INSTALLING,
+    /** Its books are not the group's. It hears and says nothing more, and keeps its disk. */
+    DIVERGED
+  }
+
+  private final ReplicaConfig config;
+  private final Observer observer;
+  private final RaftContext context;
+  private final Sessions sessions;
+  private final Rejoin rejoin;
+  private final CrossCheck crossCheck;
+  private final AppliedLog log;
+  private final Copies copies;
+  private final Continuity continuity = new Continuity();
+  private Stage stage = Stage.PROBING;
+  private boolean caughtUp;
+
+  private long standsFromMillis;
+  private long nextProbeMillis;
+
+  public GroupMember(
+      HostConfig host,
+      ReplicaConfig config,
+      Ports ports,
+      Stalls stalls,
+      ReplicaStore store,
+      Route route,
+      Listener listener) {
+    this.config = config;
+    this.observer = ports.observer();
+    Clock clock = ports.clock();
+    RandomGenerator random = ports.randomness().stream("member/" + config.name());
+    int self = config.members().indexOf(host.id());
+    int size = config.members().size();
+    int retained = host.tuning().retainedEntries();
+    boolean shared = host.replicas().size() > 1;
+    LogReplay recovered = store.open(this::freeze);
+    long retainedBytes = Math.min(RETAINED_BYTES, recovered.ledger().limits().memoryBytes() / 2);
+    context =
+        new RaftContext(
+            config.name(),
+            self,
+            size,
+            retained,
+            retainedBytes,
+            shared,
+            clock,
+            stalls,
+            random,
+            store,
+            this::send);
+    sessions = new Sessions(self, route, clock, random, new Greetings());
+    rejoin = new Rejoin(size);
+    crossCheck = new CrossCheck(context, observer, this::diverge);
+    log = new AppliedLog(context, listener, crossCheck, recovered);
+    copies = new Copies(context, sessions, log, observer, this::install);
+  }
+
+  private LedgerImage freeze() {
+    return log.freeze();
+  }
+
+  public void receive(int peer, Frame.Hello hello) {
+    if (!isDiverged()) {
+      sessions.receive(peer, hello);
+      reviewRejoin();
+    }
+  }
+
+  public boolean admits(int peer, Frame.Peer frame) {
+    return !isDiverged() && sessions.admits(peer, frame);
+  }
+
+  public void receive(int peer, PeerMessage.Raft message) {
+    if (stage != Stage.RUNNING
+        || (message instanceof PeerMessage.VoteRequest && !rejoin.isVoting())) {
+      return;
+    }
+    if (message instanceof PeerMessage.Invitation && !caughtUp) {
+      return;
+    }
+    if (message instanceof PeerMessage.Append append && append.term() >= raft().term()) {
+      if (raft().term() < append.term()) {
+        log.applyCommitted();
+      }
+      EntryBody.checkRules(append.run(), ledger());
+      if (Fork.isShownBy(append.run(), applied())) {
+        diverge(Fork.REASON);
+        return;
+      }
+    }
+    raft().handle(peer, message);
+    if (message instanceof PeerMessage.Append append && append.trimmed()) {
+      log.applyCommitted();
+      if (append.term() == raft().term() && append.committed() > applied().index()) {
+        startFetch(peer);
+      }
+    } else if (!isFollowing()) {
+      log.applyCommitted();
+    }
+  }
+
+  public void receive(int peer, PeerMessage.Digest report) {
+    crossCheck.receive(peer, report);
+    if (report.disputed()) {
+      noteClient();
+    }
+  }
+
+  /** Someone may be waiting on the books here, for as long as a call can last. */
+  public void noteClient() {
+    raft().noteClient();
+  }
+
+  /** Hears that this disk holds a leader's log this far. Returns whether that committed any. */
+  public boolean synced(Position position) {
+    boolean committed = stage == Stage.RUNNING && raft().synced(position);
+    if (committed) {
+      log.applyCommitted();
+    }
+    return committed;
+  }
+
+  public void receive(int peer, PeerMessage.CopyRequest request) {
+    copies.receive(peer, request);
+  }
+
+  public void receive(PeerMessage.CopyPart part) {
+    copies.receive(part);
+  }
+
+  public void receive(int peer, PeerMessage.Pages message) {
+    copies.receive(peer, message);
+  }
+
+  public void send(int peer, PeerMessage message) {
+    if (!isDiverged()) {
+      sessions.send(peer, message);
+    }
+  }
+
+  /** Opens this replica's part of a turn. */
+  public void beginTurn(long nowMillis) {
+    if (isDiverged()) {
+      return;
+    }
+    copies.beginTurn(nowMillis);
+    reviewRejoin();
+    if (stage != Stage.RUNNING) {
+      return;
+    }
+    raft().runTimers(nowMillis, rejoin.isVoting() && nowMillis >= standsFromMillis);
+    if (!isFollowing()) {
+      log.applyCommitted();
+    }
+    crossCheck.step(nowMillis, readyLeader());
+    if (crossCheck.isDisputed()) {
+      IntStream.range(0, context.size()).forEach(raft()::attend);
+    }
+    if (isDiverged()) {
+      return;
+    }
+    if (readyLeader() != Vote.NOBODY) {
+      standsFromMillis = 0;
+      continuity.sawLeader(nowMillis);
+    }
+    if (!rejoin.isVoting() && raft().leader() == Vote.NOBODY) {
+      startFetch(rejoin.peerToCopy(raft().last(), nowMillis));
+    }
+    if (!caughtUp
+        && rejoin.isVoting()
+        && !copies.isAwaited(nowMillis)
+        && readyLeader() != Vote.NOBODY
+        && applied().index() >= raft().leaderCommitted()) {
+      caughtUp = true;
+      observer.notice(config.name() + ": caught up at index " + applied().index());
+    }
+  }
+
+  /** Ends it, and returns when the next is due. */
+  public long endTurn(long nowMillis) {
+    if (isDiverged()) {
+      return Long.MAX_VALUE;
+    }
+    // An install ends outside this replica's turn, so it keeps looking in until its node runs
+    // again.
+    long due = stage == Stage.RUNNING ? raft().flush(nowMillis) : nowMillis + PROBE_MILLIS;
+    if (!rejoin.isVoting()) {
+      if (nowMillis >= nextProbeMillis) {
+        nextProbeMillis = nowMillis + PROBE_MILLIS;
+        sessions.greetAll();
+      }
+      due = Math.min(due, nextProbeMillis);
+    }
+    due = nowMillis < standsFromMillis ? Math.min(due, standsFromMillis) : due;
+    return Math.min(due, Math.min(log.dueMillis(nowMillis), copies.endTurn(nowMillis)));
+  }
+
+  private void reviewRejoin() {
+    rejoin.review(raft().last());
+    if (rejoin.isVoting()) {
+      context.store().endDoubt();
+    }
+    if (stage == Stage.PROBING && rejoin.heardEnough()) {
+      stage = Stage.RUNNING;
+      standsFromMillis = context.self() == config.preferredLeader() ? 0 : now() + HEAD_START_MILLIS;
+      if (Math.max(raft().term(), rejoin.highestTerm()) == 0) {
+        continuity.assure();
+      }
+      raft().start(rejoin.highestTerm());
+    }
+  }
+
+  /** Such a replica acknowledges first and applies afterwards, since a commit waits for that. */
+  private boolean isFollowing() {
+    int leader = readyLeader();
+    return caughtUp && leader != Vote.NOBODY && leader != context.self();
+  }
+
+  /** Whether {@link #applyCommitted} has work that should wait no longer. */
+  public boolean hasUnapplied() {
+    return log.isDue();
+  }
+
+  /** Stops after the entry that brings their size to {@code enoughBytes}, and returns that size. */
+  public long applyCommitted(long enoughBytes) {
+    return log.applyCommitted(enoughBytes);
+  }
+
+  private void startFetch(int peer) {
+    caughtUp &= !copies.startFetch(peer);
+  }
+
+  /** A log that is more up to date holds every committed entry of this one, whoever sent it. */
+  private void install(Copy copy) {
+    LedgerImage image = copy.image();
+    if (Fork.isShownBy(image.position(), image.lineage(), applied())) {
+      diverge(Fork.REASON);
+      return;
+    }
+    if (!image.tail().last().isAfter(raft().last())) {
+      return;
+    }
+    log.applyIncludedIn(image);
+    stage = Stage.INSTALLING;
+    if (image.position().index() <= applied().index()) {
+      resume(log.books(), copy);
+    } else {
+      context.store().install(image, replay -> resume(replay, copy));
+    }
+  }
+
+  private void resume(LogReplay replay, Copy copy) {
+    if (isDiverged()) {
+      return;
+    }
+    log.continueWith(replay, copy);
+    stage = Stage.RUNNING;
+    sessions.renew();
+    raft().start(Math.max(copy.term(), rejoin.highestTerm()));
+    sessions.greetAll();
+  }
+
+  /** Stops this replica until its process ends. To its peers it is as good as down. */
+  public void diverge(String why) {
+    if (!isDiverged()) {
+      stage = Stage.DIVERGED;
+      caughtUp = false;
+      copies.dropFetch();
+      observer.warn(
+          config.name()
+              + ": has diverged and stopped serving, because "
+              + why
+              + "; keep its data, and see docs/runbooks/diverged.md");
+    }
+  }
+
+  public boolean isDiverged() {
+    return stage == Stage.DIVERGED;
+  }
+
+  public void replaced(int peer) {
+    rejoin.discard(peer);
+  }
+
+  /** A peer's connection has closed, as it does at once when its process ends. */
+  public void lost(int peer) {
+    if (stage == Stage.RUNNING && peer != context.self() && raft().leader() == peer) {
+      raft().giveUpOnLeader();
+    }
+  }
+
+  /** Returns false if the disk is known to be damaged: nobody's word brings back what it lost. */
+  public boolean vouch() {
+    if (rejoin.isVoting()) {
+      return true;
+    }
+    if (context.store().isDoubted()) {
+      observer.warn(config.name() + ": refused an operator's word, since this disk is damaged");
+      return false;
+    }
+    observer.warn(config.name() + ": an operator has vouched for this disk");
+    rejoin.vouch();
+    return true;
+  }
+
+  /** The leader, once an entry of its term is applied here; until then {@link Vote#NOBODY}. */
+  public int readyLeader() {
+    return stage == Stage.RUNNING && applied().term() == raft().term()
+        ? raft().leader()
+        : Vote.NOBODY;
+  }
+
+  /** Whether, for all that this replica knows, the whole group has only just been down. */
+  public boolean followsOutage() {
+    return !continuity.isAssured();
+  }
+
+  public int self() {
+    return context.self();
+  }
+
+  public boolean isCaughtUp() {
+    return caughtUp && !crossCheck.isDisputed();
+  }
+
+  public CrossCheck crossCheck() {
+    return crossCheck;
+  }
+
+  public boolean isProbing() {
+    return stage == Stage.PROBING;
+  }
+
+  /** A copy replaces it, as it does the {@link #ledger}, but never under a leader. */
+  public RaftGroup raft() {
+    return log.raft();
+  }
+
+  public Ledger ledger() {
+    return log.ledger();
+  }
+
+  public Position applied() {
+    return log.applied();
+  }
+
+  public long appliedIndex() {
+    return applied().index();
+  }
+
+  private long now() {
+    return context.clock().monotonicMillis();
+  }
+
+  private final class Greetings implements Sessions.Listener {
+    @Override
+    public ReplicaStanding standing() {
+      return new ReplicaStanding(
+          raft().term(), raft().last(), raft().leader(), rejoin.isVoting(), continuity.isAssured());
+    }
+
+    @Override
+    public void restarted(int peer, ReplicaStanding standing) {
+      raft().forget(peer, standing.last().index());
+    }
+
+    @Override
+    public void recount() {
+      raft().recount();
+    }
+
+    @Override
+    public void answered(int peer, int round, ReplicaStanding standing) {
+      rejoin.report(peer, round, standing, now());
+      raft().locate(peer);
+      crossCheck.reportSoon();
+      if (standing.assured()) {
+        continuity.assure();
+      }
+    }
+  }
+}

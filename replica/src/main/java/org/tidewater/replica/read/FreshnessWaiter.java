@@ -1,0 +1,68 @@
+package org.tidewater.replica.read;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+
+/** A read or a child's SYNC, waiting for this ledger to be fresh in some trees. */
+final class FreshnessWaiter {
+  /** Bounds the waiters of one asker, so that it cannot crowd out the others. */
+  static final class Quota {
+    private int left;
+
+    Quota(int size) {
+      this.left = size;
+    }
+
+    boolean isSpent() {
+      return left == 0;
+    }
+  }
+
+  private final Set<Tree> trees;
+  private final @Nullable LedgerName asker;
+  private final Quota quota;
+  private final Runnable reply;
+
+  /** The confirmation of leadership, and then each SYNC that it needs. */
+  private int steps = 1;
+
+  private boolean abandoned;
+
+  FreshnessWaiter(Set<Tree> trees, @Nullable LedgerName asker, Quota quota, Runnable reply) {
+    this.trees = trees;
+    this.asker = asker;
+    this.quota = quota;
+    this.reply = reply;
+    quota.left--;
+  }
+
+  /** The neighbour whose SYNC this is, or null for a read. */
+  @Nullable LedgerName asker() {
+    return asker;
+  }
+
+  boolean covers(Tree tree) {
+    return trees.contains(tree);
+  }
+
+  void addStep() {
+    steps++;
+  }
+
+  void completeStep() {
+    if (--steps == 0) {
+      quota.left++;
+      if (!abandoned) {
+        reply.run();
+      }
+    }
+  }
+
+  /** The asker hears nothing, and asks again if it still cares. */
+  void abandonStep() {
+    abandoned = true;
+    completeStep();
+  }
+}

@@ -1,0 +1,270 @@
+package org.tidewater.replica.rejoin;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.consensus.RaftGroup;
+import org.tidewater.replica.link.LinkEnd;
+import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.wire.LinkFrame;
+
+/**
+ * A leader's comparison of each link with the neighbour's end of it. A neighbour can hold only
+ * messages that were committed here, and can have dropped only those that were applied here. If it
+ * has more, every replica has lost part of the log.
+ *
+ * <p>What it finds takes effect through the log. A deposed leader sees the same signs for an
+ * innocent reason, but can commit nothing.
+ */
+public final class RollbackGuard {
+  /** How long the first leader after an outage of the whole ledger waits for its parents. */
+  public static final int OUTAGE_WAIT_MILLIS = 1_000;
+
+  private static final int HURRIED_RETRY_MILLIS = 100;
+  private static final int UNHEARD_RETRY_MILLIS = 300;
+  private static final int RETRY_MILLIS = 1_000;
+  private static final int SLOWEST_RETRY_MILLIS = 8_000;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final class Watch {
+    final LinkEnd end;
+    final LedgerName neighbour;
+    final boolean trusted;
+    final RandomGenerator nonces;
+
+    /** Until the neighbour is heard, nothing is sent, and new messages must not hide a gap. */
+    final long sentAtElection;
+
+    long nonce;
+    long askAtMillis;
+    long retryMillis;
+    boolean heard;
+    boolean answered;
+
+    /** A frame claimed too much. Only the answer to a fresh enquiry can prove it. */
+    boolean suspect;
+
+    /** After an outage the ledger stays shut until this parent answers, or is logged as unheard. */
+    boolean awaited;
+
+    /** Whether the log says that it is unheard, or soon will. */
+    boolean unheard;
+
+    Watch(LinkEnd end, RandomGenerator nonces) {
+      this.end = end;
+      this.neighbour = end.link().neighbour();
+      this.trusted = ledger.config().trusts(neighbour);
+      this.nonces = nonces;
+      this.sentAtElection = recovery.mostHeldBy(end.link());
+      this.unheard = recovery.isUnheard(neighbour);
+      this.awaited = trusted && mayBeOld;
+      enquire();
+    }
+
+    void enquire() {
+      nonce = nonces.nextLong();
+      answered = false;
+      retryMillis = RETRY_MILLIS;
+      askAtMillis = 0;
+      dueMillis = 0;
+    }
+
+    void askBy(long millis) {
+      askAtMillis = Math.min(askAtMillis, millis);
+      dueMillis = Math.min(dueMillis, askAtMillis);
+    }
+
+    long excess(long held) {
+      return Math.max(0, held - (heard ? end.link().sent() : sentAtElection));
+    }
+  }
+
+  private final Ledger ledger;
+  private final Recovery recovery;
+  private final Enquiries enquiries;
+  private final Map<LedgerName, Watch> watches = new LinkedHashMap<>();
+  private final List<Watch> trusted = new ArrayList<>();
+  private final Map<LedgerName, Command.Compared> findings = new LinkedHashMap<>();
+  private final List<Command.Unheard> silences = new ArrayList<>();
+  private final Set<Command.Excused> excuses = new LinkedHashSet<>();
+  private final boolean mayBeOld;
+  private final long waitUntilMillis;
+  private long dueMillis;
+
+  /** Whether this leader has seen enough to stop the ledger, though the log may not say so yet. */
+  private boolean stopping;
+
+  public RollbackGuard(Ledger ledger, RaftGroup raft, boolean afterOutage, long nowMillis) {
+    this.ledger = ledger;
+    this.recovery = ledger.recovery();
+    this.enquiries = new Enquiries(ledger, raft);
+    boolean hasPast = ledger.links().all().stream().anyMatch(link -> link.received() > 0);
+    this.mayBeOld = afterOutage && hasPast;
+    this.waitUntilMillis = mayBeOld ? nowMillis + OUTAGE_WAIT_MILLIS : nowMillis;
+  }
+
+  public void watch(LinkEnd end, RandomGenerator nonces) {
+    Watch watch = new Watch(end, nonces);
+    watches.put(watch.neighbour, watch);
+    if (watch.trusted) {
+      trusted.add(watch);
+    }
+  }
+
+  /** Whether the leader may speak on its links and let time pass. */
+  public boolean isOpen() {
+    for (Watch watch : trusted) {
+      if (watch.suspect || (watch.awaited && !recovery.isUnheard(watch.neighbour))) {
+        return false;
+      }
+    }
+    return recovery.isServing() && !stopping;
+  }
+
+  /** Sees each frame first, and returns whether the link may go on to act on it. */
+  public boolean admits(LedgerName neighbour, int replica, LinkFrame frame, long nowMillis) {
+    Watch watch = requireNonNull(watches.get(neighbour));
+    switch (frame) {
+      case LinkFrame.Enquiry enquiry -> enquiries.add(watch.end, replica, enquiry);
+      case LinkFrame.Positions positions -> compare(watch, positions);
+      case LinkFrame.Messages messages -> check(watch, messages.acknowledged(), nowMillis);
+      case LinkFrame.Resume resume -> check(watch, resume.held(), nowMillis);
+      case LinkFrame.Sync _, LinkFrame.Synced _, LinkFrame.Probe _ -> {}
+    }
+    return isInUse(watch);
+  }
+
+  private boolean isInUse(Watch watch) {
+    return recovery.isServing()
+        && !stopping
+        && !watch.suspect
+        && recovery.comparison(watch.neighbour) == null
+        && !hasFoundGap(watch);
+  }
+
+  private boolean hasFoundGap(Watch watch) {
+    Command.Compared finding = findings.get(watch.neighbour);
+    return finding != null && finding.isGap();
+  }
+
+  private void check(Watch watch, long held, long nowMillis) {
+    if (!isInUse(watch)) {
+      return;
+    }
+    if (watch.excess(held) > 0) {
+      watch.suspect = true;
+      watch.enquire();
+    } else if (!watch.heard) {
+      watch.heard = true;
+      watch.askBy(nowMillis + HURRIED_RETRY_MILLIS);
+    }
+  }
+
+  private void compare(Watch watch, LinkFrame.Positions positions) {
+    if (watch.answered
+        || positions.nonce() != watch.nonce
+        || recovery.stage() == Recovery.Stage.FROM_BACKUP) {
+      return;
+    }
+    watch.answered = true;
+    watch.suspect = false;
+    watch.awaited = false;
+    long unapplied = Math.max(0, positions.acknowledged() - watch.end.link().received());
+    var comparison =
+        new Command.Compared(watch.neighbour, watch.excess(positions.held()), unapplied);
+    stopping |= comparison.isGap() && watch.trusted;
+    if (comparison.isGap() || !recovery.isServing() || stopping || watch.unheard) {
+      findings.merge(watch.neighbour, comparison, Command.Compared::widest);
+    }
+    watch.unheard = false;
+  }
+
+  /** An operator's word stands in for each parent that is unheard. One may still answer later. */
+  public void vouch() {
+    for (Watch watch : trusted) {
+      if (watch.unheard && recovery.isServing()) {
+        watch.unheard = false;
+        watch.awaited = false;
+        findings.putIfAbsent(watch.neighbour, new Command.Compared(watch.neighbour, 0, 0));
+      }
+    }
+  }
+
+  /** An operator's word that a restored ledger need not wait for this child. */
+  public void excuse(LedgerName child) {
+    excuses.add(new Command.Excused(child));
+  }
+
+  /** Asks and answers what is due, and returns when more will be. */
+  public long step(long nowMillis) {
+    enquiries.step();
+    boolean waiting = nowMillis < waitUntilMillis;
+    if (mayBeOld && !waiting && recovery.isServing()) {
+      noteSilences(nowMillis);
+    }
+    if (nowMillis >= dueMillis) {
+      dueMillis = NEVER;
+      for (Watch watch : watches.values()) {
+        if (!watch.answered) {
+          dueMillis = Math.min(dueMillis, ask(watch, waiting, nowMillis));
+        }
+      }
+    }
+    return waiting ? Math.min(dueMillis, waitUntilMillis) : dueMillis;
+  }
+
+  private void noteSilences(long nowMillis) {
+    for (Watch watch : trusted) {
+      if (watch.awaited && !watch.unheard) {
+        watch.unheard = true;
+        watch.askBy(nowMillis);
+        silences.add(new Command.Unheard(watch.neighbour));
+      }
+    }
+  }
+
+  private long ask(Watch watch, boolean waiting, long nowMillis) {
+    if (nowMillis >= watch.askAtMillis) {
+      watch.end.broadcast(new LinkFrame.Enquiry(watch.nonce));
+      watch.askAtMillis =
+          nowMillis + (waiting && watch.trusted ? HURRIED_RETRY_MILLIS : watch.retryMillis);
+      if (watch.unheard) {
+        // Clients wait for this answer, so it is worth a detour.
+        watch.askAtMillis = nowMillis + UNHEARD_RETRY_MILLIS;
+        watch.end.seekLeader(nowMillis);
+      } else if (!watch.suspect && recovery.isServing()) {
+        watch.retryMillis = Math.min(2 * watch.retryMillis, SLOWEST_RETRY_MILLIS);
+      }
+    }
+    return watch.askAtMillis;
+  }
+
+  public boolean needsEntry() {
+    return recovery.stage() == Recovery.Stage.FROM_BACKUP
+        || !findings.isEmpty()
+        || !silences.isEmpty()
+        || !excuses.isEmpty();
+  }
+
+  public void contribute(EntryBody body) {
+    if (recovery.stage() == Recovery.Stage.FROM_BACKUP) {
+      body.add(new Command.Restored());
+    }
+    silences.forEach(body::add);
+    silences.clear();
+    findings.values().forEach(body::add);
+    findings.clear();
+    excuses.forEach(body::add);
+    excuses.clear();
+  }
+}

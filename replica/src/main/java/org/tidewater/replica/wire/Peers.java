@@ -1,6 +1,0 @@
-package org.tidewater.replica.wire;
-
-/** Sends to another replica of the same ledger, or loses the message. */
-public interface Peers {
-  void send(int peer, PeerMessage message);
-}

@@ -1,0 +1,13 @@
+package org.tidewater.replica.wire;
+
+import org.tidewater.replica.log.Position;
+
+/**
+ * How far a replica has got.
+ *
+ * @param leader the leader that it knows of, or {@link Vote#NOBODY}
+ * @param voting false while it has not made up for a disk that may be old
+ * @param assured whether it knows that the whole group has not just come back on old disks
+ */
+public record ReplicaStanding(
+    int term, Position last, int leader, boolean voting, boolean assured) {}
