@@ -14,8 +14,8 @@ final class Deferral {
   /** A busy follower is woken by an append within this time, and needs no waking of its own. */
   private static final int SLACK_MILLIS = 100;
 
-  private static final int MOST_ENTRIES = 32;
-  private static final int MOST_BYTES = 16 << 10;
+  private static final int MOST_ENTRIES = 96;
+  private static final int MOST_BYTES = 256 << 10;
 
   private long nextMillis = Long.MIN_VALUE;
 

@@ -26,8 +26,8 @@ public final class Pace {
     FUND_PARENT(50, 20, 32, 1_024),
     LEAF(125, 65, 64, 256),
     /** Ledgers on one host split a sync and its packets, so their entries cost less. */
-    SHARED_HUB(6, 6, 8, 2_048),
-    SHARED_LEAF(30, 30, 8, 1_024);
+    SHARED_HUB(10, 10, 8, 2_048),
+    SHARED_LEAF(40, 40, 8, 1_024);
 
     private final int beatMillis;
 
