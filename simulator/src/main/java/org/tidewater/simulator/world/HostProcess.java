@@ -161,7 +161,7 @@ final class HostProcess implements Clock, Network, Background, Observer {
   @Override
   public Job beginAtOnce(Runnable work) {
     FutureTask<?> task = new FutureTask<>(work, null);
-    long tookMicros = machine.syncMicros() + backgroundDice.anyScale(1, 10_000);
+    long tookMicros = machine.syncMicros() * backgroundDice.anyScale(1, 10);
     timeline.at(timeline.micros() + tookMicros, () -> input(task));
     syncUnderWay =
         new Job() {
