@@ -19,7 +19,7 @@ Every build gave the same running digests, which cover each result, posting and 
 |---|---|---|---|---|
 | What is due is counted only when somebody reads, or 8,192 instructions wait to be (`Dues`) | 60.8 | 58.2 | 24.8 | 23.4 |
 | A party keeps its reference and a record its index tag; values compare without method handles; the errands' queue is new with each entry | 58.2 | 54.8 | 23.4 | 22.0 |
-| Only a party that has waited is indexed by number or looked for (`Waits`); idle venues run no timers | 38.5, of which institutions 20.8 | 38.9; 20.1 | 22.7 | 23.4 |
+| Only a party that has waited is indexed by number or looked for (`WaitingParties`); idle venues run no timers | 38.5, of which institutions 20.8 | 38.9; 20.1 | 22.7 | 23.4 |
 | Messages are decoded a stretch at a time from the entry's own bytes (`Inputs`); the lookahead goes stage by stage, and takes in new rows, lines and inflows | 38.9 | 38.7 | 23.4 | 17.4 |
 | Constant offsets for a leg's fields, a varint in one store, no division for a child far from its allowance | 59.5 | 58.4 | 17.9 | 17.9 |
 | **All of it,** with [cheaper history](cheap-history.md) and [the roots' lookahead](busy-loops.md) | 70.0 | 59.7 | 28.7 | 17.9 |

@@ -32,7 +32,7 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /** The part of a {@link PartyRow} that its instruction gave it. */
 abstract sealed class OrderRow extends Row permits PartyRow {
-  /** One leg. A transfer's missing one has no units, and a block's accounts are in its brief. */
+  /** One leg. A transfer's missing one has no units, and a block's accounts are in its details. */
   private record LegFields(Field asset, Field units, Field account, Field block) {
     static LegFields next() {
       return new LegFields(LAYOUT.word(), LAYOUT.word(), LAYOUT.bits(32), LAYOUT.flag());

@@ -1,7 +1,6 @@
-package org.tidewater.cli.command;
+package org.tidewater.rigs;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tidewater.cli.live.LiveNetwork.SHAPE;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,14 +9,17 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.cli.command.FolderLock;
 import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.manual.Overtaking;
 import org.tidewater.cli.manual.Terminal;
+import org.tidewater.network.topology.Topology;
 
 @Timeout(300)
 class FolderLockTest {
+  private static final Topology SHAPE = Topology.example();
   private static final String WORKLOAD = "workload tiny busy";
 
   @TempDir Path home;
