@@ -60,7 +60,7 @@ These were reasoned, not measured.
 
 No pause hides that a trade is late, or lets it go before its credit. Only delaying funded trades too would, and they are nearly all trades. [Promises](../docs/promises.md#6-privacy) lists what remains.
 
-## Each method of attack, in 0.2.0
+## Each method of attack, early in 0.2.0
 
 `scenario timing-leak --seed 1`. Each figure is the worse of the two trees, at the best threshold over 20 rounds.
 
