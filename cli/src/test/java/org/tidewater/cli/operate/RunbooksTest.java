@@ -41,6 +41,7 @@ import org.tidewater.protocol.value.Ticket;
 @SuppressWarnings("NullAway.Init")
 class RunbooksTest {
   private static final LedgerName CUSTODIAN = new LedgerName("harbor-custody");
+  private static final Pattern LEADS = Pattern.compile("(?m)^tidewater_replica_leader\\S* 1");
   private static final Pattern METRIC = Pattern.compile("tidewater_\\w+");
 
   @TempDir static Path folder;
@@ -259,13 +260,19 @@ class RunbooksTest {
     live.fail("lookup --ledger alder", Trading.REFERENCE + "unknown");
     live.fail("open --ledger alder", LiveNetwork.ACCOUNT + "/under-a-leaf");
     Map<NodeProcess, String> pages = new HashMap<>();
-    for (NodeProcess process : live.network().processes()) {
-      LedgerName ledger = process.ledgers().getFirst();
-      pages.put(
-          process,
-          live.network().survey().client(ledger, process.plan().replica()).metrics().join());
-    }
-    String leaders = requireNonNull(pages.get(live.network().leader(ALDER).orElseThrow()));
+    // The page itself must say who leads, since that may have changed by the time anyone is asked.
+    LiveNetwork.await(
+        "a scrape finds alder's leader",
+        () -> {
+          for (NodeProcess process : live.network().processes()) {
+            LedgerName ledger = process.ledgers().getFirst();
+            pages.put(
+                process,
+                live.network().survey().client(ledger, process.plan().replica()).metrics().join());
+          }
+          return aldersLeader(pages).isPresent();
+        });
+    String leaders = aldersLeader(pages).orElseThrow();
     String rules = Files.readString(Manual.CHECKOUT.resolve("release/prometheus/alerts.yml"));
     assertThat(metricsIn(leaders)).containsAll(metricsIn(rules));
     String runbook = Files.readString(Manual.CHECKOUT.resolve("docs/runbooks/watch.md"));
@@ -285,6 +292,13 @@ class RunbooksTest {
       assertThat(leaks.in(page.getValue() + Files.readString(page.getKey().log()))).isEmpty();
     }
     trading = live.trade(ALDER, BIRCH);
+  }
+
+  private static Optional<String> aldersLeader(Map<NodeProcess, String> pages) {
+    return live.network().processesOf(ALDER).stream()
+        .map(pages::get)
+        .filter(LEADS.asPredicate())
+        .findAny();
   }
 
   private static Set<String> metricsIn(String text) {
