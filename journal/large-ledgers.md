@@ -135,3 +135,5 @@ A download passed one piece of 64 KiB for each of a busy leader's beats, since t
 
 **What still misses.** A JVM's first page of balances loads some 40 classes and runs uncompiled, for 25 ms on a quiet machine. In four runs on a machine that was shared with builds, and lost up to 40% of its time to its host,
 that page took 60 to 129 ms and the largest pages 74 to 161. In one of them the writes alone showed 68 ms, and in another an export 227.
+A fifth, at `3125687` with about 8% lost, missed only that page, with 59 ms. The cost is the same at 10,000 accounts. The first full page of each kind is now written beside the loop too,
+which gave 39 and 49 ms against 53 and 76, alternately on that small ledger. The rest is the ledger's own uncompiled code.

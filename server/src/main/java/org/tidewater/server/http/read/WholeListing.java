@@ -5,6 +5,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Json;
@@ -32,6 +34,13 @@ public record WholeListing(
 
   /** A page of the default size may run over by its last row's holdings, or its last block. */
   private static final int MOST_ROWS_ON_THE_LOOP = 2 * Wire.DEFAULT_PAGE_SIZE;
+
+  /**
+   * The first full page of a kind builds its serializers and runs uncompiled, so it is slow too.
+   */
+  private static final Set<Class<?>> WRITTEN_KINDS = ConcurrentHashMap.newKeySet();
+
+  private static final int FEW_ROWS = 200;
 
   private static final ObjectWriter JSON =
       Json.MAPPER.writer().without(StreamWriteFeature.AUTO_CLOSE_TARGET);
@@ -86,7 +95,8 @@ public record WholeListing(
    * second, so any thread must be able to read the document.
    */
   public static void sendPage(Request request, Reply reply, long rows, Object document) {
-    if (rows <= MOST_ROWS_ON_THE_LOOP) {
+    boolean first = rows > FEW_ROWS && WRITTEN_KINDS.add(document.getClass());
+    if (rows <= MOST_ROWS_ON_THE_LOOP && !first) {
       reply.ok(document);
     } else {
       int counted = (int) Math.min(rows, Wire.MAX_PAGE_SIZE);
