@@ -59,3 +59,21 @@ The simulator's rule that a replica forgets no term or applied entry counted fro
 since nothing that rests on the disk has left before then. Under the old rule 10 of 136 seeds failed. The three that we read were for a term or an entry whose sync had not ended, and all ten pass now.
 
 **Not built.** Compressing the log: half of it is hashes, and searches of a disk for secrets would no longer see through it. A third replica that logs nothing: it would need a snapshot before it could stand in.
+
+## Then the processors
+
+With the disk out of the way, the timeline showed the leaders' loops running 60% of a spike and waiting for a core for 35%. Applying entries was only 42% of the nodes' time.
+Much of the rest was paid for each entry, and on a beat of 3 ms most of the 600 institutions made an entry for every message. Each group below is one sitting of `full-spikes` for 40 s on 32 cores, with one run a row.
+
+| Offered | Change | Nodes' CPU a trade | p99 | Taken by other tenants | Kept |
+|---|---|---|---|---|---|
+| 58,000 | None (`854e11e`) | 425 µs | 1,641 ms | 1 to 7% | |
+| | Shared hosts' beats of 6 ms, and 30 at institutions | 396 µs | 852 ms | 0% | Yes |
+| | That, with earlier compiling and less inlining | 399 µs | 911 ms | 0% | No |
+| 63,000 | None (`5e4ef14`) | 394 µs | 1,346 ms | 1% | |
+| | Beats of 10 and 40 ms, and followers that apply 256 KiB at once, not 16 | 353 µs | 2,298 ms | 0 to 8% | Yes |
+
+The last run met a slow spell of the disk in its last ten seconds. Before that its spikes had a p99 of 1,058 to 1,268 ms, against 1,027 to 1,608. Its two changes were not timed apart.
+The beats are gains of packing. The followers' batches also serve a replica in a process of its own.
+
+**Not built.** Followers that put off a spike's excess for a second or two would raise the rate by about an eighth, on paper. It helps only where leaders and followers share cores, and lengthens a failover in a spike.

@@ -5,7 +5,7 @@ import org.tidewater.replica.consensus.RaftGroup;
 /**
  * When a follower applies what has committed. After a sleep the ledger's code and tables are out of
  * the processor's caches, so a dozen small entries cost little more than one. A follower that has
- * no client therefore saves them up, but never more than a new leader applies in a few
+ * no client therefore saves them up, but never more than a new leader applies in about ten
  * milliseconds.
  */
 final class Deferral {
