@@ -73,6 +73,7 @@ final class Crowd {
   /** The party whose turn has just come, within one command. */
   private long called;
 
+  private long calmMillis;
   private long advancedMillis;
   private long untilMillis;
 
@@ -88,8 +89,13 @@ final class Crowd {
    * this queue, and so goes on selling, until every lock would be too late and none would settle.
    */
   boolean detains(long number) {
-    return number == called
-        || lagMillis.getAsLong() >= MARGINS_TO_DETAIN * context.ladder().hopMillis();
+    if (number == called) {
+      return true;
+    }
+    long lag = lagMillis.getAsLong();
+    long limitMillis = MARGINS_TO_DETAIN * context.ladder().hopMillis();
+    // A stall's lag is as old as it is long, and ends by itself. A growing queue is older.
+    return lag >= limitMillis && context.nowMillis() - calmMillis >= lag + limitMillis / 2;
   }
 
   /** Whether this party may begin now. Otherwise it waits until it may. */
@@ -122,6 +128,9 @@ final class Crowd {
   /** {@code parties} counts all that are open here: a date takes some time to reach them all. */
   void runTimers(LongConsumer advance, int parties) {
     long nowMillis = context.nowMillis();
+    if (nowMillis > advancedMillis && lagMillis.getAsLong() < context.ladder().hopMillis()) {
+      calmMillis = nowMillis;
+    }
     if (!waiting.isEmpty()) {
       if (nowMillis > advancedMillis) {
         resize(nowMillis, parties);
@@ -217,7 +226,7 @@ final class Crowd {
         .writeLong(owedASecond)
         .writeLong(quickMillis)
         .writeBoolean(searching);
-    out.writeLong(advancedMillis).writeLong(untilMillis);
+    out.writeLong(calmMillis).writeLong(advancedMillis).writeLong(untilMillis);
     out.writeList(waiting, (place, to) -> to.writeLong(place.number()));
   }
 
@@ -228,6 +237,7 @@ final class Crowd {
     owedASecond = in.readLong();
     quickMillis = in.readLong();
     searching = in.readBoolean();
+    calmMillis = in.readLong();
     advancedMillis = in.readLong();
     untilMillis = in.readLong();
     in.readList(ByteReader::readLong).forEach(this::add);
