@@ -47,6 +47,31 @@ The Java client gave a silent replica 1.2 s. A shorter wait would have sent ever
 - An append leaves before the sync and a greeting after it. So the first append to a restarted follower overtook the greeting that let it answer, and cost 100 ms.
 - Tests that held a leader silent for 400 to 700 ms had relied on no election in that time. They now block the votes. A single sync of 700 ms, which a leader used to outlast, now costs it the lead.
 
-## Between sites
+## Losing a site
 
 Before [bids](four-trips.md), a lone trade on the deepest route took 0.9 s in the simulator with 20 ms between all replicas, and 2.6 s with 60 ms.
+On 216 machines at 5,000 a second (`59c1545`), p99 was 961 ms with three sites, 4,114 ms in the ten seconds after one was cut off, and 1,727 ms after it returned.
+The simulator said that a failover takes 400 ms there, so we looked at what it leaves out.
+
+| Suspect | Finding |
+|---|---|
+| **Connections made only when needed** | A follower had none to any neighbour. The largest bank has 97 children, so its new leader made about 200 handshakes on its loop, at 3 to 4 ms each under the quick compiler on a fast machine. Each host now dials them all beforehand, at random within ten seconds |
+| Resting groups notice in turn | Not found in the logs. A client's silent event stream makes its group look within 550 ms, so they notice together |
+| Cold code in the new leader | 110 to 130 ms of loading and linking where a replica had never served a client, and under 40 elsewhere. Left as it is |
+| Leaders spread over sites | Two hops in three crossed between sites. `provision` now has ledgers with children lead in one site. Losing that site is then the worst case, and is the one that we measure |
+| **Every copy at once, on return** | 655 copies began within two seconds, filled the leaders' hosts, and set off 85 elections. A follower that was cut off now waits a random time of up to 15 s, unless a commit or a client needs it |
+
+| Network, with sites 20 ms apart | Commit | Calm p99, ms | Site lost | Its return |
+|---|---|---|---|---|
+| 66 ledgers on 27 machines, 700 a second | `17b9855` | 627 to 648 | 1,951 | 1,595 |
+| The same trades, with standing connections and leaders placed | `e69ad3cb` | 594 | 1,459 | 1,345 |
+| The full network, 5,000 a second | `a467ce77` | 734 to 876 | 2,241 | 3,815 |
+
+The slice's hubs have under 30 children, so it understates the handshakes. Its second row also has cheaper commits, and no change was measured alone.
+The third row is by the time that trades settled, in spans of ten seconds. [The manual](../docs/scale.md#three-sites) has the run with spread copies.
+
+## Groups of five
+
+Seven failovers in turn took longer in groups of five than of three on crowded machines, so we asked whether five need more rounds. In 200 simulated failovers for each case, with
+up to 20 ms of mean jitter on every frame, the median for five was 1 to 24 ms longer. Two to four in a hundred split their vote, which never happened with three.
+So they need no more rounds. What they did need was ten handshakes for each new leader in the middle of a route, where three needed six.

@@ -155,7 +155,54 @@ One run at 40,000 a second (`ff167dd`, eight trips) changed these every 20 or 30
 A hub's beat became 6 ms, and priorities were dropped. A slower leaf looks nearly free, and is the next thing to try for fewer cores.
 The roots got machines of their own on the evidence of the 108-machine run above; that change was not measured alone.
 
+## Robbed machines
+
+At 5,000 a second the p50 was 228 ms and the p99 582. Twelve of the 216 machines were losing a quarter to a half of their time to other tenants, mostly for minutes on end, and a trade passes about nine leaders.
+
+| Option | Verdict |
+|---|---|
+| Measure how late a loop's timers run | A busy leader always looks worse than its followers, so the roots would pass the lead round at peak. Not built |
+| A thread that only measures its own lateness | Ten wakings a second in 2,001 idle processes. Not built |
+| **Read the kernel's count of stolen time every 5 s, and send it with each acknowledgement** | Kept. A leader that loses a fifth hands over to a follower that loses a third as much |
+
+The next run (`6fa8df3e`) had a p50 of 208 ms and a p99 of 307, with up to ten changes of leader in ten seconds. But its commits were also cheaper, and its machines were different ones, so the hand-overs' own share is not known.
+
+## Beats at 5,000 a second
+
+That run changed the waits as it went. The optimiser was still at work in 180 processes, less with every row, so compare only neighbouring rows.
+
+| A root's beat, a hub's, the hold at a fund's parent and at a leaf, and what a leaf takes off for each level | From, s | p50, ms | p99, ms | Cores |
+|---|---|---|---|---|
+| 5, 12, 16, 40, 7 | 10 | 220 | 328 | 64 to 72 |
+| 3, 8, 12, 30, 5 | 43 | 175 | 266 | 61 to 68 |
+| 3, 8, 12, 45, 10 | 73 | 191 | 286 | 54 to 56 |
+| 5, 16, 16, 55, 10 | 103 | 248 | 377 | 46 |
+| 3, 6, 10, 20, 3 | 123 | 140 | 216 | 55 to 60 |
+| 5, 12, 16, 40, 7 | 145 | 208 | 307 | 50 |
+
+The wait had room and the cores had none, so we shipped 5, 16, 20, 65 and 10. Shorter beats would buy a p99 near 220 ms for about ten more cores.
+
+## One second more for one trade in fifty
+
+The stairs at `6fa8df3e` had a p99 of 1.4 s at 20,000 a second and at 60,000 alike. Nearly all of the slowest hundredth passed one custodian, whose host was crowded, and the deepest routes were spared.
+That fits a lost attempt better than a queue. The securities root kept a seller's lock for its buyer's EXPECT only while some link was queueing, so a buyer whose securities route was merely slow lost its bid.
+The root now always waits a hop's margin (`7a758025`). We did not count the attempts of those trades, and the tail was also absent from a run before the change, when that custodian led from another host.
+
 ## Earlier runs
+
+On 216 machines with six drivers, before commits became cheaper again:
+
+| Commit | `full-spikes`, offered | Settled a second | Wait: p50, p99, worst | Reads: p50, p99 | Cores |
+|---|---|---|---|---|---|
+| `daf203f`, the first release † | 13,000 for 90 s | 12,377 | 453, **1,117**, 2,774 ms | 118, 451 ms | 149 |
+| `1a67369`, with the next row's beats and JVM options † | 40,000 for 300 s | 38,272 | 322, 929, 12,124 ms | 119, 370 ms | 117 |
+| `59c1545` | 40,000 for 300 s | 38,273 | 285, 523, 1,519 ms | 113, 273 ms | 114 |
+| `cf1599d` | 48,000 for 300 s | 45,895 | 388, **1,024**, 3,427 ms | 172, 494 ms | 120 |
+
+† Provisioned with `--neighbours-apart`, but with no delay between sites. The first release had a warm-up of 24 s.
+
+At 5,000 a second the second row's network took 79 cores, with a p99 of 582 ms, or 674 ms with 20 ms between operators.
+`full-stairs` settled at most 64,700 a second at `436ac46`, with eight trips.
 
 The first release's runs on 216 machines, with one driver:
 
