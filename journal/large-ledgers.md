@@ -124,7 +124,7 @@ We did the same beside a thread that synced 4 KiB every millisecond, five times 
 A replaced snapshot is now freed in that way, after the rename is durable. It helps on separate machines too, since a leader replaces its own snapshot beside its own log.
 Other work on the same disk can still hold a sync: one later run saw 36 ms.
 
-The scenario then passed whole, at `8884f11` with that logging, on a quiet machine. [Operations](../docs/operations.md#memory) has its figures.
+The scenario then passed whole, at `8884f11` with that logging, on a quiet machine. Its longest hold was 27 ms, and those of the two copies were 12 and 10.
 
 ### The largest pages
 
@@ -137,3 +137,6 @@ A download passed one piece of 64 KiB for each of a busy leader's beats, since t
 that page took 60 to 129 ms and the largest pages 74 to 161. In one of them the writes alone showed 68 ms, and in another an export 227.
 A fifth, at `3125687` with about 8% lost, missed only that page, with 59 ms. The cost is the same at 10,000 accounts. The first full page of each kind is now written beside the loop too,
 which gave 39 and 49 ms against 53 and 76, alternately on that small ledger. The rest is the ledger's own uncompiled code.
+
+[The last run](../docs/operations.md#memory), at `a76de8a`, passed both kinds of page, and missed on all instructions with 71 ms. That step had shown 11 to 32 ms in the four runs at full size before it.
+The run had no logging of turns, so the cause is not known. The probe also counts other work's syncs on the disk, and the collector's pauses in the driver, which parses 200,000 rows there.
