@@ -14,6 +14,7 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 | In groups of five, seven failovers in turn took 3.44 and 3.12 s against a limit of 3 on one-core machines, and 4.09 s beside a test suite on one machine. Starvation would explain it, and is not proved. | [The outside check](outside-check.md#020-on-separate-machines) |
 | On separate machines, the p99 in the ten seconds after a site is lost is 4.1 s, against an aim of 3. On overloaded cores it was 16 s while the site caught up. | [Separate machines](../docs/scale.md#three-sites), [failover](failover.md#noticing) |
 | On one machine at 44,000 a second and more, the network can fall behind for most of a minute, and refuse sales until too late. In one such run it was waiting for the disk. The cause is not known. | [A flat ledger](flat-ledger.md#around-the-ledger) |
+| In the last `scenario large-ledger`, listing all instructions showed a hold of 71 ms, against a bound of 50. The cause is not known. On a starved machine, a JVM's first pages miss it too. | [Large ledgers](large-ledgers.md#the-largest-pages) |
 | TLS handshakes take no turns, so a client that reconnects for every read escapes the readers' share. | [Noisy readers](noisy-readers.md#what-is-left) |
 | `thin-market` falls under 99% of the ideal count on about one seed in thirty. So does the ideal settler, if instructions reach it up to 100 ms late. | [Liquidity lockup](liquidity-lockup.md#the-thin-market) |
 | A busy ledger reads 35,000 to 50,000 instructions a second from one connection. Sellers who offer more wait in their client, for up to 14 s in `scenario squeeze` on 16 cores. | [Timeout squeeze](timeout-squeeze.md#when-trades-became-cheaper) |
