@@ -1,6 +1,5 @@
 package org.tidewater.replica;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -11,11 +10,9 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
-import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.LeaderFigures;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.backup.Backup;
@@ -25,7 +22,6 @@ import org.tidewater.replica.link.LinkCarrier;
 import org.tidewater.replica.link.Path;
 import org.tidewater.replica.link.Uplink;
 import org.tidewater.replica.log.Position;
-import org.tidewater.replica.log.Requests;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.port.HostId;
@@ -36,7 +32,6 @@ import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.PeerSender;
 import org.tidewater.replica.wire.Route;
-import org.tidewater.replica.write.OverloadFilter;
 import org.tidewater.replica.write.Submissions;
 
 /** Joins one replica's parts: routes its frames and calls to them, and steps them in order. */
@@ -49,14 +44,12 @@ final class HostedReplica implements Replica {
   private final ReplicaConfig config;
   private final GroupMember member;
   private final Submissions submissions;
-  private final OverloadFilter overloadFilter = new OverloadFilter();
   private final FreshReads reads;
   private final PeerSender peers = this::send;
   private final Uplink uplink;
-  private final List<Runnable> eventListeners = new ArrayList<>();
+  private final ClientCalls clients;
   private @Nullable Leadership leadership;
   private Position awaitedOnDisk = Position.START;
-  private long notifiedOutcomes;
   private long awakeUntilMillis;
 
   /** {@code number} is its place among the host's replicas. */
@@ -79,6 +72,7 @@ final class HostedReplica implements Replica {
             loop.store().of(name),
             own,
             submissions);
+    clients = new ClientCalls(loop, member, submissions, reads, this::wake);
     uplink = new Uplink(config, self, loop.ports(), loop.outgoing(), peers);
     uplink.meet(member.ledger().joined(), this::met);
   }
@@ -227,7 +221,7 @@ final class HostedReplica implements Replica {
     if (leading != null && !member.crossCheck().isDisputed()) {
       due = Math.min(due, leading.step(nowMillis));
     }
-    tellClients();
+    clients.tell();
     countOwnDiskAfterSync();
     return Math.min(due, member.endTurn(nowMillis));
   }
@@ -254,16 +248,8 @@ final class HostedReplica implements Replica {
   long applyCommitted(long enoughBytes) {
     long bytes = member.applyCommitted(enoughBytes);
     uplink.meet(member.ledger().joined(), this::met);
-    tellClients();
+    clients.tell();
     return bytes;
-  }
-
-  private void tellClients() {
-    reads.finishThrough(member.appliedIndex());
-    if (member.isCaughtUp() && member.ledger().outcomeCount() != notifiedOutcomes) {
-      notifiedOutcomes = member.ledger().outcomeCount();
-      eventListeners.forEach(loop.later());
-    }
   }
 
   private void wake() {
@@ -278,93 +264,32 @@ final class HostedReplica implements Replica {
   @Override
   public void submit(
       List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done) {
-    if (requests.isEmpty()) {
-      throw new IllegalArgumentException("a batch has at least one request");
-    }
-    wake();
-    member.noteClient();
-    Consumer<Answer<List<Result>>> held = answer -> loop.later().accept(() -> done.accept(answer));
-    Failure failure = whyNotServing();
-    if (failure != null) {
-      held.accept(new Answer.Failed<>(failure));
-    } else if (loop.store().isOverrun()) {
-      held.accept(new Answer.Failed<>(Failure.OVERLOADED));
-    } else {
-      overloadFilter.submit(
-          member.ledger(),
-          loop.ports().clock().wallMillis(),
-          submissions.queuedMillis(loop.nowMillis()),
-          requests,
-          held,
-          (rest, answered) ->
-              submissions.add(Requests.of(rest), loop.nowMillis(), TIMEOUT_MILLIS, answered));
-    }
+    clients.submit(requests, done);
   }
 
   @Override
   public <T> void readFresh(Set<Tree> trees, Function<Ledger, T> query, Consumer<Answer<T>> done) {
-    wake();
-    member.noteClient();
-    Consumer<Answer<Long>> held =
-        barrier -> loop.later().accept(() -> runAfter(barrier, query, done));
-    Failure failure = whyNotServing();
-    if (failure == null) {
-      reads.add(trees, loop.nowMillis() + TIMEOUT_MILLIS, held);
-    } else {
-      held.accept(new Answer.Failed<>(failure));
-    }
-  }
-
-  /** A query that throws, as on a damaged page of history, still leaves its caller an answer. */
-  private <T> void runAfter(
-      Answer<Long> barrier, Function<Ledger, T> query, Consumer<Answer<T>> done) {
-    Answer<T> answer = new Answer.Failed<>(Failure.UNAVAILABLE);
-    try {
-      answer =
-          barrier instanceof Answer.Failed<Long>(Failure failure)
-              ? new Answer.Failed<>(failure)
-              : readAsItStands(query);
-    } finally {
-      done.accept(answer);
-    }
+    clients.readFresh(trees, query, done);
   }
 
   @Override
   public <T> Answer<T> readAsItStands(Function<Ledger, T> query) {
-    keepUp();
-    Failure failure = whyNotServing();
-    return failure == null
-        ? new Answer.Ok<>(query.apply(member.ledger()))
-        : new Answer.Failed<>(failure);
-  }
-
-  private @Nullable Failure whyNotServing() {
-    if (!member.isCaughtUp()) {
-      return Failure.UNAVAILABLE;
-    }
-    Recovery recovery = member.ledger().recovery();
-    if (!recovery.isServing()) {
-      return Failure.WITHHELD;
-    }
-    return recovery.awaitsParent() ? Failure.PARENT_UNHEARD : null;
+    return clients.readAsItStands(query);
   }
 
   @Override
   public long agreedMillis() {
-    return Math.max(reads.agreedMillis(), member.ledger().nowMillis());
+    return clients.agreedMillis();
   }
 
   @Override
   public void keepUp() {
-    member.noteClient();
-    if (member.hasUnapplied()) {
-      wake();
-    }
+    clients.keepUp();
   }
 
   @Override
   public void onEvents(Runnable listener) {
-    eventListeners.add(listener);
+    clients.onEvents(listener);
   }
 
   @Override

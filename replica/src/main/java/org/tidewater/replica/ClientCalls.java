@@ -1,0 +1,140 @@
+package org.tidewater.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.log.Requests;
+import org.tidewater.replica.member.GroupMember;
+import org.tidewater.replica.read.FreshReads;
+import org.tidewater.replica.write.OverloadFilter;
+import org.tidewater.replica.write.Submissions;
+
+/** The writes, reads and listeners of one replica's own clients. {@link Replica} describes each. */
+final class ClientCalls {
+  private final HostContext loop;
+  private final GroupMember member;
+  private final Submissions submissions;
+  private final FreshReads reads;
+  private final Runnable wake;
+  private final OverloadFilter overloadFilter = new OverloadFilter();
+  private final List<Runnable> eventListeners = new ArrayList<>();
+  private long notifiedOutcomes;
+
+  ClientCalls(
+      HostContext loop,
+      GroupMember member,
+      Submissions submissions,
+      FreshReads reads,
+      Runnable wake) {
+    this.loop = loop;
+    this.member = member;
+    this.submissions = submissions;
+    this.reads = reads;
+    this.wake = wake;
+  }
+
+  void submit(List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done) {
+    if (requests.isEmpty()) {
+      throw new IllegalArgumentException("a batch has at least one request");
+    }
+    wake.run();
+    member.noteClient();
+    Consumer<Answer<List<Result>>> held = answer -> loop.later().accept(() -> done.accept(answer));
+    Failure failure = whyNotServing();
+    if (failure != null) {
+      held.accept(new Answer.Failed<>(failure));
+    } else if (loop.store().isOverrun()) {
+      held.accept(new Answer.Failed<>(Failure.OVERLOADED));
+    } else {
+      overloadFilter.submit(
+          member.ledger(),
+          loop.ports().clock().wallMillis(),
+          submissions.queuedMillis(loop.nowMillis()),
+          requests,
+          held,
+          (rest, answered) ->
+              submissions.add(
+                  Requests.of(rest), loop.nowMillis(), Replica.TIMEOUT_MILLIS, answered));
+    }
+  }
+
+  <T> void readFresh(Set<Tree> trees, Function<Ledger, T> query, Consumer<Answer<T>> done) {
+    wake.run();
+    member.noteClient();
+    Consumer<Answer<Long>> held =
+        barrier -> loop.later().accept(() -> runAfter(barrier, query, done));
+    Failure failure = whyNotServing();
+    if (failure == null) {
+      reads.add(trees, loop.nowMillis() + Replica.TIMEOUT_MILLIS, held);
+    } else {
+      held.accept(new Answer.Failed<>(failure));
+    }
+  }
+
+  /** A query that throws, as on a damaged page of history, still leaves its caller an answer. */
+  private <T> void runAfter(
+      Answer<Long> barrier, Function<Ledger, T> query, Consumer<Answer<T>> done) {
+    Answer<T> answer = new Answer.Failed<>(Failure.UNAVAILABLE);
+    try {
+      answer =
+          barrier instanceof Answer.Failed<Long>(Failure failure)
+              ? new Answer.Failed<>(failure)
+              : readAsItStands(query);
+    } finally {
+      done.accept(answer);
+    }
+  }
+
+  <T> Answer<T> readAsItStands(Function<Ledger, T> query) {
+    keepUp();
+    Failure failure = whyNotServing();
+    return failure == null
+        ? new Answer.Ok<>(query.apply(member.ledger()))
+        : new Answer.Failed<>(failure);
+  }
+
+  private @Nullable Failure whyNotServing() {
+    if (!member.isCaughtUp()) {
+      return Failure.UNAVAILABLE;
+    }
+    Recovery recovery = member.ledger().recovery();
+    if (!recovery.isServing()) {
+      return Failure.WITHHELD;
+    }
+    return recovery.awaitsParent() ? Failure.PARENT_UNHEARD : null;
+  }
+
+  long agreedMillis() {
+    return Math.max(reads.agreedMillis(), member.ledger().nowMillis());
+  }
+
+  void keepUp() {
+    member.noteClient();
+    if (member.hasUnapplied()) {
+      wake.run();
+    }
+  }
+
+  void onEvents(Runnable listener) {
+    eventListeners.add(listener);
+  }
+
+  /** Passes on what applying entries has brought. */
+  void tell() {
+    reads.finishThrough(member.appliedIndex());
+    if (member.isCaughtUp() && member.ledger().outcomeCount() != notifiedOutcomes) {
+      notifiedOutcomes = member.ledger().outcomeCount();
+      eventListeners.forEach(loop.later());
+    }
+  }
+}
