@@ -81,7 +81,7 @@ final class Trees implements Recovery.Children {
         venues.put(
             tree,
             tree == Tree.SECURITIES
-                ? new SecuritiesVenue(context, relay, bridge, lag::belowMillis)
+                ? new SecuritiesVenue(context, relay, bridge)
                 : new CashVenue(context, relay, bridge, lag::belowMillis));
       }
     }

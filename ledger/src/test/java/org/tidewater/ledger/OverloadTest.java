@@ -68,18 +68,6 @@ class OverloadTest {
   }
 
   @Test
-  void buyersBehindALongStallAreNotMadeToTakeTurns() {
-    LoadModel model = model(Bottleneck.ALL_PROCESSORS);
-    model.offer(CAPACITY / 4, 2_000);
-    model.stall("cust0", CAPACITY / 4, 4_000);
-    long endMillis = model.now();
-    model.offer(0, 3_000);
-
-    assertThat(model.trades.stream().mapToLong(trade -> trade.toldMillis).max().orElseThrow())
-        .isLessThan(endMillis + 1_500);
-  }
-
-  @Test
   void aStallIsSoonForgottenAndLosesNoTrade() {
     LoadModel model = model(Bottleneck.ALL_PROCESSORS);
     model.offer(CAPACITY / 2, 2_000);

@@ -284,6 +284,16 @@ class PacingTest {
   }
 
   @Test
+  void buyersBehindAStallDoNotTakeTurns() {
+    net.bids = true;
+    lagAlpha(3_500);
+
+    Stream.generate(() -> net.buy("alpha", net.sell("beta", 1, 1))).limit(100).forEach(_ -> {});
+
+    assertThat(net.locked("alpha", EURO)).isEqualTo(100);
+  }
+
+  @Test
   void anUrgentInstructionGoesAheadOfACrowdThatHasTime() {
     long dateMillis = net.nowMillis + 1_000;
     Stream.generate(() -> net.instruct("alpha", sale(60_000).deferred(dateMillis, false)))
@@ -332,8 +342,8 @@ class PacingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"550, 0", "650, 1"})
-  void aSellersLockWaitsAWhileForABuyerWhoseLinkIsQueueing(long lateMillis, long refunds) {
+  @CsvSource({"200, 0", "300, 1"})
+  void aSellersLockWaitsOnlyAMarginForItsBuyerWhateverTheQueue(long lateMillis, long refunds) {
     net.bids = true;
     net.forge("cust2", "M", new Message.Ping(300));
     Handle seller = net.sell("alpha", 1, 1);

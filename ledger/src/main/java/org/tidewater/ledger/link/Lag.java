@@ -147,7 +147,7 @@ public final class Lag {
         long lagMillis =
             Math.max(
                 isFresh() ? queuedMillis : 0,
-                context.config().role() == Role.INSTITUTION ? 0 : belowMillis());
+                context.config().role() == Role.BANK ? belowMillis() : 0);
         link.send(new Message.Ping(Math.clamp(lagMillis, 0, Integer.MAX_VALUE)));
         pingedPosition = link.sent();
         pingedMillis = context.nowMillis();

@@ -2,7 +2,6 @@ package org.tidewater.ledger.match;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
@@ -29,13 +28,11 @@ public final class SecuritiesVenue implements Venue {
   private final Relay relay;
   private final Bridge toCash;
   private final Matcher matcher;
-  private final LongSupplier lagBelowMillis;
   private final EarlyLocks early = new EarlyLocks();
   private long watermarkMillis;
   private long freshUntilMillis;
 
-  public SecuritiesVenue(Context context, Relay relay, Bridge toCash, LongSupplier lagBelowMillis) {
-    this.lagBelowMillis = lagBelowMillis;
+  public SecuritiesVenue(Context context, Relay relay, Bridge toCash) {
     this.context = context;
     this.relay = relay;
     this.toCash = toCash;
@@ -80,7 +77,10 @@ public final class SecuritiesVenue implements Venue {
       toCash.send(new Message.Wanted(expect.hash()));
     }
     Attempt waiting = early.take(expect.hash());
-    if (waiting != null) {
+    if (waiting != null && !expect.tag().isPresent()) {
+      // The bid that this lock answered has ended.
+      matcher.refundPayer(waiting);
+    } else if (waiting != null) {
       OpenRecord payer = requireNonNull(relay.records().lock(waiting, Direction.OUT));
       lock(new Message.Lock(waiting, payer.terms(), Tag.NONE));
     }
@@ -99,10 +99,11 @@ public final class SecuritiesVenue implements Venue {
 
   /**
    * A bidder's EXPECT may come by a longer or slower route than its bid and the seller's answer
-   * took together, even where nothing queues. So the lock waits a hop's margin at least.
+   * took together, even where nothing queues. So the lock waits a hop's margin. To wait longer
+   * behind a queue kept locks whose buyers had been withdrawn, and slowed recovery from a stall.
    */
   private boolean waitsForBuyer(Message.Lock lock) {
-    long lagMillis = Math.max(lagBelowMillis.getAsLong(), context.ladder().hopMillis() / 2);
+    long lagMillis = context.ladder().hopMillis() / 2;
     long graceMillis =
         context.ladder().graceMillis(context.nowMillis(), lock.terms().deadline(), lagMillis);
     return graceMillis > 0

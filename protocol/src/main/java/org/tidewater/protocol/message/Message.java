@@ -129,7 +129,7 @@ public sealed interface Message {
 
   /**
    * From a child, or from the securities root to the cash root, among its work. It says how long
-   * the sender's last one queued. A bank's or custodian's counts its children's too.
+   * the sender's last one queued. A bank's counts its children's too.
    */
   record Ping(int lagMillis) implements Probe {}
 
