@@ -32,5 +32,8 @@ the module `network`. `provision` now reads three columns of `trades.csv`, where
   `NodeProcess` and `Proxies`.
 - Of the 60 longest pairs of similar lines in the tree, one was the same logic: that configuration. The rest were mostly lists of fields, and of options.
 
-A search of the compiled classes for members that nothing uses found four methods, and no class, setting or metric.
+A search of the compiled classes for members that nothing uses found seven methods, and no class, setting or metric.
 It also turned out that the liquidity experiment had stopped compiling: it ran today's replay on the old commit to which its patches apply.
+
+Renaming classes by script broke the upgrade from 0.1.0, whose log reader is source text that is compiled against that release's jar.
+No test of the build noticed, and `.ci/check-upgrade` did.
