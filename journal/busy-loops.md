@@ -44,7 +44,9 @@ A turn's fixed cost vanishes as the loop fills, so a ceiling cannot be read from
 The second thread costs the process more than it saves the loop: 10.1 µs against 8.2 at 95,000 a second. So only a lone root has one.
 Its handlers still run on the loop, so cards, votes and packets keep their order, and it stops reading a connection that is 4 MB ahead.
 
-The log has since moved to a thread of its own, and applying has become cheaper everywhere.
+**The aim of 5 µs is missed.** At `253ba9be` the log had a thread of its own too, and applying was cheaper. On 16 cores of a fresh machine the cash root's loop then took 6.9 µs at 91,000 a second,
+and 5.8 at its limit of 144,000. Its followers took 5.0 and 5.7 there, so nearly all that is left is applying, in which no function has a tenth. A spike of 180,000 therefore queues.
+Past the limit 1 to 2% of the mocks' trades were refunded, which they do not retry. We did not trace why.
 
 ## Not built
 
