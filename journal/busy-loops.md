@@ -46,7 +46,7 @@ Its handlers still run on the loop, so cards, votes and packets keep their order
 
 **The aim of 5 µs is missed.** At `253ba9be` the log had a thread of its own too, and applying was cheaper. On 16 cores of a fresh machine the cash root's loop then took 6.9 µs at 91,000 a second,
 and 5.8 at its limit of 144,000. Its followers took 5.0 and 5.7 there, so nearly all that is left is applying, in which no function has a tenth. A spike of 180,000 therefore queues.
-Past the limit 1 to 2% of the mocks' trades were refunded, which they do not retry. We did not trace why.
+From 100,000 offered, 0.4 to 1.3% of the mocks' trades were refunded, which they do not retry. We did not trace why.
 
 ## Not built
 
