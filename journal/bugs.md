@@ -45,7 +45,7 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 | A late copy of a change of priority, a suspend, a drain, a resume or a clearing of alarms undid a later one. A late clearing could end a new freeze unseen. | Reading; `LateCopyTest` | `c8a1946` |
 | 200,000 instructions with one cut-off all expired in one log entry, which held the loop for 1.2 s, about an election's timeout. | Timing it; `CrowdTest` | `1ed6a5b` |
 | `audit verify` passed forged exports with a sound chain: a block that changed asset, value from a parent that the ledger lacks, value made and later destroyed, sums that wrapped, and balances restated after the auditor's head. Its verdict also hid partial coverage. | Reading; `ForgedJournalTest` | `1a2fdfd` |
-| `audit verify` passed an export with a changed bit in its heading or in its last page's header, which the chain of postings does not cover. An export now ends with a SHA-256 of all its bytes. Checking each field instead would have left the name and the times open. | [The outside check](outside-check.md#020-on-separate-machines); `AuditTest` flips every bit | 0.2.0 |
+| `audit verify` passed an export with a changed bit in its heading or in its last page's header, which the chain of postings does not cover. An export now ends with a SHA-256 of all its bytes. Checking each field instead would have left the name and the times open. | [The outside check](outside-check.md#020-on-separate-machines); `AuditTest` flips every bit | `253ba9be` |
 | Under three times its capacity, a fast network settled 76 to 86% of it. Refusals were parsed on the busiest loop, and two seconds of work stayed open. | `scenario squeeze`; `SurgeTest` | `0e34468`, `f00c94e`, `d969e16` |
 | When a stall ended, all its lapsed attempts were retried at once, and other trades waited for seconds. | `scenario stalled-custodian`; `SurgeTest` | `f00c94e` |
 | A short trade followed the credit that funded it within milliseconds, so a custodian could [measure a sub-account](timing-leak.md). | Reading a custodian's statement; `PauseTest`, `TimingLeakTest` | `e1ef301` |
@@ -84,7 +84,7 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 
 ## What we assumed of other software
 
-These were found by reading our code against [its sources](../docs/assumptions.md), which names the tests.
+These were found by reading our code against [its sources](../docs/assumptions.md).
 
 | Bug | Read against | Fixed in |
 |---|---|---|

@@ -13,7 +13,7 @@ without naming it. [The protocol](../docs/protocol.md) has the rules.
 
 ## The order of work
 
-1. **The model.** It holds with both paths, and each of eleven bent clauses gives its fault ([counts](../docs/model.md)). Two wider searches were stopped with no fault:
+1. **The model.** It holds with both paths, and each of eleven bent clauses gives its fault ([counts](who-decides-a-trade.md#the-size-of-the-searches)). Two wider searches were stopped with no fault:
    a third party who knows the secret, past 29 million states, and a cheating seller with any terms, past 20 million. No search has a cheater below a relay with bids.
 2. **The simulator.** The first 150 seeds found a bug that the model cannot see. A buyer can be paid out before LOCKED reaches it, and then held no lock, so
    it said `held` and went on to settle. A scripted look-up found the same state with no due time. Then seeds 720001 to 722000 passed, and 730001 to 730400 after the last change to the rules.

@@ -17,7 +17,7 @@ experiments/liquidity/run shipped 3 11 16      # or lock-at-once, wake-all, no-e
 
 The replay has since changed the order in which it draws the hops' delays, so that command's figures differ. The worst cases move
 most: on the same seeds, the large trade in `starvation` waits 701 ms, not 311, and `thin-market`'s p95 is 183 ms, not 231.
-[The manual](../docs/liquidity.md) has the figures from real processes.
+The figures from real processes are [below](#runs-of-020-on-real-processes).
 
 ## When to lock
 
