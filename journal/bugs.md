@@ -9,6 +9,7 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 
 | Fault | More |
 |---|---|
+| `due-at-once` fails: the first date that a process meets starts slowly, and other trades then wait over 2 s. Recovery from a first stall takes about 10 s. Compiling seems the main cause. | [Windows](pacing-by-window.md#a-stall-and-the-compiler) |
 | In one `scenario margins` run, packed processes lost all their leaders under overload. The cause was not found, though [elections that never ended](slow-disks.md#elections-never-ended) would explain it. | [Timeout squeeze](timeout-squeeze.md#margins) |
 | Failovers outlast the ladder's allowance on hosts that are starved of processor time, and outcomes are then late. | [The outside check](outside-check.md#runs-of-020) |
 | In groups of five, seven failovers in turn took 3.44 and 3.12 s against a limit of 3 on one-core machines, and 4.09 s beside a test suite on one machine. Starvation would explain it, and is not proved. | [The outside check](outside-check.md#020-on-separate-machines) |

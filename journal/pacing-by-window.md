@@ -1,6 +1,6 @@
 # Windows, not rates
 
-**Decision: while there is a queue, a ledger limits how many of its sales are open, and not how fast they come.** A date's crowd has a window too, and the roots wait longer for a late EXPECT.
+**Decision: while there is a queue, a ledger limits how many of its sales are open, and not how fast they come.** A date's crowd has a window too, and the cash root waits longer for a late EXPECT.
 [The manual](../docs/overload.md) has the rules. The [rates](pacing-by-lag.md) were last in the parent of `0d11172`.
 
 ## The problem
@@ -61,7 +61,7 @@ Over a minute that gave 86% from a lag of 3 s (chosen) and 81% from 2 s, against
 
 A rate reaches the lag through a queue that adds it up, so it swung. A window sets the queue itself.
 
-| Model: rate; bystanders' p99 | Rates | Windows |
+| Model: rate; bystanders' p99 | Rates | Windows, with an aim of 84 ms |
 |---|---|---|
 | A date between two ledgers | 82%; 705 ms | 91%; 555 ms |
 | Among eight | 80%; 690 ms | 88%; 600 ms |
@@ -77,6 +77,10 @@ Every run of `due-at-once` before the manual's, on eight cores:
 | 84 ms, and retries pass the date's timers | 0% to 3% | 56,478; **66%**; 687 ms | 37,872; 91%; 684 ms | **58%**; 626 ms |
 | A first window from all open instructions | 0% to 7% | 41,083; 89%; 610 ms | 39,408; **78%**; **1,168 ms** | **59%**; **1,285 ms** |
 | `ca9024c3`: M waits for a buyer's EXPECT | 0% to 13% | 35,548; **59%**; 780 ms | 25,548; **77%**; 809 ms | **61%**; **1,108 ms** |
+| `59e58820`, with longer beats | 8% to 10% | 20,605; **65%, 10,059 lost**; **1,872 ms** | 34,591; 95%; **1,109 ms** | |
+| `e0d4b971`: 63 ms, and a least window | 34% to 41% | 4,030; **47%, a third lost**; **1,299 ms** | 8,151; 117%; **1,837 ms** | |
+| `496ff5a0`: on schedule through a little lag | 9% to 26% | 19,415; 81%; **2,654 ms** | 14,221; 110%; 864 ms | |
+| The same | 7% to 11% | 23,749; **68%**; **3,546 ms** | 23,094; 82%; 877 ms | |
 
 - Nearly all bystanders that took over a second had the shallowest seller. We inferred that its lock beat the deep buyer's EXPECT to M. With M waiting, a date's slowest bystander took 981 ms, against 1.4 to 2.1 s.
 - Capacity is measured once, before the crowd, so a host that takes more meanwhile lowers the share.
@@ -84,8 +88,25 @@ Every run of `due-at-once` before the manual's, on eight cores:
 - A crowd makes no bids. Where its two sides are in different orders they would nearly all fail.
 - A release is a request of its own, on the same cores, and sending them took 4 to 6 s. A batch of releases is the missing piece.
 
-Two other runs: `brief-stall` on the second of those versions passed, with the last slow trade due 1.5 s after the stall and nothing refused. A `squeeze` of 120 s at `ca9024c3` **failed**, with 20% to 40% stolen:
-it took the capacity for 4,311 a second, then settled all of three times that, and so refused nothing.
+## A stall, and the compiler
+
+These are all the runs of `brief-stall` before the manual's. Other work shared the machine in each.
+
+| Version | Stolen | Last slow trade, after the stall | Refused; lost |
+|---|---|---|---|
+| Before `ca9024c3` | 0% to 8% | 1.5 s | 0; 0 |
+| `4c057dcb`, with one loop halted by a fault in the beats | 11% to 17% | 7.1 s | 0; 0 |
+| `59e58820` | 3% to 34% | **21.7 s** | 0; 0 |
+| `496ff5a0` | 4% to 7% | **19.9 s** | 4,804; **3,282** |
+| `dca2e4fd`: a stall makes no buyer take turns. Two runs | 0% to 1% | **11.9 and 12.4 s** | 0; **20 and 148** |
+| The same, with no lock kept at M and no buyer ever taking turns | 0% to 1% | 3.5 s | 0; 0 |
+| `dca2e4fd`, with `PerMethodTrapLimit` and `PerBytecodeTrapLimit` at 0 | 0% to 3% | 3.4 s | 0; 0 |
+
+In the slow run that we sampled, the optimising compiler took three to five of the eight cores for seven seconds. We take it that a stall runs branches which it had never seen, so that it threw away the code that applies entries.
+M's wait also followed the lag then, so it could keep locks for 2.5 s and give them to their buyers' next EXPECTs. It is now one margin, and only for a bidder. The one run since lost nothing, but took 10.2 s. We have not separated the two causes.
+
+Two other runs of `squeeze` lasted 120 s. At `59e58820` it passed, at 156% of a capacity measured while up to 35% was stolen, and 0.16% of attempts lapsed. At `ca9024c3` it **failed**, with up to 40% stolen:
+it took the capacity for 4,311 a second, settled all of three times that, and so refused nothing. Three more runs, of `squeeze` and `due-at-once`, ended on that fault in the beats.
 
 ## Attempts at the cash root
 
