@@ -13,13 +13,12 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 | In one `scenario margins` run, packed processes lost all their leaders under overload. The cause was not found, though [elections that never ended](slow-disks.md#elections-never-ended) would explain it. | [Timeout squeeze](timeout-squeeze.md#margins) |
 | Failovers outlast the ladder's allowance on hosts that are starved of processor time, and outcomes are then late. | [The outside check](outside-check.md#runs-of-020) |
 | In groups of five, seven failovers in turn took 3.44 and 3.12 s against a limit of 3 on one-core machines, and 4.09 s beside a test suite on one machine. Starvation would explain it, and is not proved. | [The outside check](outside-check.md#020-on-separate-machines) |
-| On separate machines, the p99 in the ten seconds after a site is lost is 4.1 s, against an aim of 3. On overloaded cores it was 16 s while the site caught up. | [Separate machines](../docs/scale.md#three-sites), [failover](failover.md#noticing) |
 | On one machine at 44,000 a second and more, the network can fall behind for most of a minute, and refuse sales until too late. In one such run it was waiting for the disk. The cause is not known. | [A flat ledger](flat-ledger.md#around-the-ledger) |
 | In the last `scenario large-ledger`, listing all instructions showed a hold of 71 ms, against a bound of 50. The cause is not known. On a starved machine, a JVM's first pages miss it too. | [Large ledgers](large-ledgers.md#the-largest-pages) |
 | TLS handshakes take no turns, so a client that reconnects for every read escapes the readers' share. | [Noisy readers](noisy-readers.md#what-is-left) |
 | `thin-market` falls under 99% of the ideal count on about one seed in thirty. So does the ideal settler, if instructions reach it up to 100 ms late. | [Liquidity lockup](liquidity-lockup.md#the-thin-market) |
 | A busy ledger reads 35,000 to 50,000 instructions a second from one connection. Sellers who offer more wait in their client, for up to 14 s in `scenario squeeze` on 16 cores. | [Timeout squeeze](timeout-squeeze.md#when-trades-became-cheaper) |
-| One deep overload of 108 machines told 57 parties after their deadline. It did not recur after the pacing changed, but its cause was not proved. | [Separate machines](separate-machines.md#too-few-machines) |
+| Deep overloads of 108 machines have twice told parties after their deadline: 57 at `7842c5f`, and 65 at `5e4ef14f`, where one fund was silent for 7 s. The cause is not known. | [Separate machines](separate-machines.md#too-few-machines) |
 
 ## The ledger
 
@@ -82,6 +81,8 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 | Replacing a large snapshot freed its blocks at once, and held every sync on that disk for up to 53 ms ([large ledgers](large-ledgers.md#the-53-ms)). | `scenario large-ledger`; `FileDiskTest` | `8884f11` |
 | A page of 10,000 open instructions held the loop for up to 103 ms. | `scenario large-ledger`, once it asked for one | `5036f50` |
 | Eight slow downloads could each keep an old version of a whole ledger, outside its memory limit. | Reading; `SlowDownloadTest` | `e534c83` |
+| A new leader had no connection to its neighbours, so a hub made hundreds of handshakes in the middle of a failover. | [Losing a site](failover.md#losing-a-site); `PeerNetworkTest` | `3d75540` |
+| When a site returned, all its replicas copied at once, and stalled the leaders' hosts. | The same; `CatchUpTest` | `5e4ef14f` |
 
 ## What we assumed of other software
 

@@ -56,7 +56,7 @@ The simulator said that a failover takes 400 ms there, so we looked at what it l
 | Suspect | Finding |
 |---|---|
 | **Connections made only when needed** | A follower had none to any neighbour. The largest bank has 97 children, so its new leader made about 200 handshakes on its loop, at 3 to 4 ms each under the quick compiler on a fast machine. Each host now dials them all beforehand, at random within ten seconds |
-| Resting groups notice in turn | Not found in the logs. A client's silent event stream makes its group look within 550 ms, so they notice together |
+| Resting groups notice in turn | Not measured. A client's silent event stream makes its group look within 550 ms, so they should notice together |
 | Cold code in the new leader | 110 to 130 ms of loading and linking where a replica had never served a client, and under 40 elsewhere. Left as it is |
 | Leaders spread over sites | Two hops in three crossed between sites. `provision` now has ledgers with children lead in one site. Losing that site is then the worst case, and is the one that we measure |
 | **Every copy at once, on return** | 655 copies began within two seconds, filled the leaders' hosts, and set off 85 elections. A follower that was cut off now waits a random time of up to 15 s, unless a commit or a client needs it |
@@ -66,9 +66,10 @@ The simulator said that a failover takes 400 ms there, so we looked at what it l
 | 66 ledgers on 27 machines, 700 a second | `17b9855` | 627 to 648 | 1,951 | 1,595 |
 | The same trades, with standing connections and leaders placed | `e69ad3cb` | 594 | 1,459 | 1,345 |
 | The full network, 5,000 a second | `a467ce77` | 734 to 876 | 2,241 | 3,815 |
+| The same, with copies spread, and slower beats | `5e4ef14f` | 859 | 1,731 | 882 |
 
 The slice's hubs have under 30 children, so it understates the handshakes. Its second row also has cheaper commits, and no change was measured alone.
-The third row is by the time that trades settled, in spans of ten seconds. [The manual](../docs/scale.md#three-sites) has the run with spread copies.
+The third row is by the time that trades settled, in spans of ten seconds.
 
 ## Groups of five
 

@@ -99,6 +99,10 @@ After [sellers began to pace themselves](timeout-squeeze.md#the-busiest-loop) an
 One run does not show that the fault is gone. It did show what makes the cliff between 162 machines and 108: `provision` evens out work for each core, which there puts 27 to 33
 processes on each 4-core machine, the roots among them. Keeping the roots alone is the next thing to try.
 
+With the roots alone and cheaper commits (`5e4ef14f`), 108 machines settled 100% of stairs that rose to 82,000 a second, and **failed the same check**. All 65 late parties were at one fund. Its waits had been about 2 s from
+49,000 a second, and it told its client nothing from 42 s to 49 s. One of its replicas was on a machine with no idle time, and the work then moved to another replica, which suggests a slow failover. Its heap was far from full.
+The next run had overwritten the nodes' logs before we read the result, so we cannot say whether the ledger or its event stream had stopped. On 162 machines, stairs to 109,000 passed every check.
+
 ## Several drivers
 
 With one driver, 26,000 a second left the largest institution's trades waiting a minute, and `--every 5` alone raised p99 from 490 to 1,872 ms.
@@ -187,6 +191,7 @@ The wait had room and the cores had none, so we shipped 5, 16, 20, 65 and 10. Sh
 The stairs at `6fa8df3e` had a p99 of 1.4 s at 20,000 a second and at 60,000 alike. Nearly all of the slowest hundredth passed one custodian, whose host was crowded, and the deepest routes were spared.
 That fits a lost attempt better than a queue. The securities root kept a seller's lock for its buyer's EXPECT only while some link was queueing, so a buyer whose securities route was merely slow lost its bid.
 The root now always waits a hop's margin (`7a758025`). We did not count the attempts of those trades, and the tail was also absent from a run before the change, when that custodian led from another host.
+After the change, stairs on 162 machines had a p99 of 490 ms at 20,000 a second and 577 at 60,000, but other things differed too.
 
 ## Earlier runs
 
