@@ -279,7 +279,9 @@ class BidTest {
     buy();
     net.pass(Ladder.DEFAULT.hopMillis() - 1);
     assertThat(transcript()).doesNotContain("bank1>C Decline");
+    assertThat(net.locked("beta", EURO)).isEqualTo(1_000);
     net.pass(1);
+    assertThat(net.locked("beta", EURO)).isZero();
     assertThat(transcript()).containsSubsequence("bank1>C Claim", "bank1>C Decline");
     assertThat(buyer.status()).isEqualTo(Status.PENDING);
     assertTradeSettles();

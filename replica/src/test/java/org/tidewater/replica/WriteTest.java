@@ -161,6 +161,20 @@ class WriteTest {
     assertThat(followers).allMatch(at -> at.status().appliedIndex() == leader.status().lastIndex());
   }
 
+  /** Not by {@link Rig#settled}, which looks at every replica as a client does. */
+  @Test
+  void followersWithNoClientApplyTheLastEntriesUnasked() {
+    rig.run(5_000);
+    stepsTakenByFollowers(() -> {});
+    long lastIndex = leader.status().lastIndex();
+    List<Machine> followers = rig.followers(leader.ledger());
+    assertThat(followers).anyMatch(at -> at.status().appliedIndex() < lastIndex);
+
+    rig.run(1_700);
+
+    assertThat(followers).allMatch(at -> at.status().appliedIndex() >= lastIndex);
+  }
+
   /** How often they apply anything, while the leader commits 80 entries in four seconds. */
   private int stepsTakenByFollowers(Runnable beforeEach) {
     Set<String> seen = new HashSet<>();
