@@ -9,7 +9,9 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 
 | Fault | More |
 |---|---|
-| `due-at-once` fails: the first date that a process meets starts slowly, and other trades then wait over 2 s. Recovery from a first stall takes about 10 s. Compiling seems the main cause. | [Windows](pacing-by-window.md#a-stall-and-the-compiler) |
+| `due-at-once` fails among all institutions. The first date that a process meets settles at **45%** of capacity against 80%, and other trades' p99 is **1,318 ms** against 1 s. Compiling seems the cause. Later dates still reach only **69% to 75%**, with the cores nearly full. | [Windows](pacing-by-window.md#what-limits-a-date) |
+| `due-at-once --release` fails, at **57%** and **76%** of capacity. Among all institutions, other trades' p99 is **1,246 ms**. Each release is a request of its own. | [Overload](../docs/overload.md#the-scenarios) |
+| `brief-stall` passes with little to spare: recovery from a first stall took 8.1 and 9.3 s of the 10 allowed. Two runs with other JVM options lost trades, and the options are not proved to be the cause. | [Windows](pacing-by-window.md#fewer-compiler-threads) |
 | In one `scenario margins` run, packed processes lost all their leaders under overload. The cause was not found, though [elections that never ended](slow-disks.md#elections-never-ended) would explain it. | [Timeout squeeze](timeout-squeeze.md#margins) |
 | Failovers outlast the ladder's allowance on hosts that are starved of processor time, and outcomes are then late. | [The outside check](outside-check.md#runs-of-020) |
 | In groups of five, seven failovers in turn took 3.44 and 3.12 s against a limit of 3 on one-core machines, and 4.09 s beside a test suite on one machine. Starvation would explain it, and is not proved. | [The outside check](outside-check.md#020-on-separate-machines) |

@@ -69,7 +69,7 @@ A rate reaches the lag through a queue that adds it up, so it swung. A window se
 | Among 200, with the usual pings; with more | | 88%; 1,710 ms, and 84%; 585 ms |
 | On a network offered twice its capacity: settled, of 4,000 | 1 | 231, and all once a crowd stops giving way |
 
-Every run of `due-at-once` before the manual's, on eight cores:
+Every run of `due-at-once` up to `8efb005a`, on eight cores:
 
 | Version | Stolen | Among all: capacity; rate; bystanders' p99 | A pair | Released, among all |
 |---|---|---|---|---|
@@ -81,6 +81,9 @@ Every run of `due-at-once` before the manual's, on eight cores:
 | `e0d4b971`: 63 ms, and a least window | 34% to 41% | 4,030; **47%, a third lost**; **1,299 ms** | 8,151; 117%; **1,837 ms** | |
 | `496ff5a0`: on schedule through a little lag | 9% to 26% | 19,415; 81%; **2,654 ms** | 14,221; 110%; 864 ms | |
 | The same | 7% to 11% | 23,749; **68%**; **3,546 ms** | 23,094; 82%; 877 ms | |
+| `59e58820`, released only | 29% to 38% | | Released: 6,055; 80%; **1,300 ms** | 89% of 5,558; **1,007 ms** |
+| `8efb005a` | 1% to 4% | 23,674; **77%**; **2,276 ms** | 37,887; 80%; 702 ms | |
+| With both trap limits at 0 ([below](#a-stall-and-the-compiler)) | | 47,307; **69%**; under 700 ms | 34,656; 103%; under 700 ms | |
 
 - Nearly all bystanders that took over a second had the shallowest seller. We inferred that its lock beat the deep buyer's EXPECT to M. With M waiting, a date's slowest bystander took 981 ms, against 1.4 to 2.1 s.
 - Capacity is measured once, before the crowd, so a host that takes more meanwhile lowers the share.
@@ -90,7 +93,7 @@ Every run of `due-at-once` before the manual's, on eight cores:
 
 ## A stall, and the compiler
 
-These are all the runs of `brief-stall` before the manual's. Other work shared the machine in each.
+These are all the runs of `brief-stall` up to `8efb005a`. Other work shared the machine in each.
 
 | Version | Stolen | Last slow trade, after the stall | Refused; lost |
 |---|---|---|---|
@@ -101,12 +104,58 @@ These are all the runs of `brief-stall` before the manual's. Other work shared t
 | `dca2e4fd`: a stall makes no buyer take turns. Two runs | 0% to 1% | **11.9 and 12.4 s** | 0; **20 and 148** |
 | The same, with no lock kept at M and no buyer ever taking turns | 0% to 1% | 3.5 s | 0; 0 |
 | `dca2e4fd`, with `PerMethodTrapLimit` and `PerBytecodeTrapLimit` at 0 | 0% to 3% | 3.4 s | 0; 0 |
+| `8efb005a`, which passed with a p99 of 989 ms | 3% to 4% | 10.2 s | 0; 0 |
 
 In the slow run that we sampled, the optimising compiler took three to five of the eight cores for seven seconds. We take it that a stall runs branches which it had never seen, so that it threw away the code that applies entries.
-M's wait also followed the lag then, so it could keep locks for 2.5 s and give them to their buyers' next EXPECTs. It is now one margin, and only for a bidder. The one run since lost nothing, but took 10.2 s. We have not separated the two causes.
+M's wait also followed the lag then, so it could keep locks for 2.5 s and give them to their buyers' next EXPECTs. It is now one margin, and only for a bidder. We have not separated the two causes.
+Trap limits of 0 are not the default, because on `full` they cost 22% more user CPU once warm.
 
 Two other runs of `squeeze` lasted 120 s. At `59e58820` it passed, at 156% of a capacity measured while up to 35% was stolen, and 0.16% of attempts lapsed. At `ca9024c3` it **failed**, with up to 40% stolen:
 it took the capacity for 4,311 a second, settled all of three times that, and so refused nothing. Three more runs, of `squeeze` and `due-at-once`, ended on that fault in the beats.
+
+## Fewer compiler threads
+
+**Not kept.** With `-XX:CICompilerCount=2` in packed processes, a cold start of `full-ramp` had a p99 of 319 ms, against 1,457. On eight cores it seemed to help a first date and to hurt a first stall, whose recompiling may then take longer.
+These are all the runs, each on a fresh seed. Under 1% was stolen, and other cores were busy during some.
+
+| `bf5b62ab` | A date among all: capacity; rate; bystanders' p99 | A pair | `brief-stall`: capacity; last slow trade; refused; lost |
+|---|---|---|---|
+| Unchanged | 60,030; **45%**; **1,318 ms** | 38,945; 122%; 573 ms | 41,750; 8.1 s; 0; 0 |
+| Two compiler threads | 45,664; **69%**; 716 ms | 37,471; **78%**; 577 ms | 27,727; 9.8 s; 652; 0 |
+| The same again | | | 31,068; **21.2 s**; 9,792; **7,046** |
+| Two threads, and a crowd's aim of 100 ms | 41,523; **70%**; **1,223 ms** | 44,946; 95%; 709 ms | |
+| Both trap limits at 1 | | | 22,095; **12.9 s**; 0; **417** |
+| Unchanged, last of all | | | 8,578; 9.3 s; 0; 0 |
+
+**These runs compare badly.** With no change at all, capacity was 60,030, then 29,386, then 8,578 within ten minutes, and we do not know why. Both stalls that lost trades fell in that time, so the options may not be to blame.
+We kept neither, since neither was shown to be safe. The first two dates' shares differ more than their times, which were 7.4 and 6.3 s.
+A run of the 100 ms aim with the usual threads was stopped in its warm-up, once the row above had failed. Two threads for large networks alone is untried.
+
+## What limits a date
+
+We suspected the window, and READY's extra commits. **Neither is the main limit, and the pacing is unchanged.** A copy of the scenario with 7 s before each date opened 15 dates on one network, with two compiler threads and other settings each time.
+Each had 199,000 trades. Capacity was measured once: 57,879 among all, and 39,966 for the pair. A first try at this gave no figures, because its replicas read their settings at different moments and diverged.
+
+| Aim; first window; other changes | Among all: rate; bystanders' p99 | The pair |
+|---|---|---|
+| 63 ms; an 18th; bids, gentler steps. The network's first date | **54%**; 821 ms | |
+| 63 ms; a 25th, as it is. Three dates | **73%**, **69%**, **75%**; 565, 644, 594 ms | 97%; 612 ms |
+| The same, with bids | **72%**; 527 ms | |
+| 63 ms above a free 30; a 15th; shrinking half as fast | **73%**; 917 ms | |
+| 94 ms; a 12th; shrinking half as fast | **74%**; 807 ms | |
+| 100 ms; a 25th | **78%**; 832 ms | |
+| 125 ms; a 25th; while profiled | **71%**; **1,011 ms** | |
+| 125 ms; a 15th | 83%; 996 ms | 117%; 629 ms |
+| The same, with bids | **Just under 80%**; **1,040 ms** | |
+| 125 ms; a 12th; growing and shrinking half as fast | **79%**; 825 ms | |
+| 125 ms; an 18th; growing half as fast | 80%; 856 ms | |
+
+- **The cores are full.** In the profiled date they were 92% busy. Applying entries was 73% of the servers' time, led by look-ups in tables, and the parties' timers and the crowd together were 7%. A wider window mostly lengthens the queue.
+- **There is little time to lose.** At that capacity 80% allows 4.3 s for 3.4 s of work, and one trade takes 0.3 s.
+- **Beats show as lag,** of 20 to 35 ms with no queue, which is half of the aim. A higher aim suits a pair and a warm network, but on a first date it broke the bystanders' bound and gained nothing.
+- **Bids gained about ten points in the model, and none on real processes.** Buyers bid until retries showed that their sellers were late. In one model a quarter of a pair's bids failed, because the buyer's window outran the seller's. Two ledger tests failed with it.
+- Growing half as fast fails two other tests, in which nothing settles and the window must open by itself.
+- In the model, a date among eight institutions of unequal size overshoots: a start is cheap, and its work comes later. Bystanders' p99 was 0.9 to 2.4 s there, and `OverloadTest` has only equal pairs. Warm real dates did not show it.
 
 ## Attempts at the cash root
 
