@@ -127,7 +127,7 @@ These are all the runs, each on a fresh seed. Under 1% was stolen, and other cor
 | Both trap limits at 1 | | | 22,095; **12.9 s**; 0; **417** |
 | Unchanged, last of all | | | 8,578; 9.3 s; 0; 0 |
 
-**These runs compare badly.** With no change at all, capacity was 60,030, then 29,386, then 8,578 within ten minutes, and we do not know why. Both stalls that lost trades fell in that time, so the options may not be to blame.
+**These runs compare badly.** With no change at all, capacity was 60,030, then 29,386, then 8,578 within ten minutes. Another test shared the last run's cores, and we do not know why the second was slow. Both stalls that lost trades fell in that time, so the options may not be to blame.
 We kept neither, since neither was shown to be safe. The first two dates' shares differ more than their times, which were 7.4 and 6.3 s.
 A run of the 100 ms aim with the usual threads was stopped in its warm-up, once the row above had failed. Two threads for large networks alone is untried.
 
