@@ -181,10 +181,12 @@ public final class DiskShelf implements Shelf {
       this.pages = pages;
     }
 
+    /** Throws unless they are now durable, but for any that a snapshot has since let go. */
     public void syncAll() throws IOException {
       syncFiles(pages);
       for (Extent run : pages) {
-        readBack(run.series(), run.first(), run.end());
+        long firstKept = firstFiles.getOrDefault(run.series(), 0L) * pagesPerFile;
+        readBack(run.series(), Math.max(run.first(), firstKept), run.end());
       }
     }
 
