@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.ReplicaStatus;
 
 /** What a host may do while a large batch is on its way to the disk. */
 class SyncBesideTheLoopTest {
@@ -53,6 +54,19 @@ class SyncBesideTheLoopTest {
     rig.run(30);
     assertThat(leader.syncsAwaited).isOne();
     assertThat(answers).singleElement().isInstanceOf(Answer.Ok.class);
+  }
+
+  @Test
+  void aReplicaHasNotCaughtUpUntilWhatItMissedIsOnItsDisk() {
+    Machine follower = rig.followers(Rig.CSD).getFirst();
+    follower.cutPower();
+    rig.submit(leader, LARGE.toArray(Command.Request[]::new));
+    follower.syncsHeld = true;
+    follower.start();
+    rig.runUntil(() -> follower.status().phase() == ReplicaStatus.Phase.FOLLOWER);
+
+    follower.restartWith(follower.disk);
+    assertThat(follower.status().lastIndex()).isEqualTo(leader.status().lastIndex());
   }
 
   @Test

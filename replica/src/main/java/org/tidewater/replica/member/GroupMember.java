@@ -61,6 +61,7 @@ public final class GroupMember {
   private final Continuity continuity = new Continuity();
   private Stage stage = Stage.PROBING;
   private boolean caughtUp;
+  private boolean awaitsOwnDisk;
 
   private long standsFromMillis;
   private long nextProbeMillis;
@@ -214,13 +215,26 @@ public final class GroupMember {
     if (!rejoin.isVoting() && raft().leader() == Vote.NOBODY) {
       startFetch(rejoin.peerToCopy(raft().last(), nowMillis));
     }
-    if (!caughtUp
-        && rejoin.isVoting()
+    if (!caughtUp && !awaitsOwnDisk && isLevel(nowMillis)) {
+      // An operator takes "caught up" to mean that another replica may go, so it must be durable.
+      awaitsOwnDisk = true;
+      long index = applied().index();
+      context.store().afterSync(() -> syncedThrough(index));
+    }
+  }
+
+  private boolean isLevel(long nowMillis) {
+    return rejoin.isVoting()
         && !copies.isAwaited(nowMillis)
         && readyLeader() != Vote.NOBODY
-        && applied().index() >= raft().leaderCommitted()) {
+        && applied().index() >= raft().leaderCommitted();
+  }
+
+  private void syncedThrough(long index) {
+    awaitsOwnDisk = false;
+    if (stage == Stage.RUNNING && !copies.isAwaited(now())) {
       caughtUp = true;
-      observer.notice(config.name() + ": caught up at index " + applied().index());
+      observer.notice(config.name() + ": caught up at index " + index);
     }
   }
 

@@ -92,6 +92,11 @@ public final class ReplicaStore {
     return recovered;
   }
 
+  /** Runs once all that the host has saved so far is durable, which may be at once. */
+  public void afterSync(Runnable next) {
+    wal.afterSync(next);
+  }
+
   public Vote vote() {
     return vote;
   }

@@ -100,6 +100,10 @@ final class WriteAheadLog implements Closeable {
     return number;
   }
 
+  void afterSync(Runnable next) {
+    syncs.afterSync(next);
+  }
+
   /** Begins to make the batch durable. */
   void sync() throws IOException {
     long offset = length;
