@@ -15,8 +15,9 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 | In one `scenario margins` run, packed processes lost all their leaders under overload. The cause was not found, though [elections that never ended](slow-disks.md#elections-never-ended) would explain it. | [Timeout squeeze](timeout-squeeze.md#margins) |
 | Failovers outlast the ladder's allowance on hosts that are starved of processor time, and outcomes are then late. | [The outside check](outside-check.md#runs-of-020) |
 | In groups of five, seven failovers in turn took 3.44 and 3.12 s against a limit of 3 on one-core machines, and 4.09 s beside a test suite on one machine. Starvation would explain it, and is not proved. | [The outside check](outside-check.md#020-on-separate-machines) |
-| On one machine at 44,000 a second and more, the network can fall behind for most of a minute, and refuse sales until too late. In one such run it was waiting for the disk. The cause is not known. | [A flat ledger](flat-ledger.md#around-the-ledger) |
-| In the last `scenario large-ledger`, listing all instructions showed a hold of 71 ms, against a bound of 50. The cause is not known. On a starved machine, a JVM's first pages miss it too. | [Large ledgers](large-ledgers.md#the-largest-pages) |
+| On one machine near its capacity, a slow spell of the disk leaves a backlog, and some sales are refused until too late. A trade still writes about 10 KB. | [Syncing beside the loop](syncing-beside-the-loop.md#the-last-sitting) |
+| JVMs that meet 5,000 trades a second with no warm-up keep them waiting for seconds while they compile. | [Syncing beside the loop](syncing-beside-the-loop.md#a-cold-start) |
+| In one `scenario large-ledger`, listing all instructions showed a hold of 71 ms, against a bound of 50. The cause is not known, and the next run passed. On a starved machine, a JVM's first pages miss it too. | [Large ledgers](large-ledgers.md#the-largest-pages) |
 | TLS handshakes take no turns, so a client that reconnects for every read escapes the readers' share. | [Noisy readers](noisy-readers.md#what-is-left) |
 | `thin-market` falls under 99% of the ideal count on about one seed in thirty. So does the ideal settler, if instructions reach it up to 100 ms late. | [Liquidity lockup](liquidity-lockup.md#the-thin-market) |
 | A busy ledger reads 35,000 to 50,000 instructions a second from one connection. Sellers who offer more wait in their client, for up to 14 s in `scenario squeeze` on 16 cores. | [Timeout squeeze](timeout-squeeze.md#when-trades-became-cheaper) |
@@ -85,6 +86,8 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 | Eight slow downloads could each keep an old version of a whole ledger, outside its memory limit. | Reading; `SlowDownloadTest` | `e534c83` |
 | A new leader had no connection to its neighbours, so a hub made hundreds of handshakes in the middle of a failover. | [Losing a site](failover.md#losing-a-site); `PeerNetworkTest` | `3d75540` |
 | When a site returned, all its replicas copied at once, and stalled the leaders' hosts. | The same; `CatchUpTest` | `5e4ef14f` |
+| With syncs beside the loop, a replica said that it had caught up one sync before its disk held what it had missed. | The simulator, on seed 61099416; `SyncBesideTheLoopTest` | `e543b1ef` |
+| Syncing history ahead read back pages in a file that a snapshot had just deleted, took that for a lost write, and halted the host. Nothing was lost. | The simulator, on seeds 61019796 and 61072255 of about 100,000 | Just before `e543b1ef` |
 
 ## What we assumed of other software
 

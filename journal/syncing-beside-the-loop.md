@@ -77,3 +77,25 @@ The last run met a slow spell of the disk in its last ten seconds. Before that i
 The beats are gains of packing. The followers' batches also serve a replica in a process of its own.
 
 **Not built.** Followers that put off a spike's excess for a second or two would raise the rate by about an eighth, on paper. It helps only where leaders and followers share cores, and lengthens a failover in a spike.
+
+## The last sitting
+
+[Three runs of two minutes](../docs/performance.md#the-rate-held) at `021fad74` gave two that held and one with a slow spell, from its 35th second to its 50th. That run had written only about 12 GB of new blocks,
+but two earlier runs on that machine had written and deleted more. So 30 GB in one run is not the whole rule: the count may carry over, or other tenants may share it. Fewer bytes are the only defence that we know of.
+The log is now 6.1 KB of a trade's 10, and most of that is hashes and eight-byte numbers.
+
+At `09b152e` the same method held 36,000 a second twice (p99 530 and 444 ms), and missed at 44,000 (98.8% of the ideal count). `full` at 5,000 a second then had a p99 of 121 ms, and 561 under `--faults`.
+The longer beats have raised the calm wait at such rates to about 300 ms.
+
+## A cold start
+
+`full-ramp` for 90 s with no warm-up, one run each. It begins at a tenth of its top rate, which is far above the normal load.
+
+| JVM options | Cores; average rate | p99 of the run | Worst five seconds | Cost when warm |
+|---|---|---|---|---|
+| As shipped | 32; 34,000 | 1,457 ms | 7,803 ms | |
+| `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | 32; 34,000 | 764 ms | 1,658 ms | About a fifth more user time |
+| `-XX:CICompilerCount=2` | 24; 26,000, on another machine | 319 ms | 362 ms | Not measured |
+
+Fifteen JVMs start far more compiler threads than there are cores, and the loops then wait for a core more than they run. Two compiler threads look like the cure on a large network.
+They were not shipped, because they have not been timed at the top rate, and [one small network lost trades with them](pacing-by-window.md#fewer-compiler-threads).
