@@ -87,7 +87,7 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 | A new leader had no connection to its neighbours, so a hub made hundreds of handshakes in the middle of a failover. | [Losing a site](failover.md#losing-a-site); `PeerNetworkTest` | `3d75540` |
 | When a site returned, all its replicas copied at once, and stalled the leaders' hosts. | The same; `CatchUpTest` | `5e4ef14f` |
 | With syncs beside the loop, a replica said that it had caught up one sync before its disk held what it had missed. | The simulator, on seed 61099416; `SyncBesideTheLoopTest` | `e543b1ef` |
-| Syncing history ahead read back pages in a file that a snapshot had just deleted, took that for a lost write, and halted the host. Nothing was lost. | The simulator, on seeds 61019796 and 61072255 of about 100,000 | Just before `e543b1ef` |
+| Syncing history ahead read back pages in a file that a snapshot had just deleted, took that for a lost write, and halted the host. Nothing was lost. | The simulator, on seeds 61019796 and 61072255 of about 100,000; `DiskShelfTest` | `ec425f05` |
 
 ## What we assumed of other software
 

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.tidewater.replica.port.Disk;
 
 /** A disk whose unsynced writes are lost, or torn, when the power is cut. */
-final class MemoryDisk implements Disk {
+public final class MemoryDisk implements Disk {
   private final Map<String, Content> files = new TreeMap<>();
   boolean failing;
 

@@ -40,8 +40,8 @@ import org.tidewater.replica.wire.PacketCodec;
 import org.tidewater.replica.wire.PeerMessage;
 
 /** Hosts on an in-memory network, stepped a millisecond at a time. Each hosts one replica. */
-final class Rig {
-  static final LedgerName CSD = new LedgerName("csd");
+public final class Rig {
+  public static final LedgerName CSD = new LedgerName("csd");
   static final LedgerName RESERVE = new LedgerName("reserve");
   static final LedgerName SELLER = new LedgerName("seller");
   static final LedgerName BUYER = new LedgerName("buyer");
@@ -116,7 +116,7 @@ final class Rig {
     return new Rig(seed, 3, SMALL, CSD, RESERVE, SELLER, BUYER).settled();
   }
 
-  static LedgerConfig ledger(LedgerName name) {
+  public static LedgerConfig ledger(LedgerName name) {
     return ledger(name, Limits.DEFAULT);
   }
 

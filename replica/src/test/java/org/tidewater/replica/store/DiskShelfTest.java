@@ -1,0 +1,47 @@
+package org.tidewater.replica.store;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.tape.Extent;
+import org.tidewater.ledger.tape.Page;
+import org.tidewater.ledger.tape.Series;
+import org.tidewater.replica.MemoryDisk;
+import org.tidewater.replica.Rig;
+
+/** Which missing pages count as a lost write. */
+class DiskShelfTest {
+  private static final long IN_SECOND_FILE = 1_024;
+
+  private final MemoryDisk disk = new MemoryDisk();
+  private final DiskShelf shelf = new DiskShelf(disk, Rig.ledger(Rig.CSD));
+
+  @Test
+  void aPageThatASnapshotHasLetGoIsNotALostWrite() throws IOException {
+    write(0);
+    write(IN_SECOND_FILE);
+    shelf.discardBefore(List.of(new Extent(Series.POSTINGS, IN_SECOND_FILE, IN_SECOND_FILE + 1)));
+
+    assertThatCode(shelf.takeUnsynced()::syncAll).doesNotThrowAnyException();
+  }
+
+  @Test
+  void anyOtherMissingPageIs() {
+    write(0);
+    disk.list().forEach(disk::delete);
+
+    assertThatThrownBy(shelf.takeUnsynced()::syncAll).hasMessageContaining("lost a write");
+  }
+
+  private void write(long number) {
+    byte[] page = new byte[Limits.DEFAULT.pageBytes()];
+    ByteBuffer.wrap(page).put((byte) 1).putLong(number);
+    Page.seal(page);
+    shelf.write(Series.POSTINGS, number, page);
+  }
+}
