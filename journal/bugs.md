@@ -14,7 +14,9 @@ These faults are known, and not mended. None loses data or gives a wrong answer.
 | `brief-stall` passes with little to spare: recovery from a first stall took 8.1 and 9.3 s of the 10 allowed. Two runs with other JVM options lost trades, and the options are not proved to be the cause. | [Windows](pacing-by-window.md#fewer-compiler-threads) |
 | In one `scenario margins` run, packed processes lost all their leaders under overload. The cause was not found, though [elections that never ended](slow-disks.md#elections-never-ended) would explain it. | [Timeout squeeze](timeout-squeeze.md#margins) |
 | Failovers outlast the ladder's allowance on hosts that are starved of processor time, and outcomes are then late. | [The outside check](outside-check.md#runs-of-020) |
-| In groups of five, seven failovers in turn took 3.44 and 3.12 s against a limit of 3 on one-core machines, and 4.09 s beside a test suite on one machine. Starvation would explain it, and is not proved. | [The outside check](outside-check.md#020-on-separate-machines) |
+| On one-core machines, seven failovers in turn take 2.8 to 3.4 s against a limit of 3, in groups of three and of five. With cores to spare they take 1.8 s. Starvation would explain it, and is not proved. | [The outside check](outside-check.md#the-last-run-of-020) |
+| After a power loss, one replica on a one-core machine took 29 and 22 s to start, and its group waited for it. Struck twice in 40 s, two replicas were out for over the minute that the check allows. The cause is not known. | [The outside check](outside-check.md#the-last-run-of-020) |
+| In the outside check, two replicas on one machine can both write its timeline's heading, and the checker then stops until the second is deleted. | [The outside check](outside-check.md#the-last-run-of-020) |
 | On one machine near its capacity, a slow spell of the disk leaves a backlog, and some sales are refused until too late. A trade still writes about 10 KB. | [Syncing beside the loop](syncing-beside-the-loop.md#the-last-sitting) |
 | JVMs that meet 5,000 trades a second with no warm-up keep them waiting for seconds while they compile. | [Syncing beside the loop](syncing-beside-the-loop.md#a-cold-start) |
 | In one `scenario large-ledger`, listing all instructions showed a hold of 71 ms, against a bound of 50. The cause is not known, and the next run passed. On a starved machine, a JVM's first pages miss it too. | [Large ledgers](large-ledgers.md#the-largest-pages) |

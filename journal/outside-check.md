@@ -163,10 +163,37 @@ and we called off the rest. The second run had those: `before-power-loss` at the
 | Failure | What we found | Changed |
 |---|---|---|
 | Failovers in groups of five | 322 to 675 ms each, against 313 to 544 in groups of three. The busiest machines were at 78 to 97% of their core, which the act's own polling adds to. None of the 863 outcomes behind them was late | Nothing |
-| Look-ups as they stand | All five were 429s, given about a second after fresh reads had begun to flow again. The API allows that. The timeline ended the cut late, so the check took the ledgers to be alone | The cut is now noted from inside. This has yet to run |
+| Look-ups as they stand | All five were 429s, given about a second after fresh reads had begun to flow again. The API allows that. The timeline ended the cut late, so the check took the ledgers to be alone | The cut is now noted from inside. It passed [later](#the-last-run-of-020) |
 | Markers | Each was the process's own with another last character, we think where a page of the log ended | Only a real ledger's marker counts in a file. Judged again, both passed |
 | Dates | A log's time waits for real time after all its clocks were ahead. The manual says to count that in the fault, and the new act did not | `set-clock` counts it. With those 8 s added, both passed |
 | An export with one bit changed verified | In both small networks [above](#what-power-loss-shows), at a bank with four postings. The verifier ignored the low bit of bytes 304, 305, 308 and 312, at the start of the first page. Busy ledgers' middle bytes never fall there | Nothing in the check |
+
+## The last run of 0.2.0
+
+One run of 600 s at `021fad74` had all the faults of both runs above, on the same layout, and each began under load. It was not repeated.
+
+| Groups | Seed | Calls | Result |
+|---|---|---|---|
+| Three | 539175396 | 291,319 | 53 of 54 passed: **seven failovers took 3.37 s,** and 2.96 s in the other round |
+| Five | 115227499 | 326,422 | 52 passed: **seven failovers took 3.28 s,** and 2.99 s in the other round. **Two replicas took 66 and 70 s to serve again** |
+
+Single failovers took 328 to 605 ms in groups of three and 346 to 586 in groups of five, and 206 to 295 on one machine with cores to spare. So the miss is not peculiar to groups of five, as we had thought.
+
+The slow replicas were `juniper-fund`'s. All five lost power, and the leader its disk. Four answered again within 7 to 19 s, and waited, as the rules demand, until the fifth greeted them at 29 s. The ledger served at 31 s.
+That fifth and the empty one had not been seen to serve when every machine lost power, at 37 s. The same replica then took 22 s to start, where the quickest of its network took 3. Whether its log's replay or its machine was slow, we did not find out.
+
+The look-ups as they stand and the audit's changed bit, which failed before, passed.
+We also judged both records without the 8 s that `set-clock` adds to its fault. Only the check of dates changed, with 19 and 8 outcomes dated ahead.
+
+Small batches are synced on the loop, so these networks hardly try the sync beside it. We therefore added two networks whose build syncs every batch there. All four had
+`before-power-loss` twice, at six institutions.
+
+| Build | Seeds | Acknowledged writes lost, with `acknowledge-before-sync` | Without |
+|---|---|---|---|
+| As shipped | 448370013, 266749933 | **3** of 22,885. Four checks failed | 0 of 23,363 |
+| Every batch beside the loop | 975255729, 235621896 | **12** of 23,281. Three checks failed | 0 of 22,902 |
+
+One machine's timeline had its heading twice, since two replicas had both found it empty, and the checker stopped there. We deleted that line and judged the record again.
 
 ## Runs of 0.2.0
 
@@ -178,6 +205,8 @@ Each is a single run, on one machine.
 | `bed8a94` | Groups of three, on eight quiet cores: 140 s, 58,120 calls, seed 901256813 | 53 passed, and one had no case, for which the cut of every link has since been reordered. The failovers took 2.2 s |
 | `b33f6a2` | Groups of five, on cores with a load average of about 100: 160 s, seed 680220860 | **Promise 2 failed:** 209 of 7,780 outcomes were late, and 190 of 2,405 funded trades expired. The failovers took 7.8 s, and the relays stalled for 110 s in all. The other promises held |
 | `8884f110` | Groups of three, on eight cores of their own: 140 s, 60,066 calls, seed 444950344 | **All 54 checks passed.** The failovers took 2.2 s |
+| `bf5b62ab` | Groups of three, on eight cores of their own: 92,792 calls, seed 743173705 | **All 54 checks passed.** The failovers took 1.8 s |
+| `bf5b62ab` | Groups of five, likewise: 102,798 calls, seed 10734931 | **All 54 checks passed.** The failovers took 1.8 s |
 
 ## The last runs of 0.1.0
 
