@@ -62,7 +62,7 @@ Each row is one 25 s run of `full-spikes` at 58,000 a second on 32 cores, before
 At 70,000 a second of `full`, the parallel collector took 368 µs against G1's 376 to 397, but its tail was far worse. Six processes in place of fifteen saved a tenth of the CPU, in compiling, and lengthened the tail.
 Both are gains of packing, and neither was kept.
 
-**A stall after a minute, which is not explained.** Long runs of `full-spikes` were steady until about their 55th second, and then fell behind. Each row is one run, on a machine of its own.
+**A stall after a minute, [later traced to the disk](syncing-beside-the-loop.md).** Long runs of `full-spikes` were steady until about their 55th second, and then fell behind. Each row is one run, on a machine of its own.
 
 | Build | Offered | The whole run's p99 | The worst five seconds before the stall |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # The stall after a minute, and syncing beside the loop
 
 **Decision: a busy host syncs its log on another thread, and logs reuse their segments sooner.** The stall was the virtual disk, which slows to a third
-once about 30 GB of new blocks have been written. A burst now writes about 40% fewer, and a slow spell costs a loop no processor time.
+once about 30 GB of new blocks have been written. A burst now writes about 40% fewer, and a loop works on through a sync of up to 100 ms. Slow spells [still come](#the-last-sitting), and still spoil a run.
 
 ## The problem
 
