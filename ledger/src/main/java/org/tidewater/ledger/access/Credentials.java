@@ -213,9 +213,9 @@ public final class Credentials {
       long revokedMillis = in.readLong();
       put(
           new Issued(
-              Grant.read(in), issuedMillis, revokedMillis, !in.isVersionOne() && in.readBoolean()));
+              Grant.read(in), issuedMillis, revokedMillis, !in.isBefore(2) && in.readBoolean()));
     }
-    if (!in.isVersionOne()) {
+    if (!in.isBefore(2)) {
       spent.restore(in);
     }
   }

@@ -300,7 +300,7 @@ public final class Archive {
     }
     recent.restore(in);
     lasting.restore(in);
-    if (!in.isVersionOne()) {
+    if (!in.isBefore(2)) {
       backupMillis = in.readLong();
       resumedMillis = in.readLong();
     }

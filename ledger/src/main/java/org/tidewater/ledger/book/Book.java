@@ -241,7 +241,7 @@ public final class Book {
   }
 
   public void restore(ByteReader in) {
-    if (in.isVersionOne()) {
+    if (in.isBefore(2)) {
       BookCodec.readVersionOne(in, this);
     } else {
       BookCodec.read(in, this);

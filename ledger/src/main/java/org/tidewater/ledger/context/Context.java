@@ -176,7 +176,7 @@ public final class Context {
     for (int left = in.readCount(); left > 0; left--) {
       alarms.put(in.readEnum(ALARMS), in.readLong());
     }
-    if (!in.isVersionOne()) {
+    if (!in.isBefore(2)) {
       recentCredits.restore(in);
     }
   }

@@ -41,7 +41,7 @@ final class LoggedLimits {
   }
 
   void restore(ByteReader in) {
-    for (int left = in.isVersionOne() ? 0 : in.readCount(); left > 0; left--) {
+    for (int left = in.isBefore(2) ? 0 : in.readCount(); left > 0; left--) {
       raised.put(in.readEnum(Limit.values()), in.readInt());
     }
     current = current.atLeast(raised);

@@ -51,6 +51,6 @@ public final class TidyingPace {
   }
 
   public void restore(ByteReader in) {
-    nextStep = in.isVersionOne() ? 0 : in.readLong();
+    nextStep = in.isBefore(2) ? 0 : in.readLong();
   }
 }

@@ -96,7 +96,7 @@ public final class Lag {
   }
 
   public void restore(ByteReader in) {
-    if (!in.isVersionOne()) {
+    if (!in.isBefore(2)) {
       belowMillis = in.readLong();
       belowUntilMillis = in.readLong();
       hops.forEach(hop -> hop.restore(in));

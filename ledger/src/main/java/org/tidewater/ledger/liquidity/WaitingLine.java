@@ -328,7 +328,7 @@ final class WaitingLine implements Comparable<WaitingLine> {
     turn = in.readNullable(Turn::read);
     earmarks.restore(in);
     seniority.restore(in);
-    if (!in.isVersionOne()) {
+    if (!in.isBefore(2)) {
       pauses.restore(in);
       pauses.waiters().stream().filter(waiter -> !hasTurn(waiter)).forEach(earmarks::reserve);
       liens.restore(in);

@@ -324,7 +324,7 @@ public final class WaitingRoom implements WaitReasons {
       line.members().forEach(waiter -> places.add(waiter.number(), 0, new Place(line, waiter)));
       line.liens.waiters().forEach(waiter -> noteLien(new Place(line, waiter)));
     }
-    if (!in.isVersionOne()) {
+    if (!in.isBefore(2)) {
       pauseDraw.restore(in);
       pace.restore(in);
     }

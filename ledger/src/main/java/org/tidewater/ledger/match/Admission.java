@@ -189,7 +189,7 @@ final class Admission implements Matcher.Listener {
   void restore(ByteReader in) {
     opened = in.readLong();
     lapsed = in.readLong();
-    if (in.isVersionOne()) {
+    if (in.isBefore(2)) {
       restoreVersionOne(in);
     } else {
       in.readList(HashLock::read).forEach(this::enqueue);

@@ -251,20 +251,20 @@ final class Matcher {
   void restore(ByteReader in) {
     for (int left = in.readCount(); left > 0; left--) {
       OpenRecord offer = add(HashLock.read(in));
-      if (in.isVersionOne()) {
+      if (in.isBefore(2)) {
         var _ = Terms.read(in);
       }
       Cutoff bound = in.readNullable(Cutoff::read);
       if (bound != null) {
         bind(offer, bound);
-      } else if (!in.isVersionOne()) {
+      } else if (!in.isBefore(2)) {
         offer.setTag(Tag.read(in));
       }
     }
     for (int left = in.readCount(); left > 0; left--) {
       Attempt attempt = Attempt.read(in);
       addMatch(requireNonNull(records.lock(attempt, Direction.IN)), attempt.cutoff());
-      if (in.isVersionOne()) {
+      if (in.isBefore(2)) {
         var _ = Kind.read(in);
       }
     }

@@ -239,7 +239,7 @@ public final class Recovery {
       long sent = in.readLong();
       unheard.put(LedgerName.read(in), sent);
     }
-    if (!in.isVersionOne()) {
+    if (!in.isBefore(2)) {
       excused.addAll(in.readList(LedgerName::read));
     }
     context.setAwaitingParent(awaitsParent());

@@ -249,7 +249,7 @@ final class LineWriter {
     if (last != null) {
       proven.set(0, last);
     }
-    if (in.isVersionOne()) {
+    if (in.isBefore(2)) {
       if (last != null) {
         var _ = Secret.read(in);
       }

@@ -119,7 +119,7 @@ final class Allowances {
   }
 
   void restore(ByteReader in) {
-    if (!in.isVersionOne()) {
+    if (!in.isBefore(2)) {
       fromParent = in.readInt();
       children.forEach(child -> set(child, in.readInt()));
     }

@@ -258,10 +258,10 @@ public final class Records {
       if (in.readBoolean()) {
         markAnswered(record);
       }
-      if (!in.isVersionOne() && in.readBoolean()) {
+      if (!in.isBefore(2) && in.readBoolean()) {
         queueWithdrawal(record);
       }
-      record.setDeclined(!in.isVersionOne() && in.readBoolean());
+      record.setDeclined(!in.isBefore(2) && in.readBoolean());
     }
   }
 }

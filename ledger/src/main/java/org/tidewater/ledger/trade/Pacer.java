@@ -211,7 +211,7 @@ public final class Pacer {
 
   /** Layout 1 has an earlier kind of pace, which is dropped. */
   void restore(ByteReader in) {
-    if (in.isVersionOne()) {
+    if (in.isBefore(2)) {
       var _ = in.readRaw(VERSION_ONE_BYTES);
       return;
     }

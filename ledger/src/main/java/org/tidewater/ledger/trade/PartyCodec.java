@@ -57,7 +57,7 @@ final class PartyCodec {
     Order order = OrderCodec.read(in);
     HashLock hash = HashLock.read(in);
     Secret secret = in.readNullable(Secret::read);
-    Tag tag = in.isVersionOne() ? Tag.NONE : Tag.read(in);
+    Tag tag = in.isBefore(2) ? Tag.NONE : Tag.read(in);
     PartyRow row =
         maker.make(number, new Command.Instruct(client, reference, order, secret, 0, tag), hash);
 

@@ -169,7 +169,7 @@ final class WaitingParties {
     room.restore(in, book);
     stranded.restore(in);
     restorePacing.run();
-    if (!in.isVersionOne()) {
+    if (!in.isBefore(2)) {
       crowdedOut.restore(in);
       crowd.restore(in);
     }

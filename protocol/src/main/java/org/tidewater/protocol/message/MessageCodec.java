@@ -123,7 +123,7 @@ public final class MessageCodec {
 
   /** Version 1 has the hash too. */
   private static Cutoff cutoffBeforeSecret(ByteReader in) {
-    return in.isVersionOne() ? Attempt.read(in).cutoff() : Cutoff.read(in);
+    return in.isBefore(2) ? Attempt.read(in).cutoff() : Cutoff.read(in);
   }
 
   private static Message decode(ByteReader in, Hasher hasher) {
@@ -134,7 +134,7 @@ public final class MessageCodec {
       case 3 -> new Unwanted(HashLock.read(in));
       case 4 -> {
         Attempt attempt = Attempt.read(in);
-        if (in.isVersionOne()) {
+        if (in.isBefore(2)) {
           var _ = in.readBoolean(); // Whether the root was crowded.
         }
         yield new Ready(attempt);

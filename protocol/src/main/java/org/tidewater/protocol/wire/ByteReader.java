@@ -15,7 +15,7 @@ public final class ByteReader {
   private byte[] bytes;
   private int end;
   private int position;
-  private boolean versionOne;
+  private int version = Integer.MAX_VALUE;
   private Iterator<byte[]> laterChunks = Collections.emptyIterator();
   private long laterBytes;
 
@@ -39,13 +39,15 @@ public final class ByteReader {
 
   /** Notes the version of the stored format that these bytes are in, for decoders to ask. */
   public ByteReader ofVersion(int version) {
-    versionOne = version == 1;
+    this.version = version;
     return this;
   }
 
-  /** Whether the first release stored these bytes, so that fields added since are absent. */
-  public boolean isVersionOne() {
-    return versionOne;
+  /**
+   * Whether these bytes were stored before that version, so that the fields it added are absent.
+   */
+  public boolean isBefore(int version) {
+    return this.version < version;
   }
 
   /** Runs a decoder on untrusted bytes, so that a value's own range check reads as malformed. */
