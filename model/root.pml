@@ -189,10 +189,13 @@ inline advanceClock(tree) { root(tree).used[root(tree).clock] = false; root(tree
 
 #define rootHears(tree, child) hears(tree, ROOT, child, rootHearsChild)
 
+/* M also ends a transfer by its own clock, which may show any time unless all is prompt. */
+#define lapsesAtM(t) (!PROMPT && root(SECURITIES).lockTerms[t - 1] == ONE_LEG)
+
 /* Timers are entries of their own, so any message may slip in between a cut-off and its refund. */
 #define refundAt(tree, t) \
   :: d_step { lockOut(tree, ROOT, t) \
-              && (passed(tree, t) || tree == SECURITIES && without(REFUND_ON_WATERMARK)) -> \
+              && (passed(tree, t) || tree == SECURITIES && (lapsesAtM(t) || without(REFUND_ON_WATERMARK))) -> \
        endLock(tree, REFUNDED, t) }
 #define refundAtM(t) refundAt(SECURITIES, t)
 #define refundAtC(t) refundAt(CASH, t)

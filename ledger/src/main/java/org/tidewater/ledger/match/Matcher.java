@@ -49,8 +49,11 @@ final class Matcher {
   /** Of offers that are not bound, by this ledger's clock. */
   private final Timers expiries = new Timers();
 
-  /** Of bound offers and of matches, by the deciding clock. */
+  /** Of bound offers and of trades' matches, by the deciding clock. */
   private final Timers cutoffs = new Timers();
+
+  /** Of transfers' matches. This venue alone decides one, so its own clock ends it too. */
+  private final Timers transferCutoffs = new Timers();
 
   private final TidyingPace expiring = new TidyingPace();
   private final UsedAttempts used;
@@ -157,9 +160,13 @@ final class Matcher {
 
   private void addMatch(OpenRecord record, Cutoff cutoff) {
     record.setAtVenue(AtVenue.MATCHED);
-    cutoffs.set(record.slot(), cutoff.epochMillis(), record.serial());
+    cutoffsOf(record).set(record.slot(), cutoff.epochMillis(), record.serial());
     openRecords++;
     openAttempts += record.kind() == Kind.TRADE ? 1 : 0;
+  }
+
+  private Timers cutoffsOf(OpenRecord match) {
+    return match.kind() == Kind.TRADE ? cutoffs : transferCutoffs;
   }
 
   /** The incoming lock of an attempt that waits for the decision. */
@@ -183,7 +190,7 @@ final class Matcher {
   }
 
   private Attempt endMatch(OpenRecord match) {
-    cutoffs.clear(match.slot());
+    cutoffsOf(match).clear(match.slot());
     openRecords--;
     openAttempts -= match.kind() == Kind.TRADE ? 1 : 0;
     listener.attemptEnded(match);
@@ -200,6 +207,9 @@ final class Matcher {
         refund(record);
       }
     }
+    while (transferCutoffs.isDue(Math.max(decidingMillis, context.nowMillis()))) {
+      refund(records.at(transferCutoffs.poll()));
+    }
     used.forgetUpTo(decidingMillis);
   }
 
@@ -214,8 +224,9 @@ final class Matcher {
     return cutoffs.nextMillis();
   }
 
+  /** The first timer that goes by this ledger's own clock, whichever clock decides trades. */
   long nextExpiryMillis() {
-    return expiring.nextMillis(expiries.nextMillis());
+    return Math.min(expiring.nextMillis(expiries.nextMillis()), transferCutoffs.nextMillis());
   }
 
   /** Trades between READY, or a bid's LOCKED, and their outcome. */

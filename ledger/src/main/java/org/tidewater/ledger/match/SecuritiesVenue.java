@@ -20,8 +20,8 @@ import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
- * M. It matches the securities leg, and then only follows the cash root: it settles on that root's
- * word and refunds on its watermark, never on its own clock.
+ * M. It matches the securities leg, and then only follows the cash root: it settles a trade on that
+ * root's word and refunds it on its watermark, never on its own clock. A transfer it decides alone.
  */
 public final class SecuritiesVenue implements Venue {
   private final Context context;
