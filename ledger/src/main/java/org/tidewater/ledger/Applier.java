@@ -38,8 +38,13 @@ final class Applier {
     if (!parts.recovery.admits(command)) {
       return new Result.Refused(Refusal.WITHHELD, Field.NONE);
     }
+    // A tick that only marks time moves no link, or it would outdate a drained ledger's backup.
+    boolean idle =
+        command instanceof Command.Tick
+            && parts.nextWorkMillis() > Math.max(timeMillis, parts.context.nowMillis());
     if (!(command instanceof Command.Recovering)) {
       parts.context.advanceTo(timeMillis);
+      parts.archive.followClock();
       parts.trees.runTimers();
       parts.context.runErrands();
       parts.parties.runTimers();
@@ -57,7 +62,7 @@ final class Applier {
       case Command.Tick _ -> {}
     }
     parts.context.runErrands();
-    if (!(command instanceof Command.Recovering)) {
+    if (!(command instanceof Command.Recovering) && !idle) {
       parts.lag.pingIfDue(parts.parties.hasCrowd());
     }
     parts.journal.upkeep();

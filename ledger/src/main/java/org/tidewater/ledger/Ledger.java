@@ -116,7 +116,7 @@ public final class Ledger {
    * Long.MAX_VALUE}.
    */
   public long nextTimerMillis() {
-    return Math.min(parts.trees.nextTimerMillis(), parts.parties.nextTimerMillis());
+    return Math.min(parts.nextWorkMillis(), parts.archive.nextTimerMillis());
   }
 
   /** The children admitted since the ledger was founded. The list only grows, at its end. */

@@ -65,6 +65,11 @@ final class Parts {
         + archive.indexBytes();
   }
 
+  /** The first timer of any trade or transfer. */
+  long nextWorkMillis() {
+    return Math.min(trees.nextTimerMillis(), parties.nextTimerMillis());
+  }
+
   List<Extent> extents() {
     return Stream.concat(archive.extents().stream(), Stream.of(journal.extent())).toList();
   }

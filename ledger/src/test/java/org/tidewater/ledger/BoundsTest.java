@@ -64,7 +64,7 @@ class BoundsTest {
       for (int i = 0; i < KEPT / 2; i++) {
         net.instruct("C", issue);
       }
-      net.tickAt(net.nowMillis + KEEP_MILLIS + 1);
+      net.idle("C", KEEP_MILLIS + KEEP_MILLIS / 24 + 1);
       net.restoreTwin("C");
     }
     long newest = net.instruct("C", issue).first.event();
@@ -76,7 +76,7 @@ class BoundsTest {
       assertThat(ledger.events(CLIENT, 0, 10).expired()).isTrue();
       assertThat(ledger.events(CLIENT, newest - 1, 10).outcomes()).hasSize(1);
     }
-    net.tickAt(net.nowMillis + Ladder.HORIZON_MILLIS);
+    net.idle("C", Ladder.HORIZON_MILLIS);
     net.instruct("C", issue);
     assertThat(far.now()).isNull();
   }

@@ -209,10 +209,11 @@ class DeskTest {
         .map(Instruction::event)
         .containsExactly(4_999L, 5_000L);
 
-    net.tickAt(net.nowMillis + Limits.DEFAULT.keepMillis());
+    // One step of the retention clock is added, in case it was false.
+    net.idle("C", Limits.DEFAULT.keepMillis() + Limits.DEFAULT.keepMillis() / 24);
     net.instruct("C", issue);
     assertThat(handles.getFirst().now()).isNotNull();
-    net.tickAt(net.nowMillis + 1);
+    net.pass(1);
     assertThat(net.instruct("C", issue).first.event()).isEqualTo(5_002);
     assertThat(handles.getFirst().now()).isNull();
     assertThat(root.events(CLIENT, 0, 10).expired()).isTrue();

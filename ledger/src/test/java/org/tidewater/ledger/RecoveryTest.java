@@ -120,7 +120,7 @@ class RecoveryTest {
     net.restoreTwin("beta");
     assertThat(((Result.Accepted) net.apply("beta", first)).created()).isFalse();
 
-    net.nowMillis += Limits.DEFAULT.keepMillis();
+    net.idle("beta", Limits.DEFAULT.keepMillis() + Limits.DEFAULT.keepMillis() / 24 + 60_001);
     net.instruct("beta", move);
     assertThat(net.ledgers.get("beta").lookUp(CLIENT, new Reference("first"))).isNull();
   }

@@ -252,6 +252,16 @@ final class TestNetwork {
     }
   }
 
+  /** Time passes at one ledger alone, which spares a long wait the cash root's watermarks. */
+  void idle(String ledger, long millis) {
+    long untilMillis = nowMillis + millis;
+    while (ledgers.get(ledger).nextTimerMillis() <= untilMillis) {
+      nowMillis = Math.max(nowMillis, ledgers.get(ledger).nextTimerMillis());
+      apply(ledger, new Command.Tick());
+    }
+    nowMillis = untilMillis;
+  }
+
   void tickAt(long millis) {
     nowMillis = millis;
     ledgers.forEach((name, ledger) -> {

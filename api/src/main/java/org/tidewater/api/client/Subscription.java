@@ -178,7 +178,8 @@ public final class Subscription implements AutoCloseable {
 
     private void deliver(Outcome outcome) {
       try {
-        if (outcome.event() != last + 1) {
+        // Numbers jump at a restore.
+        if (outcome.event() <= last) {
           throw new IllegalStateException("event " + outcome.event() + " followed event " + last);
         }
         listener.accept(outcome);

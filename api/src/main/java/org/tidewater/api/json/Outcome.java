@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * An instruction's final status.
  *
- * @param event its number among this client's events, which run from 1 without gaps
+ * @param event its number among this client's events, which run from 1 and jump only at a restore
  * @param finishedAt by the ledger's logged clock
  */
 public record Outcome(long event, String reference, InstructionStatus status, Instant finishedAt) {

@@ -13,7 +13,9 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.RetentionClock;
 import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.ledger.tape.Extent;
@@ -26,7 +28,7 @@ import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
-/** Every client's finished instructions. Each client's are numbered from 1 without gaps. */
+/** Every client's finished instructions, which are its events. */
 public final class Archive {
   /** So that a step is short even if each event lies on a page of its own. */
   private static final int BYTES_PER_STEP = 256 << 10;
@@ -34,8 +36,7 @@ public final class Archive {
   private static final class Client {
     final ClientId id;
     final int number;
-
-    long lastEvent;
+    final EventNumbers events = new EventNumbers();
 
     /** The page of its last event, and its first event there. Followers mostly ask for these. */
     long lastPage = -1;
@@ -62,31 +63,34 @@ public final class Archive {
 
   private long added;
 
-  /** The time of the books that were last restored from a backup, or 0. */
-  private long backupMillis;
+  private final RetentionClock clock;
 
-  /** When they took their first instruction after that, or 0 until they have. */
-  private long resumedMillis;
+  /** Whether these books are from a backup, and no time has passed in them since. */
+  private boolean resuming;
+
+  /** The number after which events have gone on since the latest restore, or 0. */
+  private long eventBase;
 
   public Archive(Context context, Shelf shelf) {
     this.context = context;
     this.keys = new Keys(context.salt());
+    this.clock = new RetentionClock(context.limits().keepMillis());
     int pageBytes = context.limits().pageBytes();
     ByteWriter scratch = new ByteWriter();
-    recent = new Outcomes(Series.OUTCOMES, shelf, pageBytes, keys, scratch);
-    lasting = new Outcomes(Series.LASTING, shelf, pageBytes, keys, scratch);
+    recent = new Outcomes(Series.OUTCOMES, shelf, pageBytes, keys, clock, scratch);
+    lasting = new Outcomes(Series.LASTING, shelf, pageBytes, keys, clock, scratch);
   }
 
   /** Records an outcome as the client's next event. */
   public void add(ClientId id, Ending ending) {
     Client client = clientCalled(id);
     long nowMillis = context.nowMillis();
-    long event = ++client.lastEvent;
-    long keepMillis = context.limits().keepMillis();
-    long forgetAfterMillis = Math.max(nowMillis, ending.deadlineMillis()) + keepMillis;
-    if (ending.deadlineMillis() > nowMillis + keepMillis) {
+    long event = client.events.next(eventBase);
+    long toDeadlineMillis = Math.max(0, ending.deadlineMillis() - nowMillis);
+    long forgetAfterMillis = clock.keptUntil(clock.millis() + toDeadlineMillis);
+    if (toDeadlineMillis > context.limits().keepMillis()) {
       lasting.add(client.number, event, ending, nowMillis, forgetAfterMillis);
-      forgetAfterMillis = nowMillis + keepMillis;
+      forgetAfterMillis = clock.keptUntil(clock.millis());
     }
     long page = recent.add(client.number, event, ending, nowMillis, forgetAfterMillis);
     if (page != client.lastPage) {
@@ -100,7 +104,7 @@ public final class Archive {
   /** Records a move, an issue or a redemption, and returns it as its client sees it. */
   public Instruction addDone(ClientId id, Reference reference, Order order) {
     add(id, Ending.local(reference, order));
-    long event = clientCalled(id).lastEvent;
+    long event = clientCalled(id).events.last();
     return new Instruction(
         reference, order, null, Status.SETTLED, false, 0, event, context.nowMillis(), null, null);
   }
@@ -202,28 +206,32 @@ public final class Archive {
   private Events events(ClientId id, long after, int limit, int mostPages) {
     Client client = known(id);
     if (client == null) {
-      return new Events(List.of(), false, 0);
+      return new Events(List.of(), new EventNumbers().isLost(after, eventBase), 0);
+    }
+    long last = client.events.last();
+    if (client.events.isLost(after, eventBase)) {
+      return new Events(List.of(), true, last);
     }
     List<Instruction> outcomes = new ArrayList<>();
     Iterator<StoredOutcome> run = Collections.emptyIterator();
     int blockWeight = 0;
     int pages = 0;
     for (long seen = Math.max(0, after);
-        seen < client.lastEvent && outcomes.size() < limit && blockWeight < Events.MAX_BLOCK_WEIGHT;
-        seen++) {
+        seen < last && outcomes.size() < limit && blockWeight < Events.MAX_BLOCK_WEIGHT;
+        seen = outcomes.getLast().event()) {
       if (!run.hasNext()) {
         if (pages++ == mostPages) {
           break;
         }
-        run = eventsFrom(client, seen + 1).iterator();
+        run = eventsFrom(client, client.events.following(seen)).iterator();
       }
       if (!run.hasNext()) {
-        return new Events(List.of(), true, client.lastEvent);
+        return new Events(List.of(), true, last);
       }
       outcomes.add(run.next().instruction());
       blockWeight += Events.blockWeight(outcomes.getLast());
     }
-    return new Events(outcomes, false, client.lastEvent);
+    return new Events(outcomes, false, last);
   }
 
   /** Some events in brief, and cheaply for a caller that keeps up. */
@@ -231,7 +239,7 @@ public final class Archive {
     Client client = known(id);
     List<Notice> kept = client == null ? List.of() : newest.after(id, after, limit);
     if (client != null && !kept.isEmpty()) {
-      return new Notices(kept, false, client.lastEvent);
+      return new Notices(kept, false, client.events.last());
     }
     Events events = someEvents(id, after, limit);
     return new Notices(
@@ -253,17 +261,28 @@ public final class Archive {
     return added;
   }
 
+  /** Call it whenever the log's clock may have moved. */
+  public void followClock() {
+    if (resuming) {
+      resuming = false;
+      clock.skipTo(context.nowMillis());
+      eventBase = Math.max(eventBase, EventNumbers.baseAt(context.nowMillis()));
+    } else {
+      clock.follow(context.nowMillis());
+    }
+  }
+
+  /** Idle time counts only if it has ticks. Without them a ledger would fill with old outcomes. */
+  public long nextTimerMillis() {
+    if (resuming) {
+      return context.nowMillis();
+    }
+    return recent.isAging() || lasting.isAging() ? clock.nextStepMillis() : Agenda.NEVER;
+  }
+
   /** Forgets what has been kept long enough, and returns the weight of what remains. */
   public long trim() {
-    if (backupMillis != 0 && resumedMillis == 0) {
-      resumedMillis = context.nowMillis();
-    }
-    long sinceMillis = context.nowMillis() - resumedMillis;
-    long millis =
-        sinceMillis < context.limits().keepMillis()
-            ? backupMillis + sinceMillis
-            : context.nowMillis();
-    return recent.trim(millis) + lasting.trim(millis);
+    return recent.trim() + lasting.trim();
   }
 
   /**
@@ -271,8 +290,7 @@ public final class Archive {
    * again whatever may have been lost, and one that survived would otherwise be booked twice.
    */
   public void resumeFromBackup() {
-    backupMillis = context.nowMillis();
-    resumedMillis = 0;
+    resuming = true;
   }
 
   public List<Extent> extents() {
@@ -283,26 +301,43 @@ public final class Archive {
     out.writeLong(added).writeInt(clients.size());
     clients.forEach((id, client) -> {
       id.write(out);
-      out.writeLong(client.lastEvent).writeLong(client.lastPage).writeLong(client.firstOnLastPage);
+      client.events.write(out);
+      out.writeLong(client.lastPage).writeLong(client.firstOnLastPage);
     });
     recent.write(out);
     lasting.write(out);
-    out.writeLong(backupMillis).writeLong(resumedMillis);
+    clock.write(out.writeBoolean(resuming).writeLong(eventBase));
   }
 
   public void restore(ByteReader in) {
     added = in.readLong();
     for (int left = in.readCount(); left > 0; left--) {
       Client client = clientCalled(ClientId.read(in));
-      client.lastEvent = in.readLong();
+      client.events.restore(in);
       client.lastPage = in.readLong();
       client.firstOnLastPage = in.readLong();
     }
     recent.restore(in);
     lasting.restore(in);
-    if (!in.isBefore(2)) {
-      backupMillis = in.readLong();
-      resumedMillis = in.readLong();
+    if (in.isBefore(2)) {
+      adoptLogTime(0, 0);
+    } else if (in.isBefore(3)) {
+      adoptLogTime(in.readLong(), in.readLong());
+    } else {
+      resuming = in.readBoolean();
+      eventBase = in.readLong();
+      clock.restore(in);
     }
+  }
+
+  /**
+   * Earlier books forgot by the log's time, less that for which their last backup lay unused. Each
+   * of the two moments is 0 if it had not come.
+   */
+  private void adoptLogTime(long backupMillis, long resumedMillis) {
+    long nowMillis = context.nowMillis();
+    long sinceMillis = resumedMillis == 0 ? 0 : nowMillis - resumedMillis;
+    boolean lags = backupMillis != 0 && sinceMillis < context.limits().keepMillis();
+    clock.startAt(lags ? backupMillis + sinceMillis : nowMillis, nowMillis);
   }
 }

@@ -19,6 +19,7 @@ final class ExpirySpans {
 
   private final Deque<Span> spans = new ArrayDeque<>();
   private long weight;
+  private long latestMillis;
 
   /** Notes a record that ends at this address. */
   void add(long end, int itsWeight, long nowMillis, long forgetAfterMillis) {
@@ -30,6 +31,7 @@ final class ExpirySpans {
     }
     span.end = end;
     span.forgetAfterMillis = Math.max(span.forgetAfterMillis, forgetAfterMillis);
+    latestMillis = Math.max(latestMillis, forgetAfterMillis);
     span.weight += itsWeight;
     weight += itsWeight;
   }
@@ -43,6 +45,11 @@ final class ExpirySpans {
       end = span.end;
     }
     return end;
+  }
+
+  /** When the last of them may go. */
+  long latestMillis() {
+    return latestMillis;
   }
 
   long weight() {
@@ -63,6 +70,11 @@ final class ExpirySpans {
       span.openUntilMillis = in.readLong();
       span.end = in.readLong();
       span.forgetAfterMillis = in.readLong();
+      if (in.isBefore(3) && span.forgetAfterMillis == 0) {
+        // The sum with a keeping time of "for ever" overflowed.
+        span.forgetAfterMillis = Long.MAX_VALUE;
+      }
+      latestMillis = Math.max(latestMillis, span.forgetAfterMillis);
       span.weight = in.readLong();
       spans.add(span);
       weight += span.weight;

@@ -25,6 +25,11 @@ final class NewestOutcomes {
     }
     List<Notice> notices = byClient.get(client);
     if (notices != null) {
+      if (!notices.isEmpty() && notices.getLast().event() != event - 1) {
+        // The numbers have jumped, and a cursor finds its place here by counting.
+        size -= notices.size();
+        notices.clear();
+      }
       notices.add(new Notice(event, ending.reference(), ending.status(), nowMillis));
       size++;
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.context.RetentionClock;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
@@ -24,6 +25,7 @@ final class Outcomes {
 
   private final Tape tape;
   private final Keys keys;
+  private final RetentionClock clock;
   private final ByteWriter scratch;
   private final int mostPerPage;
   private final ExpirySpans spans = new ExpirySpans();
@@ -34,19 +36,26 @@ final class Outcomes {
 
   private long newestPage;
 
-  Outcomes(Series series, Shelf shelf, int pageBytes, Keys keys, ByteWriter scratch) {
+  Outcomes(
+      Series series,
+      Shelf shelf,
+      int pageBytes,
+      Keys keys,
+      RetentionClock clock,
+      ByteWriter scratch) {
+    this.clock = clock;
     this.tape = new Tape(series, shelf, pageBytes);
     this.keys = keys;
     this.scratch = scratch;
     this.mostPerPage = pageBytes / LEAST_RECORD_BYTES;
   }
 
-  /** Returns the page on which it starts. */
+  /** Returns the page on which it starts. It is forgotten by the retention clock. */
   long add(int client, long event, Ending ending, long nowMillis, long forgetAfterMillis) {
     scratch.clear();
     StoredOutcome.write(client, event, ending, nowMillis, scratch);
     long page = tape.append(scratch);
-    spans.add(tape.end(), ending.weight(), nowMillis, forgetAfterMillis);
+    spans.add(tape.end(), ending.weight(), clock.millis(), forgetAfterMillis);
     indexEvent(client, event, ending.reference(), page);
     indexHash(ending.usedHash(), ending.heldSecret(), page);
     return page;
@@ -112,13 +121,18 @@ final class Outcomes {
   }
 
   /** Forgets what has been kept long enough, and returns the weight of what remains. */
-  long trim(long nowMillis) {
-    long end = spans.expire(nowMillis);
+  long trim() {
+    long end = spans.expire(clock.surelyPassedMillis());
     if (end > 0) {
       tape.forgetBefore(end);
       index.forgetBefore(tape.extent().first());
     }
     return spans.weight();
+  }
+
+  /** Whether more time must pass before all can be forgotten. */
+  boolean isAging() {
+    return spans.weight() > 0 && spans.latestMillis() >= clock.surelyPassedMillis();
   }
 
   long weight() {

@@ -12,6 +12,7 @@ import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.RetentionClock;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
@@ -45,6 +46,10 @@ public final class Journal {
   private final Tape tape;
   private final LineWriter lines;
   private final Deque<Checkpoint> checkpoints = new ArrayDeque<>(List.of(Checkpoint.BEGINNING));
+  private final RetentionClock clock;
+
+  /** For each checkpoint but the oldest, the clock's reading at its end. */
+  private final Deque<Long> readings = new ArrayDeque<>();
 
   /** The address of the checkpoint that is being written, and the last account that it has. */
   private long begunAt = NONE;
@@ -60,6 +65,7 @@ public final class Journal {
   public Journal(Context context, Book book, Shelf shelf) {
     this.context = context;
     this.book = book;
+    this.clock = new RetentionClock(keepMillis());
     this.tape = new Tape(Series.POSTINGS, shelf, context.limits().pageBytes());
     Role role = context.config().role();
     this.lines = new LineWriter(book, tape, role.isIn(Tree.SECURITIES) && role.isIn(Tree.CASH));
@@ -77,6 +83,7 @@ public final class Journal {
 
   /** Takes one small step of carrying forward or forgetting. It follows every command. */
   public void upkeep() {
+    clock.follow(context.nowMillis());
     if (begunAt != NONE) {
       carrySome();
     } else if (isCheckpointDue()) {
@@ -109,6 +116,7 @@ public final class Journal {
     lines.endCheckpoint();
     // Postings of this same millisecond may lie before its end.
     checkpoints.add(new Checkpoint(begunAt, context.nowMillis() + 1));
+    readings.add(clock.millis() + 1);
     worthwhileAt = tape.end() + spacing(tape.end() - begunAt);
     begunAt = NONE;
     carriedThrough = null;
@@ -121,12 +129,11 @@ public final class Journal {
 
   /** Keeps the newest checkpoint from which the whole keeping time can be stated. */
   private void forgetOld() {
-    Checkpoint oldest = checkpoints.removeFirst();
-    while (checkpoints.getFirst().fromMillis() <= context.nowMillis() - keepMillis()) {
-      oldest = checkpoints.removeFirst();
+    while (clock.keptUntil(readings.getFirst()) <= clock.surelyPassedMillis()) {
+      readings.removeFirst();
+      checkpoints.removeFirst();
     }
-    checkpoints.addFirst(oldest);
-    tape.forgetBefore(oldest.address());
+    tape.forgetBefore(checkpoints.getFirst().address());
   }
 
   private long keepMillis() {
@@ -148,6 +155,7 @@ public final class Journal {
     out.writeList(checkpoints, Checkpoint::write).writeLong(begunAt);
     out.writeNullable(carriedThrough, AccountPath::write);
     out.writeLong(changedMillis).writeLong(worthwhileAt);
+    clock.write(out.writeList(readings, (reading, _) -> out.writeLong(reading)));
   }
 
   public void restore(ByteReader in) {
@@ -159,5 +167,12 @@ public final class Journal {
     carriedThrough = in.readNullable(AccountPath::read);
     changedMillis = in.readLong();
     worthwhileAt = in.readLong();
+    if (in.isBefore(3)) {
+      checkpoints.stream().skip(1).forEach(checkpoint -> readings.add(checkpoint.fromMillis()));
+      clock.startAt(context.nowMillis(), context.nowMillis());
+    } else {
+      readings.addAll(in.readList(ByteReader::readLong));
+      clock.restore(in);
+    }
   }
 }

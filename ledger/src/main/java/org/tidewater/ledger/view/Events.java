@@ -4,9 +4,10 @@ import java.util.List;
 import org.tidewater.ledger.command.Instruction;
 
 /**
- * A run of one client's outcomes, in order and without gaps.
+ * A run of one client's outcomes, in order and with none missing.
  *
- * @param expired whether some event after the cursor is no longer kept, in which case none is given
+ * @param expired whether some event after the cursor is no longer kept, or a restore lost the
+ *     cursor's own. Then none is given
  * @param last the number of this client's newest event here, or 0
  */
 public record Events(List<Instruction> outcomes, boolean expired, long last) {

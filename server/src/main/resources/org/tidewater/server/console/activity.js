@@ -13,6 +13,8 @@ const EVENTS_PER_ROUND = 500;
 const LOOK_UPS_PER_ROUND = 10;
 const ROUNDS_AVERAGED = 5;
 const WAIT_WINDOW_MILLIS = 60_000;
+/** Event numbers jump by more than this at a restore. */
+const JUMP = 1e8;
 
 export class Activity {
   #session;
@@ -49,7 +51,7 @@ export class Activity {
     const count = last - (this.#cursors.get(client) ?? 0);
     const limit = Math.min(count, most);
     const { events } = await this.#session.ledger.get('events', { client, after: last - limit, limit }).catch(ifForgotten({ events: [] }));
-    const settled = (count * events.filter((event) => event.status === 'settled').length) / (events.length || 1);
+    const settled = ((count < JUMP ? count : events.length) * events.filter((event) => event.status === 'settled').length) / (events.length || 1);
     return { client, last, settled, events: events.map((event) => ({ ...event, client })) };
   }
 

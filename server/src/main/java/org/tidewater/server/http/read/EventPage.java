@@ -40,27 +40,34 @@ final class EventPage {
     ReadEndpoints.fresh(caller, this::readOn, reply, run -> take(run, next));
   }
 
+  private long cursor() {
+    return outcomes.isEmpty() ? after : outcomes.getLast().event();
+  }
+
   private Optional<Events> readOn(Ledger ledger) {
     return caller.mayFollow(client, ledger)
-        ? Optional.of(ledger.someEvents(client, after + outcomes.size(), limit - outcomes.size()))
+        ? Optional.of(ledger.someEvents(client, cursor(), limit - outcomes.size()))
         : Optional.empty();
   }
 
   private void take(Optional<Events> read, Consumer<Events> next) {
     Events run = read.orElseThrow(EventPage::forbidden);
-    if (after > run.last()) {
-      throw new ApiException(
-          ErrorCode.CURSOR_AHEAD, field, "this client's newest event is " + run.last());
-    }
     if (run.expired()) {
       throw new ApiException(
           ErrorCode.CURSOR_EXPIRED,
           field,
-          "some events after " + after + " are no longer kept; the newest is " + run.last());
+          "some events after "
+              + after
+              + " are no longer kept, or a restore from a backup lost that one; the newest is "
+              + run.last());
+    }
+    if (after > run.last()) {
+      throw new ApiException(
+          ErrorCode.CURSOR_AHEAD, field, "this client's newest event is " + run.last());
     }
     outcomes.addAll(run.outcomes());
     if (outcomes.size() == limit
-        || after + outcomes.size() == run.last()
+        || cursor() == run.last()
         || outcomes.stream().mapToInt(Events::blockWeight).sum() >= Events.MAX_BLOCK_WEIGHT) {
       next.accept(new Events(outcomes, false, run.last()));
     } else {
