@@ -150,7 +150,10 @@ class ClientFailoverTest extends WithClient {
   void anExpiredCursorIsAnError() {
     client.issue(LongStream.range(0, 5_000).mapToObj(ClientFailoverTest::issue).toList()).join();
     synchronized (rig.csd) {
-      rig.csd.apply(System.currentTimeMillis() + 2 * KEEP_MILLIS, new Command.Tick());
+      // One jump of the clock would forget nothing.
+      for (long passed = 0; passed <= 2 * KEEP_MILLIS; passed += KEEP_MILLIS / 48) {
+        rig.csd.apply(System.currentTimeMillis() + passed, new Command.Tick());
+      }
     }
     client.issue(issue(-1)).join();
 
