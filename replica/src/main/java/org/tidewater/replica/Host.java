@@ -121,6 +121,10 @@ public final class Host implements AutoCloseable {
       dispatch(from, packet);
     } catch (RuntimeException e) {
       halt(e);
+    } catch (Error e) {
+      // An entry may be half applied, and the driver's library may swallow this.
+      stopped = true;
+      throw e;
     }
   }
 

@@ -18,6 +18,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -73,7 +74,13 @@ public final class EventLoop implements AutoCloseable {
     thread.setUncaughtExceptionHandler((_, error) -> onFailure.accept(error));
     netty =
         new ManualIoEventLoop(
-            thread, EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            thread, EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
+          /** What a timer throws goes to its future, which nobody reads. */
+          @Override
+          public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+            return super.schedule(Errors.escalating(task), delay, unit);
+          }
+        };
     thread.start();
   }
 

@@ -6,6 +6,7 @@ import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tidewater.server.disk.DiskFailedException;
+import org.tidewater.server.loop.Errors;
 
 /**
  * Runs a node as the whole process. It has no orderly shutdown: all that it acknowledged is already
@@ -31,6 +32,7 @@ public final class NodeMain {
 
   /** Never returns, unless the node cannot start for another reason than a failed disk. */
   public static void run(Path configFile) throws IOException, InterruptedException {
+    haltOnAnyError();
     try (Node _ = Node.start(configFile, NodeMain::halt)) {
       new CountDownLatch(1).await();
     } catch (IOException | RuntimeException e) {
@@ -41,7 +43,17 @@ public final class NodeMain {
     }
   }
 
-  private static void halt(Throwable cause) {
+  static void haltOnAnyError() {
+    Errors.escalateWhatNettyLogs();
+    Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> {
+      if (cause instanceof Error) {
+        halt(cause);
+      }
+      LOG.error("the thread {} failed", thread.getName(), cause);
+    });
+  }
+
+  static void halt(Throwable cause) {
     try {
       LOG.error("halted", cause);
     } finally {

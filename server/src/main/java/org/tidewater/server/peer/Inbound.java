@@ -11,6 +11,7 @@ import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.PublicFiles;
 import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.port.HostId;
+import org.tidewater.server.loop.Errors;
 import tools.jackson.core.JacksonException;
 
 /** The receiving end of one connection. It passes nothing on until it knows who is speaking. */
@@ -85,6 +86,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    Errors.escalate(error);
     switch (error) {
       case MalformedException _ -> refuse(context, "unknown greeting; is it another release?");
       case JacksonException _ -> refuse(context, "an unreadable card; is it another release?");

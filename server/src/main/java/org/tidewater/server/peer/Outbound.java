@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.operator.Card;
 import org.tidewater.server.config.Address;
+import org.tidewater.server.loop.Errors;
 import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.trust.NodeTls;
 
@@ -255,6 +256,7 @@ final class Outbound {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+      Errors.escalate(error);
       failure = error.toString();
       var _ = context.close();
     }

@@ -30,6 +30,7 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Wire;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.caller.Quota;
+import org.tidewater.server.loop.Errors;
 
 /** One connection's replies: in order, within a budget, and with heartbeats while they wait. */
 public final class HttpConnection extends ChannelInboundHandlerAdapter {
@@ -206,6 +207,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** A failed handshake or a reset is the client's affair, and not worth a log line. */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    Errors.escalate(cause);
     close();
   }
 

@@ -33,6 +33,7 @@ import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.http.caller.Authenticator;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.caller.Quota;
+import org.tidewater.server.loop.Errors;
 import org.tidewater.server.translate.Refusals;
 
 /**
@@ -84,7 +85,8 @@ public final class Reply {
   public void guard(Runnable step) {
     try {
       step.run();
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
+      Errors.escalate(e);
       fail(errorOf(e));
     }
   }
