@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.audit.Export;
 import org.tidewater.ledger.book.BalanceSheet;
+import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
@@ -215,7 +217,23 @@ public final class Ledger {
   }
 
   public @Nullable Instruction lookUp(ClientId client, Reference reference) {
-    return parts.reception.lookUp(client, reference);
+    return parts.reception.lookUp(client, reference, Abridgement.NONE);
+  }
+
+  /** The same, with a block's order {@link Abridgement#BRIEF}. */
+  public @Nullable Instruction lookUpBriefly(ClientId client, Reference reference) {
+    return parts.reception.lookUp(client, reference, Abridgement.BRIEF);
+  }
+
+  /** A brief view with its whole order, or null if the ledger has forgotten it since. */
+  public @Nullable Instruction inFull(ClientId client, Instruction brief) {
+    if (brief.order().weight() == 1) {
+      return brief;
+    }
+    Instruction whole = lookUp(client, brief.reference());
+    return whole != null && Objects.equals(whole.hash(), brief.hash())
+        ? brief.withOrder(whole.order())
+        : null;
   }
 
   /**

@@ -16,7 +16,8 @@ public final class LookUp {
   private LookUp() {}
 
   /**
-   * Gives the instruction as it is once every settlement that anybody has been told of is booked.
+   * Gives the instruction as it is once every settlement that anybody has been told of is booked. A
+   * block's order is brief, since many look-ups may wait.
    *
    * @param own from a fresh read of this ledger alone
    * @param done may run inside this call
@@ -32,7 +33,7 @@ public final class LookUp {
     // could tell from their SYNCs when an instruction that is being watched stops being short.
     replica.readFresh(
         trees,
-        books -> requireNonNullElse(books.lookUp(client, own.reference()), own),
+        books -> requireNonNullElse(books.lookUpBriefly(client, own.reference()), own),
         answer ->
             done.accept(
                 own.status() == Status.PENDING

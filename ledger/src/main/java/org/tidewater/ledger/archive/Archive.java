@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
@@ -140,7 +141,7 @@ public final class Archive {
     return recent.index().touch(digests, 1);
   }
 
-  public @Nullable Instruction find(ClientId id, Reference reference) {
+  public @Nullable Instruction find(ClientId id, Reference reference, Abridgement abridgement) {
     Client client = known(id);
     if (client == null) {
       return null;
@@ -153,7 +154,11 @@ public final class Archive {
     Compact.writeText(reference.value(), text);
     byte[] wanted = text.toArray();
     StoredOutcome found =
-        find(digest, (its, _, rest) -> its == client.number && beginsWith(rest, wanted), _ -> true);
+        find(
+            digest,
+            (its, _, rest) -> its == client.number && beginsWith(rest, wanted),
+            abridgement,
+            _ -> true);
     return found == null ? null : found.instruction();
   }
 
@@ -184,14 +189,18 @@ public final class Archive {
     return find(
             keys.ofHash(hash, holdsSecret),
             filter,
+            Abridgement.BRIEF,
             outcome -> hash.equals(outcome.usedHash()) && outcome.heldSecret() == holdsSecret)
         != null;
   }
 
   private @Nullable StoredOutcome find(
-      long digest, StoredOutcome.Filter filter, Predicate<StoredOutcome> confirmed) {
-    StoredOutcome found = recent.find(digest, filter, confirmed);
-    return found != null ? found : lasting.find(digest, filter, confirmed);
+      long digest,
+      StoredOutcome.Filter filter,
+      Abridgement abridgement,
+      Predicate<StoredOutcome> confirmed) {
+    StoredOutcome found = recent.find(digest, filter, abridgement, confirmed);
+    return found != null ? found : lasting.find(digest, filter, abridgement, confirmed);
   }
 
   public Events events(ClientId id, long after, int limit) {

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.context.RetentionClock;
 import org.tidewater.ledger.tape.Extent;
@@ -81,9 +82,14 @@ final class Outcomes {
 
   /** An outcome that was indexed under this digest, and that passes both tests. */
   @Nullable StoredOutcome find(
-      long digest, StoredOutcome.Filter filter, Predicate<StoredOutcome> confirmed) {
+      long digest,
+      StoredOutcome.Filter filter,
+      Abridgement abridgement,
+      Predicate<StoredOutcome> confirmed) {
     return index.find(
-        digest, page -> onPage(page, filter).stream().filter(confirmed).findFirst().orElse(null));
+        digest,
+        page ->
+            onPage(page, filter, abridgement).stream().filter(confirmed).findFirst().orElse(null));
   }
 
   /** A client's events from this one to the end of its page; none if this one is not kept. */
@@ -105,14 +111,16 @@ final class Outcomes {
 
   /** The same, if that event is on this page. */
   List<StoredOutcome> eventsOnPage(long page, int client, long first) {
-    List<StoredOutcome> run = onPage(page, (its, event, _) -> its == client && event >= first);
+    List<StoredOutcome> run =
+        onPage(page, (its, event, _) -> its == client && event >= first, Abridgement.NONE);
     return run.isEmpty() || run.getFirst().instruction().event() == first ? run : List.of();
   }
 
-  private List<StoredOutcome> onPage(long page, StoredOutcome.Filter filter) {
+  private List<StoredOutcome> onPage(
+      long page, StoredOutcome.Filter filter, Abridgement abridgement) {
     List<StoredOutcome> wanted = new ArrayList<>();
     for (TapeReader records = tape.readPage(page); records.hasNext(); ) {
-      StoredOutcome outcome = StoredOutcome.read(records.next(), filter);
+      StoredOutcome outcome = StoredOutcome.read(records.next(), filter, abridgement);
       if (outcome != null) {
         wanted.add(outcome);
       }
@@ -158,7 +166,8 @@ final class Outcomes {
     spans.restore(in);
     for (TapeReader records = tape.readAll(); records.hasNext(); ) {
       long page = records.nextPage();
-      StoredOutcome outcome = requireNonNull(StoredOutcome.read(records.next(), (_, _, _) -> true));
+      StoredOutcome outcome =
+          requireNonNull(StoredOutcome.read(records.next(), (_, _, _) -> true, Abridgement.BRIEF));
       indexEvent(
           outcome.client(), outcome.instruction().event(), outcome.instruction().reference(), page);
       indexHash(outcome.usedHash(), outcome.heldSecret(), page);

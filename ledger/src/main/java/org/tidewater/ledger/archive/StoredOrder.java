@@ -1,5 +1,6 @@
 package org.tidewater.ledger.archive;
 
+import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.OrderCodec;
 import org.tidewater.ledger.command.Reference;
@@ -27,10 +28,10 @@ public final class StoredOrder {
     return scratch.toArray();
   }
 
-  public static Order.Settle order(byte[] stored, HashLock hash) {
+  public static Order.Settle order(byte[] stored, HashLock hash, Abridgement abridgement) {
     ByteReader in = new ByteReader(stored);
     var _ = Compact.readText(in);
-    Order.Settle order = (Order.Settle) OrderCodec.read(in);
+    Order.Settle order = (Order.Settle) OrderCodec.read(in, abridgement);
     return order.holdsSecret() ? order : order.withTicket(order.ticketFor(hash));
   }
 }

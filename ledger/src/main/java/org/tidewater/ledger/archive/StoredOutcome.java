@@ -3,6 +3,7 @@ package org.tidewater.ledger.archive;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
@@ -85,14 +86,14 @@ record StoredOutcome(int client, Instruction instruction) {
     Compact.writeNear(times.rungMillis(), times.cutoffMillis(), out);
   }
 
-  static @Nullable StoredOutcome read(ByteReader in, Filter filter) {
+  static @Nullable StoredOutcome read(ByteReader in, Filter filter, Abridgement abridgement) {
     int client = (int) Compact.readNumber(in);
     long event = Compact.readNumber(in);
     if (!filter.wants(client, event, in)) {
       return null;
     }
     String reference = Compact.readText(in);
-    Order order = OrderCodec.read(in);
+    Order order = OrderCodec.read(in, abridgement);
     End end = (in.peekByte(0) & VERSION_TWO) != 0 ? readEnd(order, in) : readVersionOneEnd(in);
     if (order instanceof Order.Settle settle && !settle.holdsSecret() && settle.ticket() == null) {
       order = settle.withTicket(settle.ticketFor(requireNonNull(end.hash())));

@@ -33,6 +33,20 @@ public record Instruction(
     return hash != null && order instanceof Order.Settle settle ? settle.ticketFor(hash) : null;
   }
 
+  public Instruction withOrder(Order whole) {
+    return new Instruction(
+        reference,
+        whole,
+        hash,
+        status,
+        cancelRequested,
+        dueMillis,
+        event,
+        finishedMillis,
+        timeline,
+        standing);
+  }
+
   public boolean isOverdue(long nowMillis) {
     return status == Status.LOCKED && nowMillis > dueMillis;
   }
@@ -44,12 +58,16 @@ public record Instruction(
 
   /**
    * The trees that may hold news of a settlement that this view lacks. One that is decided waits
-   * for its other leg only until that is overdue, since it already shows how the trade ended.
+   * for its other leg only until that is overdue, since it already shows how the trade ended. No
+   * parent may hear of one that this ledger decides.
    */
   public Set<Tree> treesToAsk(long nowMillis) {
     Set<Tree> trees = EnumSet.noneOf(Tree.class);
     boolean active = status == Status.LOCKED || status == Status.SHORT || status == Status.PENDING;
-    if (active && !(isDecided() && isOverdue(nowMillis)) && order instanceof Order.Settle settle) {
+    if (active
+        && !(isDecided() && isOverdue(nowMillis))
+        && order instanceof Order.Settle settle
+        && settle.scope().stepsUp() != 0) {
       if (settle.securities() != null) {
         trees.add(Tree.SECURITIES);
       }

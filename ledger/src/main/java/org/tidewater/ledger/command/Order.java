@@ -38,7 +38,7 @@ public sealed interface Order {
       boolean held)
       implements Order {
     public static final int MAX_PRIORITY = 9;
-    private static final int ALLOCATIONS_PER_WEIGHT = 10;
+    static final int ALLOCATIONS_PER_WEIGHT = 10;
 
     public Settle {
       if ((securities == null && cash == null)

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.command;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.protocol.value.Amount;
@@ -12,7 +11,6 @@ import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.protocol.wire.MalformedException;
 
 /**
  * Encodes orders, in the log, in snapshots and among outcomes. Every replica writes each order to
@@ -96,7 +94,7 @@ public final class OrderCodec {
     Compact.writeNumber(split.allocations().size(), out);
     for (int place = 0; place < split.allocations().size(); place++) {
       Allocation share = split.allocations().get(place);
-      boolean repeated = share.account().equals(accountAt(place, earlier));
+      boolean repeated = earlier != null && share.account().equals(earlier.accountAt(place));
       Compact.writeText(repeated ? "" : share.account().value(), out);
       Compact.writeNumber(share.amount().units(), out);
     }
@@ -109,19 +107,27 @@ public final class OrderCodec {
   }
 
   public static Order read(ByteReader in) {
+    return read(in, Abridgement.NONE);
+  }
+
+  public static Order read(ByteReader in, Abridgement abridgement) {
     int first = in.readByte();
     return switch (first) {
       case MOVE -> new Order.Move(readAccount(in), readAccount(in), readLeg(in));
       case ISSUE -> new Order.Issue(readAccount(in), readLeg(in));
       case REDEEM -> new Order.Redeem(readAccount(in), readLeg(in));
-      default -> has(first, SETTLE) ? readSettle(first, in) : VersionOneOrders.read(first, in);
+      default ->
+          has(first, SETTLE)
+              ? readSettle(first, in, abridgement)
+              : VersionOneOrders.read(first, in, abridgement);
     };
   }
 
-  private static Order.Settle readSettle(int flags, ByteReader in) {
+  private static Order.Settle readSettle(int flags, ByteReader in, Abridgement abridgement) {
     Side side = has(flags, RECEIVES) ? Side.RECEIVE : Side.DELIVER;
-    Split securities = has(flags, SECURITIES) ? readSplit(null, in) : null;
-    Split cash = has(flags, CASH) ? readSplit(securities, in) : null;
+    Shares first = has(flags, SECURITIES) ? readShares(null, in) : null;
+    Split securities = first == null ? null : first.split(abridgement, null);
+    Split cash = has(flags, CASH) ? readShares(first, in).split(abridgement, securities) : null;
     Deadline deadline = new Deadline(Compact.readNumber(in));
     boolean options = has(flags, OPTIONS);
     Scope scope = options ? Scope.read(in) : Scope.NETWORK;
@@ -137,26 +143,18 @@ public final class OrderCodec {
         : order;
   }
 
-  private static Split readSplit(@Nullable Split earlier, ByteReader in) {
-    Asset asset = new Asset(Compact.readNumber(in));
-    long count = Compact.readNumber(in);
-    if (count < 1 || count > Split.MAX_ALLOCATIONS) {
-      throw new MalformedException("impossible count: " + count);
+  private static Shares readShares(@Nullable Shares earlier, ByteReader in) {
+    Shares shares = new Shares(new Asset(Compact.readNumber(in)), Compact.readNumber(in));
+    for (int place = 0; place < shares.count(); place++) {
+      String name = Compact.readText(in);
+      shares.set(
+          place,
+          name.isEmpty() && earlier != null && place < earlier.count()
+              ? earlier.account(place)
+              : name,
+          Compact.readNumber(in));
     }
-    if (count == 1) {
-      return new Split(asset, List.of(readAllocation(accountAt(0, earlier), in)));
-    }
-    Allocation[] shares = new Allocation[(int) count];
-    for (int place = 0; place < shares.length; place++) {
-      shares[place] = readAllocation(accountAt(place, earlier), in);
-    }
-    return new Split(asset, List.of(shares));
-  }
-
-  private static Allocation readAllocation(@Nullable AccountPath earlier, ByteReader in) {
-    String name = Compact.readText(in);
-    AccountPath account = name.isEmpty() && earlier != null ? earlier : new AccountPath(name);
-    return new Allocation(account, new Amount(Compact.readNumber(in)));
+    return shares;
   }
 
   private static AccountPath readAccount(ByteReader in) {
@@ -165,12 +163,6 @@ public final class OrderCodec {
 
   private static Leg readLeg(ByteReader in) {
     return new Leg(new Asset(Compact.readNumber(in)), new Amount(Compact.readNumber(in)));
-  }
-
-  private static @Nullable AccountPath accountAt(int place, @Nullable Split split) {
-    return split != null && place < split.allocations().size()
-        ? split.allocations().get(place).account()
-        : null;
   }
 
   private static boolean has(int flags, int flag) {

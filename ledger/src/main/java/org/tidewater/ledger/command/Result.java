@@ -9,7 +9,10 @@ public sealed interface Result {
   /** Carried out, with nothing to report. */
   record Done() implements Result {}
 
-  /** The instruction's state now. {@code created} is false for a repeat and for a control. */
+  /**
+   * The instruction's state now. {@code created} is false for a repeat and for a control. A
+   * control's has its order {@link Abridgement#BRIEF}, since one entry may hold thousands.
+   */
   record Accepted(Instruction instruction, boolean created) implements Result {}
 
   /**

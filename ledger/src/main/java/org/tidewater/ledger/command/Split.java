@@ -1,6 +1,7 @@
 package org.tidewater.ledger.command;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Leg;
@@ -23,6 +24,10 @@ public record Split(Asset asset, List<Allocation> allocations) {
 
   public static Split of(Asset asset, Amount amount, AccountPath account) {
     return new Split(asset, List.of(new Allocation(account, amount)));
+  }
+
+  @Nullable AccountPath accountAt(int place) {
+    return place < allocations.size() ? allocations.get(place).account() : null;
   }
 
   public Leg leg() {

@@ -15,13 +15,13 @@ final class VersionOneOrders {
 
   private VersionOneOrders() {}
 
-  static Order read(int tag, ByteReader in) {
+  static Order read(int tag, ByteReader in, Abridgement abridgement) {
     return switch (tag) {
       case 1 ->
           new Order.Settle(
               in.readEnum(SIDES),
-              in.readNullable(VersionOneOrders::readSplit),
-              in.readNullable(VersionOneOrders::readSplit),
+              in.readNullable(_ -> readSplit(in, abridgement)),
+              in.readNullable(_ -> readSplit(in, abridgement)),
               Deadline.read(in),
               Scope.read(in),
               in.readByte(),
@@ -35,8 +35,11 @@ final class VersionOneOrders {
     };
   }
 
-  private static Split readSplit(ByteReader in) {
-    return new Split(
-        Asset.read(in), in.readList(_ -> new Allocation(AccountPath.read(in), Amount.read(in))));
+  private static Split readSplit(ByteReader in, Abridgement abridgement) {
+    Shares shares = new Shares(Asset.read(in), in.readCount());
+    for (int place = 0; place < shares.count(); place++) {
+      shares.set(place, in.readString(), Amount.read(in).units());
+    }
+    return shares.split(abridgement, null);
   }
 }

@@ -15,6 +15,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
@@ -65,7 +66,7 @@ public final class OpenWorkLister {
           }
           Stage stage = count(row, views.waitOf(row), query, wallMillis, counts);
           if (stage != null) {
-            picker.offer(stage, place(row), () -> views.of(row));
+            picker.offer(stage, place(row), () -> views.of(row, Abridgement.NONE));
           }
           return row.weight();
         },
@@ -205,7 +206,8 @@ public final class OpenWorkLister {
         owner == null
             ? entry.relay().stakeOfChild(lock)
             : owner.stake(Direction.OUT, parties.book());
-    PartyRow shown = owner != null && query.viewer().covers(owner.order()) ? owner : null;
+    PartyRow shown =
+        owner != null && query.viewer().covers(owner.order(Abridgement.BRIEF)) ? owner : null;
     for (int share = 0; share < stake.shares(); share++) {
       AccountPath account = stake.account(share).path();
       long units = stake.units(share);

@@ -7,6 +7,7 @@ import org.tidewater.ledger.archive.StoredOrder;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
@@ -133,7 +134,11 @@ abstract sealed class OrderRow extends Row permits PartyRow {
 
   /** Decodes it, so it is not for a trade's usual path. */
   Order.Settle order() {
-    return StoredOrder.order(details().stored(), hash());
+    return order(Abridgement.NONE);
+  }
+
+  Order.Settle order(Abridgement abridgement) {
+    return StoredOrder.order(details().stored(), hash(), abridgement);
   }
 
   Cause.Origin origin() {

@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
@@ -78,8 +79,8 @@ final class PartyViews {
     return isStranded.test(row.number()) ? STRANDED : READY;
   }
 
-  Instruction of(PartyRow row) {
-    return of(row, row.reference(), row.order(), waitOf(row));
+  Instruction of(PartyRow row, Abridgement abridgement) {
+    return of(row, row.reference(), row.order(abridgement), waitOf(row));
   }
 
   /** For a frozen row, any thread may call it, and {@link #dueMillis}. */

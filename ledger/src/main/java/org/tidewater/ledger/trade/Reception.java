@@ -12,6 +12,7 @@ import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
@@ -57,7 +58,7 @@ public final class Reception {
     this.parties = parties;
     this.archive = archive;
     this.credentials = new Credentials(context, this::hasInstructed);
-    this.accessCheck = new AccessCheck(credentials, this::lookUp);
+    this.accessCheck = new AccessCheck(credentials, this::lookUpBriefly);
     this.vetting = new Vetting(context, book, parties, archive, credentials);
   }
 
@@ -104,9 +105,16 @@ public final class Reception {
     return archive.events(client, 0, 0).last() > 0 || parties.hasSeen(client);
   }
 
-  public @Nullable Instruction lookUp(ClientId client, Reference reference) {
+  public @Nullable Instruction lookUp(
+      ClientId client, Reference reference, Abridgement abridgement) {
     PartyRow row = parties.table().find(client, reference);
-    return row != null ? parties.views().of(row) : archive.find(client, reference);
+    return row != null
+        ? parties.views().of(row, abridgement)
+        : archive.find(client, reference, abridgement);
+  }
+
+  private @Nullable Instruction lookUpBriefly(ClientId client, Reference reference) {
+    return lookUp(client, reference, Abridgement.BRIEF);
   }
 
   public BitSet wouldPutOff(
@@ -119,7 +127,7 @@ public final class Reception {
         Command.Instruct sale = (Command.Instruct) Access.unsigned(requests.get(place));
         if (parties.pacer().hasRoom((Order.Settle) sale.order(), ahead, nowMillis)) {
           ahead = new Pacer.Ahead(ahead.sales() + 1, ahead.queuedMillis());
-        } else if (lookUp(sale.client(), sale.reference()) == null) {
+        } else if (lookUpBriefly(sale.client(), sale.reference()) == null) {
           places.set(place);
         }
       }
@@ -145,7 +153,8 @@ public final class Reception {
 
   /** The answer that does not depend on the order's terms being sound, or null. */
   private @Nullable Result answerUnvetted(Command.Instruct request) {
-    Instruction earlier = lookUp(request.client(), request.reference());
+    Instruction earlier =
+        lookUp(request.client(), request.reference(), Abridgement.toCompareWith(request.order()));
     if (earlier != null) {
       return earlier.order().equals(request.order())
           ? new Result.Accepted(earlier, false)
@@ -204,7 +213,7 @@ public final class Reception {
     PartyRow row = parties.start(request, hash, shadowed, hold);
     context.runErrands();
     return row.isFinished()
-        ? requireNonNull(archive.find(request.client(), request.reference()))
+        ? requireNonNull(archive.find(request.client(), request.reference(), Abridgement.NONE))
         : parties.views().of(row, request.reference(), order, parties.views().waitOf(row));
   }
 
@@ -246,7 +255,7 @@ public final class Reception {
       }
       context.runErrands();
     }
-    Instruction state = lookUp(request.client(), request.reference());
+    Instruction state = lookUpBriefly(request.client(), request.reference());
     return state == null
         ? new Result.Refused(Refusal.UNKNOWN_REFERENCE, Field.REFERENCE)
         : new Result.Accepted(state, false);

@@ -50,7 +50,7 @@ final class WaitingViews {
   }
 
   private static String decided(Instruction instruction, Tree toCome, long nowMillis) {
-    return "The trade is decided: its %s leg is booked, and its %s leg is still to come%s."
+    return "The trade has settled: its %s leg is booked, and its %s leg is still to come%s."
         .formatted(
             Json.name(toCome.other()),
             Json.name(toCome),

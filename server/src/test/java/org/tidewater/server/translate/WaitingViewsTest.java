@@ -58,7 +58,7 @@ class WaitingViewsTest {
 
     Waiting waiting = WaitingViews.of(sale, nowMillis);
 
-    assertThat(waiting.text()).isEqualTo("The trade is decided: " + text);
+    assertThat(waiting.text()).isEqualTo("The trade has settled: " + text);
     assertThat(Json.name(waiting.legToCome())).isEqualTo(Json.name(toCome));
   }
 

@@ -207,7 +207,7 @@ public final class SimulatedClients {
         replica ->
             replica.readFresh(
                 Set.of(),
-                books -> Optional.ofNullable(books.lookUp(client, party.reference())),
+                books -> Optional.ofNullable(books.lookUpBriefly(client, party.reference())),
                 answer -> {
                   if (!(answer instanceof Answer.Ok<Optional<Instruction>>(var own))) {
                     return;

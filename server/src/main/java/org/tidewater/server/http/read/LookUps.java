@@ -1,12 +1,13 @@
 package org.tidewater.server.http.read;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionState;
-import org.tidewater.api.json.Waiting;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Instruction;
@@ -23,6 +24,17 @@ import org.tidewater.server.translate.Refusals;
 
 /** Looks one instruction up. One that the caller may not see is refused as if it were not there. */
 public final class LookUps {
+  /** How long a trade with one leg booked waits for the other, which is usually just behind. */
+  private static final long OTHER_LEG_MILLIS = 1_000;
+
+  private static final ApiError UNKNOWN = Refusals.of(Refusal.UNKNOWN_REFERENCE, Field.REFERENCE);
+  private static final ApiError UNSURE =
+      ApiError.of(
+          ErrorCode.NOT_FRESH,
+          null,
+          Refusals.of(Failure.NOT_FRESH).message()
+              + "; consistency=as_it_stands (--as-it-stands) shows what this ledger knows.");
+
   private final Caller caller;
   private final ClientId client;
   private final Reference reference;
@@ -41,14 +53,14 @@ public final class LookUps {
     ReadEndpoints.fresh(
         caller,
         ledger ->
-            Optional.ofNullable(ledger.lookUp(client, reference))
+            Optional.ofNullable(ledger.lookUpBriefly(client, reference))
                 .filter(found -> caller.subtree().covers(found.order())),
         reply,
         found -> {
           if (found.isEmpty()) {
-            reply.fail(Refusals.of(Refusal.UNKNOWN_REFERENCE, Field.REFERENCE));
+            reply.fail(UNKNOWN);
           } else if (consistency == Consistency.AS_IT_STANDS) {
-            next.accept(state(found.get()));
+            answer(found.get(), next);
           } else {
             freshen(found.get(), next);
           }
@@ -56,33 +68,45 @@ public final class LookUps {
   }
 
   private void freshen(Instruction own, Consumer<InstructionState> next) {
-    // Many look-ups may have passed the first read before any of their answers was made.
-    Consumer<Answer<Instruction>> done =
-        reply.onAnswer(fresh ->
-            ReadSteps.carryOn(caller, reply, () -> reply.begin(() -> next.accept(state(fresh)))));
+    if (own.isDecided()) {
+      var _ = reply.loop().schedule(() -> answerInTurn(own, next), OTHER_LEG_MILLIS, MILLISECONDS);
+    }
+    Consumer<Answer<Instruction>> done = reply.onAnswer(fresh -> answerInTurn(fresh, next));
     LookUp.freshen(
         caller.replica(),
         client,
         own,
         answer -> {
+          if (reply.isOver()) {
+            return;
+          }
           if (answer instanceof Answer.Failed<Instruction>(Failure failure)
               && failure == Failure.NOT_FRESH
               && !caller.isRevoked()) {
-            reply.fail(unsure(own));
+            reply.fail(UNSURE);
           } else {
             done.accept(answer);
           }
         });
   }
 
-  private ApiError unsure(Instruction own) {
-    Waiting waiting = state(own).waiting();
-    return ApiError.of(
-        ErrorCode.NOT_FRESH,
-        null,
-        Refusals.of(Failure.NOT_FRESH).message()
-            + "; consistency=as_it_stands (--as-it-stands) shows what this ledger knows."
-            + (waiting != null && own.isDecided() ? " " + waiting.text() : ""));
+  /** Many look-ups may have passed the first read before any of their answers was made. */
+  private void answerInTurn(Instruction brief, Consumer<InstructionState> next) {
+    if (!reply.isOver()) {
+      ReadSteps.carryOn(caller, reply, () -> reply.begin(() -> answer(brief, next)));
+    }
+  }
+
+  private void answer(Instruction brief, Consumer<InstructionState> next) {
+    if (brief.order().weight() == 1) {
+      next.accept(state(brief));
+      return;
+    }
+    ReadSteps.read(
+        caller,
+        ledger -> Optional.ofNullable(ledger.inFull(client, brief)),
+        reply,
+        whole -> whole.map(this::state).ifPresentOrElse(next, () -> reply.fail(UNKNOWN)));
   }
 
   private InstructionState state(Instruction instruction) {

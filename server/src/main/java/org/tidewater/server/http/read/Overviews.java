@@ -88,7 +88,7 @@ public final class Overviews {
     for (ClientId client : clients) {
       Subtree theirs = ledger.credentials().subtreeOf(client);
       if (theirs.covers(caller.subtree()) || caller.subtree().covers(theirs)) {
-        Instruction found = ledger.lookUp(client, reference);
+        Instruction found = ledger.lookUpBriefly(client, reference);
         if (found != null && caller.subtree().covers(found.order())) {
           senders.add(client.value());
         }

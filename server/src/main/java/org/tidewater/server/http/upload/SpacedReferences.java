@@ -45,7 +45,7 @@ final class SpacedReferences {
   }
 
   private static boolean holds(Ledger ledger, Caller caller, String reference) {
-    return ledger.lookUp(caller.client(), new Reference(reference)) != null;
+    return ledger.lookUpBriefly(caller.client(), new Reference(reference)) != null;
   }
 
   private static String reference(InstructionRow row) {

@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -24,10 +25,11 @@ import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.log.Requests;
 import org.tidewater.server.http.caller.Caller;
-import org.tidewater.server.http.caller.Quota;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.translate.Documents;
 import org.tidewater.server.translate.Fields;
@@ -47,6 +49,12 @@ public final class Write<T> {
           ErrorCode.UNKNOWN_OUTCOME,
           null,
           "this credential has too much in progress here to be sent the answer; send it again");
+
+  private static final ApiError NO_TERMS_TO_ANSWER =
+      ApiError.of(
+          ErrorCode.UNKNOWN_OUTCOME,
+          null,
+          "this replica cannot read the block's terms; send it again");
 
   /** About 30 instructions. Fewer are read sooner than they could be handed over. */
   private static final int LONG_BATCH_BYTES = 8 << 10;
@@ -70,19 +78,27 @@ public final class Write<T> {
         List.of(command),
         reply.onAnswer(results -> {
           Result result = results.getFirst();
-          if (!isCostly(command, result, caller.quota())) {
+          if (!(command instanceof Control control
+              && result instanceof Result.Accepted accepted
+              && (accepted.instruction().order().weight() > 1 || caller.quota().isFull()))) {
             answer(caller, command, result, reply);
-          } else if (!caller.quota().allow(() -> answer(caller, command, result, reply))) {
+          } else if (!caller.quota().allow(() -> answerInFull(caller, control, accepted, reply))) {
             reply.fail(NO_ROOM_TO_ANSWER);
           }
         }));
   }
 
   /** A control is answered with the whole instruction, which for a block can be megabytes. */
-  private static boolean isCostly(Command.Request command, Result result, Quota quota) {
-    return command instanceof Control
-        && result instanceof Result.Accepted accepted
-        && (accepted.instruction().order().weight() > 1 || quota.isFull());
+  private static void answerInFull(
+      Caller caller, Control control, Result.Accepted brief, Reply reply) {
+    if (caller.read(
+                books -> Optional.ofNullable(books.inFull(control.client(), brief.instruction())))
+            instanceof Answer.Ok<Optional<Instruction>>(var whole)
+        && whole.isPresent()) {
+      answer(caller, control, new Result.Accepted(whole.get(), false), reply);
+    } else {
+      reply.fail(NO_TERMS_TO_ANSWER);
+    }
   }
 
   private static void answer(Caller caller, Command.Request command, Result result, Reply reply) {

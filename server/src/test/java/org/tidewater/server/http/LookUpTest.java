@@ -1,0 +1,160 @@
+package org.tidewater.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.server.http.ApiRig.OPERATOR;
+import static org.tidewater.server.http.BareConnections.head;
+import static org.tidewater.server.http.BareConnections.pass;
+import static org.tidewater.server.http.BareConnections.replies;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionState;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.server.translate.InstructionViews;
+
+/** Whom a look-up asks, how long it waits, and that it gives a block whole. */
+class LookUpTest extends WithClient {
+  private static final LedgerName CUSTODIAN = new LedgerName("custodian");
+  private static final LedgerName BANK = new LedgerName("bank");
+  private static final AccountPath ACCOUNT = new AccountPath("a");
+  private static final Amount ONE = new Amount(1);
+
+  private final long nowMillis = System.currentTimeMillis();
+  private final Deadline deadline = new Deadline(nowMillis + 600_000);
+
+  @Test
+  void aTradeThatThisLedgerDecidesAsksNoParent() {
+    Ledger seller = sellerWithOnlyItsSharesGone();
+    Order sale =
+        new Order.Settle(
+            Side.DELIVER,
+            Split.of(SHARES, ONE, ACCOUNT),
+            Split.of(Asset.of("EUR"), ONE, ACCOUNT),
+            deadline,
+            Scope.internal(0),
+            0,
+            null);
+    seller.apply(
+        nowMillis,
+        new Command.Instruct(
+            new ClientId("operator"), new Reference("inside"), sale, new Secret(3, 3, 3, 3)));
+    ScriptedReplica replica = new ScriptedReplica(seller, 0);
+
+    EmbeddedChannel channel = rig.connect(replica, head("GET instructions/inside", OPERATOR));
+    replica.turn();
+
+    assertThat(replies(channel)).as("after one read of this ledger alone").contains("200 OK");
+  }
+
+  @Test
+  void aBlockIsAnsweredWhole() {
+    List<String> accounts = IntStream.range(0, 50).mapToObj(i -> "b" + i).toList();
+    client.open(accounts).join();
+    Split shares =
+        new Split(
+            SHARES,
+            accounts.stream().map(name -> new Allocation(new AccountPath(name), ONE)).toList());
+    InstructionRequest block =
+        InstructionViews.request(
+            "block",
+            new Order.Settle(Side.RECEIVE, shares, null, deadline, Scope.NETWORK, 0, null));
+    client.instruct(block).join();
+
+    assertThat(
+            List.of(
+                client.lookUp("block").join(),
+                client.desk().hold("block").join(),
+                client.cancel("block").join(),
+                client.lookUp("block").join()))
+        .map(InstructionState::instruction)
+        .containsOnly(block);
+  }
+
+  @Test
+  void aTradeWithOneLegBookedIsAnsweredThoughNoParentIs() {
+    ScriptedReplica replica = new ScriptedReplica(sellerWithOnlyItsSharesGone(), 0);
+    EmbeddedChannel channel = rig.connect(replica, head("GET instructions/sale", OPERATOR));
+    replica.turn();
+    replica.slow = true;
+    assertThat(replies(channel)).isEmpty();
+
+    pass(channel, 1);
+
+    assertThat(replies(channel)).contains("200 OK", "The trade has settled");
+  }
+
+  /** It has the name for which the rig has tokens. */
+  private Ledger sellerWithOnlyItsSharesGone() {
+    Ledger seller =
+        new Ledger(
+            new LedgerConfig(
+                new LedgerName("csd"),
+                Role.INSTITUTION,
+                new Branch(CUSTODIAN, 2, List.of()),
+                new Branch(BANK, 2, List.of()),
+                null,
+                Ladder.DEFAULT,
+                Limits.DEFAULT));
+    seller.apply(nowMillis, new Command.Open(ACCOUNT));
+    hear(seller, CUSTODIAN, new Message.Allowance(Tree.SECURITIES, 10));
+    hear(seller, BANK, new Message.Allowance(Tree.CASH, 10));
+    Split share = Split.of(SHARES, ONE, ACCOUNT);
+
+    Secret first = new Secret(1, 1, 1, 1);
+    Attempt funding = new Attempt(first.hash(), new Cutoff(nowMillis + 5_000));
+    instruct(seller, "in", Side.RECEIVE, share, null, first);
+    hear(seller, CUSTODIAN, new Message.Locked(Tree.SECURITIES, funding));
+    hear(
+        seller, CUSTODIAN, new Message.Settled(Tree.SECURITIES, funding, Direction.IN, first, ONE));
+
+    Secret second = new Secret(2, 2, 2, 2);
+    Attempt trade = new Attempt(second.hash(), new Cutoff(nowMillis + 5_000));
+    instruct(seller, "sale", Side.DELIVER, share, Split.of(Asset.of("EUR"), ONE, ACCOUNT), second);
+    hear(seller, BANK, new Message.Locked(Tree.CASH, trade));
+    hear(
+        seller,
+        CUSTODIAN,
+        new Message.Settled(Tree.SECURITIES, trade, Direction.OUT, second, new Amount(0)));
+    return seller;
+  }
+
+  private void instruct(
+      Ledger ledger, String reference, Side side, Split shares, Split cash, Secret secret) {
+    Order order = new Order.Settle(side, shares, cash, deadline, Scope.NETWORK, 0, null);
+    ledger.apply(
+        nowMillis,
+        new Command.Instruct(new ClientId("operator"), new Reference(reference), order, secret));
+  }
+
+  private void hear(Ledger ledger, LedgerName from, Message message) {
+    long position = ledger.links().get(from).received() + 1;
+    ledger.apply(nowMillis, new Command.Deliver(from, position, List.of(message), 0));
+  }
+}
