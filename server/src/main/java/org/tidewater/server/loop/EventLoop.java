@@ -75,7 +75,7 @@ public final class EventLoop implements AutoCloseable {
     netty =
         new ManualIoEventLoop(
             thread, EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
-          /** What a timer throws goes to its future, which nobody reads. */
+          // What a timer throws goes to its future, which nobody reads.
           @Override
           public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
             return super.schedule(Errors.escalating(task), delay, unit);
