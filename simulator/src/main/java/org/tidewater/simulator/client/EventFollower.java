@@ -19,8 +19,10 @@ import org.tidewater.simulator.world.Violation.Promise;
  * any could. After a restart it starts again from the first event.
  */
 final class EventFollower implements SimulatedMachine.Watcher {
+  private record Cursor(long event, long count) {}
+
   private final ClientHistory history;
-  private final IdentityHashMap<Replica, Long> cursors = new IdentityHashMap<>();
+  private final IdentityHashMap<Replica, Cursor> cursors = new IdentityHashMap<>();
 
   EventFollower(ClientHistory history) {
     this.history = history;
@@ -40,11 +42,11 @@ final class EventFollower implements SimulatedMachine.Watcher {
 
   private void followAll(SimulatedMachine machine, Host host) {
     for (Replica replica : host.replicas()) {
-      long cursor = cursors.getOrDefault(replica, 0L);
-      // Each ledger has one client, so its count of outcomes is that client's last event.
-      if (machine.isUp() && replica.inspect().outcomeCount() != cursor) {
+      Cursor cursor = cursors.getOrDefault(replica, new Cursor(0, 0));
+      // Each ledger has one client, so all its outcomes are that client's events.
+      if (machine.isUp() && replica.inspect().outcomeCount() != cursor.count()) {
         ClientId client = ClientHistory.client(replica.name());
-        if (replica.readAsItStands(books -> allAfter(books, client, cursor))
+        if (replica.readAsItStands(books -> allAfter(books, client, cursor.event()))
             instanceof Answer.Ok<Events>(Events events)) {
           follow(replica, cursor, events);
         }
@@ -57,20 +59,26 @@ final class EventFollower implements SimulatedMachine.Watcher {
     List<Instruction> outcomes = new ArrayList<>();
     Events page;
     do {
-      page = books.events(client, cursor + outcomes.size(), Integer.MAX_VALUE);
+      page =
+          books.events(
+              client, outcomes.isEmpty() ? cursor : outcomes.getLast().event(), Integer.MAX_VALUE);
     } while (outcomes.addAll(page.outcomes()));
     return new Events(outcomes, page.expired(), page.last());
   }
 
-  private void follow(Replica replica, long cursor, Events events) {
-    long expected = cursor;
+  private void follow(Replica replica, Cursor cursor, Events events) {
+    long expected = cursor.event();
     for (Instruction outcome : events.outcomes()) {
-      if (outcome.event() != ++expected || !outcome.status().isFinal()) {
+      if (outcome.event() > ++expected && isLostInARestore(replica, expected)) {
+        expected = outcome.event();
+      }
+      if (outcome.event() != expected || !outcome.status().isFinal()) {
         throw Promise.SAVED_ON_A_MAJORITY.broken("event " + expected + " is " + outcome);
       }
       history.tell(outcome);
     }
-    if (events.last() != expected) {
+    long count = cursor.count() + events.outcomes().size();
+    if (events.last() != expected || count != replica.inspect().outcomeCount()) {
       throw Promise.SAVED_ON_A_MAJORITY.broken(
           replica.name()
               + " gave events to "
@@ -78,6 +86,10 @@ final class EventFollower implements SimulatedMachine.Watcher {
               + ", and says its last is "
               + events.last());
     }
-    cursors.put(replica, expected);
+    cursors.put(replica, new Cursor(expected, count));
+  }
+
+  private static boolean isLostInARestore(Replica replica, long event) {
+    return replica.inspect().events(ClientHistory.client(replica.name()), event, 0).expired();
   }
 }
