@@ -98,6 +98,17 @@ class AuditTest {
   }
 
   @Test
+  void aStatementThatBeginsAfterTheExportFailsNothing() {
+    trade();
+    net.pass(1_000);
+    Auditor auditor = new Auditor(export, List.of());
+
+    assertThat(auditor.reconcile(statement("cust1", "alpha", net.nowMillis, _ -> {})))
+        .isEqualTo(new Reconciliation(0, 1 + TRADES, false));
+    assertThat(auditor.findings().failed()).isEmpty();
+  }
+
+  @Test
   void aStatementFromBeforeTheExportIsNotComplete() {
     ParentStatement early = statement("cust1", "alpha", 0, _ -> {});
     net.buy("beta", net.sell("alpha", 3, 7));

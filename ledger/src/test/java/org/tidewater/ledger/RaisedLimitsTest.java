@@ -42,6 +42,19 @@ class RaisedLimitsTest {
   }
 
   @Test
+  void aLedgerWithNoMemoryLimitTakesNoneThatItNearlyFills() {
+    TestNetwork unlimited = new TestNetwork(Limits.DEFAULT);
+    for (int i = 0; i < 10_000; i++) {
+      unlimited.apply("M", new Command.Open(new AccountPath("fund/a" + i)));
+    }
+
+    assertThat(unlimited.apply("M", new Command.RaiseLimit(Limit.MEMORY_MIB, 2)))
+        .isEqualTo(new Result.Refused(Refusal.LIMIT_LOWERED, Field.VALUE));
+    assertThat(unlimited.apply("M", new Command.RaiseLimit(Limit.MEMORY_MIB, 100)))
+        .isEqualTo(Result.DONE);
+  }
+
+  @Test
   void aFullLedgerOpensAccountsAgain() {
     Command last = new Command.Open(new AccountPath("last"));
     for (int i = 0; i < FOUNDING.accounts(); i++) {

@@ -174,9 +174,18 @@ public final class MachinePlacement {
                 new IllegalArgumentException(
                     "no host has memory left for a replica of %s; add hosts%s"
                         .formatted(operator.name(), site == null ? "" : " in " + site)));
+    if (site == null && inSameSite(best, own) >= packing.replicas() / 2 && sites() >= 3) {
+      throw new IllegalArgumentException(
+          "a majority of %s's replicas would be in %s, and losing that site would stop it; add hosts or memory in the other sites"
+              .formatted(operator.name(), best.machine.site()));
+    }
     best.work += work;
     best.processes++;
     return best;
+  }
+
+  private long sites() {
+    return fillings.stream().map(each -> each.machine.site()).distinct().count();
   }
 
   private static long inSameSite(Filling candidate, List<Filling> own) {

@@ -81,6 +81,17 @@ public record NetworkFolder(Path path) {
             .collect(Collectors.joining()));
   }
 
+  /** Brings two machines' parts of the plan up to date, if {@code provision} made the network. */
+  public void movePlan(Plan plan, String fromMachine, String toMachine) throws IOException {
+    if (Files.isDirectory(path.resolve("hosts"))) {
+      for (String machine : List.of(fromMachine, toMachine)) {
+        writePlanOf(
+            machine,
+            plan.processes().stream().filter(each -> each.machine().equals(machine)).toList());
+      }
+    }
+  }
+
   private Path planFileOf(String machine) {
     return path.resolve("hosts").resolve(machine + ".json");
   }

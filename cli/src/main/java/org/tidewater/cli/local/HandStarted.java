@@ -9,10 +9,12 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Recognises the nodes that someone started with {@code tidewater node}: they have no pid file. */
+/**
+ * Recognises nodes that have no pid file, as when someone started one with {@code tidewater node}.
+ */
 final class HandStarted {
   private static final Pattern NODE_COMMAND =
-      Pattern.compile(".*(?:tidewater\\.jar|\\.Tidewater) node --config[ =](.+)");
+      Pattern.compile(".*(?:(?:tidewater\\.jar|\\.Tidewater) node --config[ =]|\\.NodeMain )(.+)");
 
   private HandStarted() {}
 

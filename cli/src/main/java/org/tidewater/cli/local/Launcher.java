@@ -7,26 +7,30 @@ import java.net.URI;
 import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.disk.WholeFile;
 import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.layout.Plan;
 import org.tidewater.server.node.NodeMain;
+import org.tidewater.server.upgrade.Upgrade;
 
 /** Starts nodes' JVMs from the code that this JVM runs. */
 final class Launcher implements Closeable {
   private static final Path SETSID = Path.of("/usr/bin/setsid");
   private static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
 
-  private record Session(String classPath, Reaper reaper) {}
-
   private final NetworkFolder folder;
-  private @Nullable Session session;
+  private final Plan plan;
+  private @Nullable String classPath;
+  private @Nullable Reaper reaper;
+  private boolean detached;
   private boolean closed;
 
-  Launcher(NetworkFolder folder) {
+  Launcher(NetworkFolder folder, Plan plan) {
     this.folder = folder;
+    this.plan = plan;
   }
 
   /** Out of reach of the terminal's signals, where the system allows it. */
@@ -42,40 +46,83 @@ final class Launcher implements Closeable {
     if (closed) {
       throw new IOException("the network is being stopped");
     }
-    if (session == null) {
-      session = new Session(pinnedClassPath(), new Reaper());
+    String code = prepare();
+    if (reaper == null && !detached) {
+      reaper = new Reaper();
     }
     String options = "@" + config.resolveSibling(NetworkFolder.JVM_OPTIONS);
     ProcessBuilder builder =
         inOwnSession(JAVA.toString(), options, NodeMain.class.getName(), config.toString())
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log.toFile()));
-    builder.environment().put("CLASSPATH", session.classPath());
+    builder.environment().put("CLASSPATH", code);
     Process process = builder.start();
-    session.reaper().watch(process);
+    if (reaper != null && !detached) {
+      reaper.watch(process);
+    }
     return process;
+  }
+
+  /** Throws if no node can be started, and otherwise returns the class path that they get. */
+  synchronized String prepare() throws IOException {
+    if (classPath == null) {
+      requireThisRelease();
+      classPath = pinnedClassPath();
+    }
+    return classPath;
+  }
+
+  /** What it has started, or will, outlives this JVM however that ends. */
+  synchronized void detach() {
+    detached = true;
+    if (reaper != null) {
+      reaper.release();
+    }
   }
 
   /** Starts nothing more, and lets what it started outlive this JVM. */
   @Override
   public synchronized void close() throws IOException {
-    if (session != null && !closed) {
-      session.reaper().close();
+    if (reaper != null && !closed) {
+      reaper.close();
     }
     closed = true;
   }
 
+  /** The folder's copy of the jar may be the only one that can replay the logs. */
+  private void requireThisRelease() throws IOException {
+    if (folder.configFiles(plan).stream().anyMatch(Launcher::needsUpgrade)) {
+      throw new IOException(
+          "another release wrote this network; stop it, and run: tidewater upgrade --dir %s --from %s"
+              .formatted(folder.path(), keptJar()));
+    }
+  }
+
+  private static boolean needsUpgrade(Path config) {
+    try {
+      return Upgrade.isNeeded(config);
+    } catch (IOException _) {
+      // That process says what is wrong when it starts, and must not keep the others down.
+      return false;
+    }
+  }
+
+  private Path keptJar() {
+    return folder.path().resolve("tidewater.jar");
+  }
+
   /** A copy of the node's jar, so that a node that restarts after a rebuild runs the same code. */
   private String pinnedClassPath() throws IOException {
-    String classPath = System.getProperty("java.class.path");
-    if (!Files.isRegularFile(Path.of(classPath))) {
-      return classPath;
+    String own = System.getProperty("java.class.path");
+    if (!Files.isRegularFile(Path.of(own))) {
+      return own;
     }
     // A rig runs from another jar, which only refers to the node's.
     URL source = NodeMain.class.getProtectionDomain().getCodeSource().getLocation();
     Path jar = Path.of(URI.create(source.toString()));
-    Path copy = folder.path().resolve("tidewater.jar");
-    Files.copy(jar, copy, StandardCopyOption.REPLACE_EXISTING, StandardCopyOption.COPY_ATTRIBUTES);
-    return copy.toString();
+    if (!Files.exists(keptJar()) || Files.mismatch(jar, keptJar()) >= 0) {
+      var _ = WholeFile.save(keptJar(), out -> Files.copy(jar, out));
+    }
+    return keptJar().toString();
   }
 }

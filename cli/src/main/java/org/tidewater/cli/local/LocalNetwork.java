@@ -55,7 +55,7 @@ public final class LocalNetwork implements AutoCloseable {
     plan = folder.readPlan();
     // A process is recognised by the path in its arguments, so the path must have one spelling.
     this.folder = new NetworkFolder(folder.path().toRealPath());
-    launcher = new Launcher(this.folder);
+    launcher = new Launcher(this.folder, plan);
     processes = NodeProcess.allOf(plan, this.folder, launcher);
     for (LedgerName ledger : plan.ledgers().toList()) {
       profiles.put(ledger, folder.readProfile(ledger));
@@ -107,7 +107,7 @@ public final class LocalNetwork implements AutoCloseable {
 
   /** Starts each process that is not running, without waiting for it. */
   public void start() throws IOException {
-    if (!owned && processes.stream().allMatch(process -> process.pid().isEmpty())) {
+    if (!owned && isDown()) {
       owned = true;
       Runtime.getRuntime().addShutdownHook(new Thread(this::stopIfOwned));
     }
@@ -247,9 +247,19 @@ public final class LocalNetwork implements AutoCloseable {
     }
   }
 
-  /** Leaves the processes running when this is closed. */
+  /** Throws if this release cannot start the network's processes. Ask before killing one. */
+  public void prepareToStart() throws IOException {
+    var _ = launcher.prepare();
+  }
+
+  public boolean isDown() {
+    return processes.stream().allMatch(process -> process.pid().isEmpty());
+  }
+
+  /** Leaves the processes running however this JVM ends, and those that it starts later too. */
   public void detach() {
     owned = false;
+    launcher.detach();
   }
 
   @Override

@@ -5,8 +5,10 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.layout.Plan;
 import org.tidewater.server.config.Address;
 
 /** One machine's processes, of a network that was provisioned for several. */
@@ -19,8 +21,10 @@ public final class MachineProcesses implements AutoCloseable {
 
   public MachineProcesses(Path directory, String machine) throws IOException {
     NetworkFolder folder = new NetworkFolder(directory.toRealPath());
-    launcher = new Launcher(folder);
-    processes = NodeProcess.allOf(folder.readPlanOf(machine), folder, launcher);
+    Plan plan = folder.readPlanOf(machine);
+    launcher = new Launcher(folder, plan);
+    launcher.detach();
+    processes = NodeProcess.allOf(plan, folder, launcher);
   }
 
   public int count() {
@@ -29,26 +33,36 @@ public final class MachineProcesses implements AutoCloseable {
 
   /**
    * Starts those that are not running, and returns how many once all are listening. If one fails,
-   * it stops those that it started.
+   * it throws, and the others run on.
    */
   public int start(Duration timeout) throws IOException, InterruptedException {
     List<NodeProcess> stopped = processes.stream().filter(each -> each.pid().isEmpty()).toList();
+    var _ = launcher.prepare();
+    List<NodeProcess> started = new ArrayList<>();
+    List<String> failures = new ArrayList<>();
     for (NodeProcess process : stopped) {
-      if (isListening(api(process))) {
-        throw new IOException(process + " needs " + api(process) + ", which is in use");
+      try {
+        if (isListening(api(process))) {
+          throw new IOException(api(process) + " is in use");
+        }
+        process.start();
+        started.add(process);
+      } catch (IOException e) {
+        failures.add(process + " cannot start: " + e.getMessage());
       }
     }
-    try {
-      for (NodeProcess process : stopped) {
-        process.start();
-      }
-      Instant end = Instant.now().plus(timeout);
-      for (NodeProcess process : stopped) {
+    Instant end = Instant.now().plus(timeout);
+    for (NodeProcess process : started) {
+      try {
         awaitListening(process, end);
+      } catch (IOException e) {
+        failures.add(e.getMessage());
       }
-    } catch (IOException | InterruptedException e) {
-      stopped.forEach(NodeProcess::kill);
-      throw e;
+    }
+    if (!failures.isEmpty()) {
+      throw new IOException(
+          "%s. The other %d processes are running"
+              .formatted(String.join(". ", failures), count() - failures.size()));
     }
     return stopped.size();
   }

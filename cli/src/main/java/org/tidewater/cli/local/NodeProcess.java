@@ -1,5 +1,7 @@
 package org.tidewater.cli.local;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,9 +65,10 @@ public final class NodeProcess {
     this.plan = plan;
     this.home = home;
     this.launcher = launcher;
-    if (Files.exists(pidFile())) {
-      long pid = Long.parseLong(Files.readString(pidFile()).strip());
-      handle = ProcessHandle.of(pid).filter(this::runsThisNode).orElse(null);
+    // A full disk or a power cut can leave the file empty.
+    String pid = Files.exists(pidFile()) ? Files.readString(pidFile(), ISO_8859_1).strip() : "";
+    if (pid.matches("[0-9]{1,9}")) {
+      handle = ProcessHandle.of(Long.parseLong(pid)).filter(this::runsThisNode).orElse(null);
     }
     if (handle == null) {
       handle = handStarted.get(config());

@@ -75,7 +75,9 @@ public final class ReplaceCommand extends OperatorCommand {
     keyring.issue(successor, Authority.PROCESS_LIFE);
     Sync.tree(folder().node(successor));
     readdressProfiles(successor);
-    WholeFile.save(folder().planFile(), ConfigFiles.toJson(new Plan(Plan.VERSION, all)));
+    Plan plan = new Plan(Plan.VERSION, all);
+    folder().movePlan(plan, old.machine(), successor.machine());
+    WholeFile.save(folder().planFile(), ConfigFiles.toJson(plan));
 
     // The successor carries the card too, so it is enough that it starts.
     var _ = publish(keyring, successor);

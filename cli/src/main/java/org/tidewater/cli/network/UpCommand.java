@@ -16,7 +16,6 @@ import org.tidewater.cli.layout.Traffic;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.network.topology.TopologyFile;
-import org.tidewater.server.upgrade.Upgrade;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -64,7 +63,11 @@ public final class UpCommand implements Callable<Integer> {
         throw new IOException(
             files.path() + " was stopped while it was being funded; delete it and start afresh");
       }
-      requireThisRelease(files);
+      network.prepareToStart();
+      if (!network.isDown()) {
+        // The ledgers that are serving may come to rely on what this starts.
+        network.detach();
+      }
       System.out.println("Starting " + network.plan().describe());
       network.startAndAwait(System.out::println);
       // An operator that has joined has its own folder, and does not know the network's shape.
@@ -81,17 +84,6 @@ public final class UpCommand implements Callable<Integer> {
         starter.suggestions(folder.asArgument()).forEach(System.out::println);
       }
       network.detach();
-    }
-  }
-
-  /** Before any start, which would overwrite the folder's copy of the jar that wrote its logs. */
-  private void requireThisRelease(NetworkFolder files) throws IOException {
-    for (Path config : files.configFiles(files.readPlan())) {
-      if (Upgrade.isNeeded(config)) {
-        throw new IOException(
-            "another release wrote this network; stop it, and run: tidewater upgrade%s --from %s"
-                .formatted(folder.asArgument(), files.path().resolve("tidewater.jar")));
-      }
     }
   }
 

@@ -85,6 +85,8 @@ public final class RestartCommand extends LedgerCommand {
       if (processes.isEmpty() || processes.stream().allMatch(process -> process.pid().isEmpty())) {
         throw misuse("the processes are not this machine's; say how to restart one, with --with");
       }
+      network.prepareToStart();
+      network.detach();
       restart(
           processes.getFirst().ledgers().stream().map(network::profile).toList(),
           (replica, _) -> {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -112,6 +113,16 @@ class MachinePlacementTest {
         .hasMessageContaining("none twice");
     assertThatThrownBy(() -> machines(List.of(a, b, Machine.of("c.example", 8, 32, ""))))
         .hasMessageContaining("c.example has no site");
+  }
+
+  @Test
+  void aSiteThatIsTooSmallIsNotMadeUpForByAMajorityInAnother() {
+    List<Machine> fleet =
+        new ArrayList<>(
+            IntStream.range(0, 30).filter(n -> n % 3 != 2).mapToObj(n -> machine(n, 32)).toList());
+    fleet.add(machine(2, 1));
+
+    assertThatThrownBy(() -> machines(fleet).place()).hasMessageContaining("a majority of");
   }
 
   @Test

@@ -31,6 +31,7 @@ class ReplaceCommandTest {
             LocalNetwork.create(home, SHAPE, Packing.unpacked(SHAPE, 3), Settings.DEFAULT);
         PortLease ports = new PortLease();
         Terminal terminal = new Terminal(folder)) {
+      network.folder().writePlanOf("127.0.0.1", network.plan().processes());
       ports.take(3);
       String alder = REPLACE.formatted("alder", ports.next());
       ports.next();
@@ -44,5 +45,7 @@ class ReplaceCommandTest {
     assertThat(new NetworkFolder(home).readPlan().processes())
         .extracting(ProcessPlan::name)
         .contains("alder-0.1", "birch-0.1");
+    assertThat(new NetworkFolder(home).readPlanOf("127.0.0.1"))
+        .isEqualTo(new NetworkFolder(home).readPlan());
   }
 }

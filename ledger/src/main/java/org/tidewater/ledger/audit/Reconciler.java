@@ -60,10 +60,11 @@ final class Reconciler {
     unjoined = nextPosting();
     passOurs();
     passTheirs();
-    skipToCommonStart(received);
-    if (!nonZero(ourOmnibus).equals(nonZero(theirOmnibus))) {
+    boolean meet = skipToCommonStart(received);
+    boolean agree = nonZero(ourOmnibus).equals(nonZero(theirOmnibus));
+    if (meet && !agree) {
       fault(
-          "where the two begin to overlap, if they do, its units are "
+          "where the two begin to overlap, its units are "
               + nonZero(theirOmnibus)
               + " and ours "
               + nonZero(ourOmnibus));
@@ -79,10 +80,13 @@ final class Reconciler {
       fault("its opening balances and movements do not add up to its closing balances");
     }
     return new Reconciliation(
-        compared, uncovered, statement.asset() == null && uncovered == 0 && theirReach >= received);
+        compared,
+        uncovered,
+        agree && statement.asset() == null && uncovered == 0 && theirReach >= received);
   }
 
-  private void skipToCommonStart(long received) {
+  /** Returns false if settlements that neither shows may lie between the two. */
+  private boolean skipToCommonStart(long received) {
     long theirFirst = theirs != null ? theirs.position() : statement.sent() + 1;
     long ourFirst = ours != null ? ours.position() : received + 1;
     for (; !statement.fromBeginning() && ours != null && ours.position() < theirFirst; passOurs()) {
@@ -91,6 +95,10 @@ final class Reconciler {
     while (!heading.isWhole() && theirs != null && theirs.position() < ourFirst) {
       passTheirs();
     }
+    boolean placed = theirReach > 0 || theirs != null;
+    boolean beginsInTime = statement.fromBeginning() || (placed && theirFirst <= received + 1);
+    boolean endsInTime = heading.isWhole() || theirs != null || theirReach >= ourFirst - 1;
+    return beginsInTime && endsInTime;
   }
 
   /** What the parent has sent since the export, or booked since its statement, is no difference. */

@@ -55,7 +55,8 @@ public enum Refusal {
       "only that child's own answer can show that the backup is right about what it holds or has open"),
   UNCLEAR_REFERENCE(
       "a new reference has no space or invisible character at either end, and no U+FFFD, which is what a wrong encoding leaves"),
-  LIMIT_LOWERED("the limit is higher than that already, and a limit is never lowered"),
+  LIMIT_LOWERED(
+      "the limit is higher than that already, or the ledger has none and that is too near what it uses; a limit is never lowered"),
   /** Worth retrying. */
   MEMORY_FULL(
       "this ledger is at its memory limit, until open work ends or an operator raises memory_mib");

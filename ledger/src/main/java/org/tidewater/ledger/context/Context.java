@@ -5,6 +5,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Queue;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.config.LedgerConfig;
@@ -60,7 +61,9 @@ public final class Context {
   }
 
   public Result raiseLimit(Limit limit, int value) {
-    return limits.raise(limit, value);
+    return limit == Limit.MEMORY_MIB && !memory.mayBeLimitedTo(value)
+        ? new Result.Refused(Refusal.LIMIT_LOWERED, Field.VALUE)
+        : limits.raise(limit, value);
   }
 
   public Memory memory() {

@@ -32,6 +32,12 @@ public final class Memory {
     return usedBytes.getAsLong();
   }
 
+  /** A ledger that has no limit takes one only if that leaves it more room than it uses. */
+  boolean mayBeLimitedTo(int mib) {
+    return limits.current().memoryMib() != Limits.NO_MEMORY_LIMIT
+        || (long) mib << 20 >= 2 * usedBytes();
+  }
+
   /** Accounts are never closed, so they must leave room to trade in. */
   public boolean hasRoomForAccount() {
     return isBelow(ACCOUNTS_PERCENT);
