@@ -20,3 +20,8 @@ The extra allocation has the rest's sum, and the account that shares least with 
 An abridged leg is longer than any leg of the request that it is compared with, so the two are never equal by accident. No stored format changes.
 
 The stored names are still passed over once, and a finished block's pages are still read.
+
+## What we got wrong
+
+The first form made a string of each name, and compared them letter by letter. With names of 170 letters that cost more than decoding had: 10,000 conflicts held the loop for 18 s,
+against 7. Names now stay where they lie and are compared as bytes, and an open instruction of another weight is a conflict at once.

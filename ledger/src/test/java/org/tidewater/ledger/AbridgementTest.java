@@ -58,9 +58,10 @@ class AbridgementTest {
     assertThat(root.inFull(CLIENT, brief).order()).isEqualTo(block);
   }
 
-  @Test
-  void aConflictDoesNotDecodeTheBlock() {
-    Reference reference = instructBlock(false);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aConflictDoesNotDecodeTheBlock(boolean finished) {
+    Reference reference = instructBlock(finished);
     Command small = instruct(reference, order(null, split(EURO, accounts.subList(0, 1))));
 
     assertThat(allocatedBy(() -> root.apply(net.nowMillis, small)))

@@ -63,22 +63,19 @@ public record AccountPath(String value) implements Comparable<AccountPath> {
 
   /** How many leading segments this path and the other have in common. */
   public int sharedDepth(AccountPath other) {
-    return sharedDepth(value, other.value);
-  }
 
-  static int sharedDepth(String one, String other) {
     int depth = 0;
     int at = 0;
-    for (int end = Math.min(one.length(), other.length());
-        at < end && one.charAt(at) == other.charAt(at);
+    for (int end = Math.min(value.length(), other.value.length());
+        at < end && value.charAt(at) == other.value.charAt(at);
         at++) {
-      depth += one.charAt(at) == '/' ? 1 : 0;
+      depth += value.charAt(at) == '/' ? 1 : 0;
     }
-    return endsSegment(one, at) && endsSegment(other, at) ? depth + 1 : depth;
+    return endsSegment(at) && other.endsSegment(at) ? depth + 1 : depth;
   }
 
-  private static boolean endsSegment(String path, int at) {
-    return at == path.length() || path.charAt(at) == '/';
+  private boolean endsSegment(int at) {
+    return at == value.length() || value.charAt(at) == '/';
   }
 
   /** Whether the other path is this one or lies under it. */

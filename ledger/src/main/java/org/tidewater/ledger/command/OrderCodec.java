@@ -144,15 +144,10 @@ public final class OrderCodec {
   }
 
   private static Shares readShares(@Nullable Shares earlier, ByteReader in) {
-    Shares shares = new Shares(new Asset(Compact.readNumber(in)), Compact.readNumber(in));
+    Shares shares = new Shares(new Asset(Compact.readNumber(in)), Compact.readNumber(in), earlier);
     for (int place = 0; place < shares.count(); place++) {
-      String name = Compact.readText(in);
       shares.set(
-          place,
-          name.isEmpty() && earlier != null && place < earlier.count()
-              ? earlier.account(place)
-              : name,
-          Compact.readNumber(in));
+          place, in.share((int) Compact.readNumber(in), Shares.Name::new), Compact.readNumber(in));
     }
     return shares;
   }

@@ -1,5 +1,8 @@
 package org.tidewater.ledger.command;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Amount;
@@ -8,43 +11,59 @@ import org.tidewater.protocol.wire.MalformedException;
 
 /** A leg as a decoder finds it. Making its allocations costs far more, so that can be abridged. */
 final class Shares {
+  /** An account's name, where it lies in the stored bytes. */
+  @SuppressWarnings("ArrayRecordComponent") // Names are never compared as records.
+  record Name(byte[] bytes, int from, int to) {
+    AccountPath account() {
+      return new AccountPath(new String(bytes, from, to - from, UTF_8));
+    }
+
+    /** How many bytes the two begin with alike, if each ended in a slash. */
+    int sharedLength(Name other) {
+      int at = Arrays.mismatch(bytes, from, to, other.bytes, other.from, other.to);
+      return at < 0 ? to - from + 1 : endsSegment(at) && other.endsSegment(at) ? at + 1 : at;
+    }
+
+    private boolean endsSegment(int at) {
+      return from + at == to || bytes[from + at] == '/';
+    }
+  }
+
   private final Asset asset;
-  private final String[] accounts;
+  private final @Nullable Shares earlier;
+  private final Name[] names;
   private final long[] units;
 
-  Shares(Asset asset, long count) {
+  /** {@code earlier} is the order's other leg, if this one may repeat its names. */
+  Shares(Asset asset, long count, @Nullable Shares earlier) {
     if (count < 1 || count > Split.MAX_ALLOCATIONS) {
       throw new MalformedException("impossible count: " + count);
     }
     this.asset = asset;
-    this.accounts = new String[(int) count];
+    this.earlier = earlier;
+    this.names = new Name[(int) count];
     this.units = new long[(int) count];
   }
 
   int count() {
-    return accounts.length;
+    return names.length;
   }
 
-  String account(int place) {
-    return accounts[place];
-  }
-
-  void set(int place, String account, long amountUnits) {
-    accounts[place] = account;
+  /** An empty name stands for the one in the same place of the earlier leg. */
+  void set(int place, Name name, long amountUnits) {
+    names[place] = name;
     units[place] = amountUnits;
   }
 
-  /** An account that the {@code earlier} leg has in the same place is not checked again. */
-  Split split(Abridgement abridgement, @Nullable Split earlier) {
+  /** {@code earlierSplit} saves checking a repeated name again. */
+  Split split(Abridgement abridgement, @Nullable Split earlierSplit) {
     int whole = Math.min(count(), abridgement.allocations());
     Allocation[] shares = new Allocation[Math.min(count(), whole + 1)];
     for (int place = 0; place < whole; place++) {
-      AccountPath known = earlier == null ? null : earlier.accountAt(place);
-      AccountPath account =
-          known != null && known.value().equals(accounts[place])
-              ? known
-              : new AccountPath(accounts[place]);
-      shares[place] = new Allocation(account, new Amount(units[place]));
+      AccountPath known =
+          earlierSplit != null && isRepeated(place) ? earlierSplit.accountAt(place) : null;
+      shares[place] =
+          new Allocation(known != null ? known : names[place].account(), new Amount(units[place]));
     }
     if (whole < count()) {
       shares[whole] = restFrom(whole);
@@ -52,19 +71,29 @@ final class Shares {
     return new Split(asset, List.of(shares));
   }
 
+  private boolean isRepeated(int place) {
+    return names[place].from() == names[place].to();
+  }
+
+  private Name name(int place) {
+    return isRepeated(place) && earlier != null && place < earlier.count()
+        ? earlier.names[place]
+        : names[place];
+  }
+
   /** Whatever group holds the first account and the one furthest from it holds them all. */
   private Allocation restFrom(int first) {
-    int furthest = first;
-    int leastDepth = Integer.MAX_VALUE;
+    Name furthest = name(first);
+    int leastShared = Integer.MAX_VALUE;
     long sum = 0;
     for (int place = first; place < count(); place++) {
       sum += units[place];
-      int depth = leastDepth == 0 ? 0 : AccountPath.sharedDepth(accounts[0], accounts[place]);
-      if (depth < leastDepth) {
-        leastDepth = depth;
-        furthest = place;
+      int shared = name(0).sharedLength(name(place));
+      if (shared < leastShared) {
+        leastShared = shared;
+        furthest = name(place);
       }
     }
-    return new Allocation(new AccountPath(accounts[furthest]), new Amount(sum));
+    return new Allocation(furthest.account(), new Amount(sum));
   }
 }

@@ -36,9 +36,9 @@ final class VersionOneOrders {
   }
 
   private static Split readSplit(ByteReader in, Abridgement abridgement) {
-    Shares shares = new Shares(Asset.read(in), in.readCount());
+    Shares shares = new Shares(Asset.read(in), in.readCount(), null);
     for (int place = 0; place < shares.count(); place++) {
-      shares.set(place, in.readString(), Amount.read(in).units());
+      shares.set(place, in.share(in.readInt(), Shares.Name::new), Amount.read(in).units());
     }
     return shares.split(abridgement, null);
   }

@@ -34,6 +34,9 @@ import org.tidewater.protocol.value.Secret;
 
 /** Takes clients' requests. A reference is carried out once, however often it is sent. */
 public final class Reception {
+  private static final Result CONFLICT =
+      new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
+
   private final Context context;
   private final Book book;
   private final Parties parties;
@@ -153,12 +156,19 @@ public final class Reception {
 
   /** The answer that does not depend on the order's terms being sound, or null. */
   private @Nullable Result answerUnvetted(Command.Instruct request) {
+    PartyRow open = parties.table().find(request.client(), request.reference());
+    if (open != null && open.weight() != request.order().weight()) {
+      return CONFLICT;
+    }
+    Abridgement enough = Abridgement.toCompareWith(request.order());
     Instruction earlier =
-        lookUp(request.client(), request.reference(), Abridgement.toCompareWith(request.order()));
+        open != null
+            ? parties.views().of(open, enough)
+            : archive.find(request.client(), request.reference(), enough);
     if (earlier != null) {
       return earlier.order().equals(request.order())
           ? new Result.Accepted(earlier, false)
-          : new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
+          : CONFLICT;
     }
     if (!request.reference().isClear()) {
       return new Result.Refused(Refusal.UNCLEAR_REFERENCE, Field.REFERENCE);
