@@ -19,7 +19,7 @@ What they need of the order is its sums, whether a desk may see it, and whether 
 The extra allocation has the rest's sum, and the account that shares least with the first. Whatever group holds those two holds them all, so every check of a sub-tree gives the same answer.
 An abridged leg is longer than any leg of the request that it is compared with, so the two are never equal by accident. No stored format changes.
 
-The stored names are still passed over once, and a finished block's pages are still read.
+The stored names are still passed over once, and a finished block's pages are still read, which took 3.4 s for 10,000 conflicts on a busy machine. So the last 64 blocks that were found are kept abridged.
 
 ## What we got wrong
 

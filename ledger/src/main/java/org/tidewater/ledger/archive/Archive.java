@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Abridgement;
@@ -158,7 +159,9 @@ public final class Archive {
             digest,
             (its, _, rest) -> its == client.number && beginsWith(rest, wanted),
             abridgement,
-            _ -> true);
+            outcome ->
+                outcome.client() == client.number
+                    && outcome.instruction().reference().equals(reference));
     return found == null ? null : found.instruction();
   }
 
@@ -176,21 +179,24 @@ public final class Archive {
    * ticket whose instruction was cancelled may be used again, so that use does not count.
    */
   public boolean hasPlayed(HashLock hash, boolean holdsSecret) {
-    return hasPlayed((_, _, _) -> true, hash, holdsSecret);
+    return hasPlayed(_ -> true, hash, holdsSecret);
   }
 
   /** Whether this client has used the hash in that way. */
   public boolean hasPlayed(ClientId id, HashLock hash, boolean holdsSecret) {
     Client client = known(id);
-    return client != null && hasPlayed((its, _, _) -> its == client.number, hash, holdsSecret);
+    return client != null && hasPlayed(its -> its == client.number, hash, holdsSecret);
   }
 
-  private boolean hasPlayed(StoredOutcome.Filter filter, HashLock hash, boolean holdsSecret) {
+  private boolean hasPlayed(IntPredicate byClient, HashLock hash, boolean holdsSecret) {
     return find(
             keys.ofHash(hash, holdsSecret),
-            filter,
+            (its, _, _) -> byClient.test(its),
             Abridgement.BRIEF,
-            outcome -> hash.equals(outcome.usedHash()) && outcome.heldSecret() == holdsSecret)
+            outcome ->
+                byClient.test(outcome.client())
+                    && hash.equals(outcome.usedHash())
+                    && outcome.heldSecret() == holdsSecret)
         != null;
   }
 

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Abridgement;
@@ -21,6 +23,13 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /** One tape of outcomes, with its index. Every hit in the index is confirmed on the tape. */
 final class Outcomes {
+  private static final int BRIEF_BLOCKS = 64;
+
+  private record Place(long digest, long page) {}
+
+  /** The blocks last found, since each lies on many pages and requests for one come in runs. */
+  private final SequencedMap<Place, StoredOutcome> briefBlocks = new LinkedHashMap<>();
+
   /** No record is shorter, which bounds how many can start on one page. */
   private static final int LEAST_RECORD_BYTES = 14;
 
@@ -80,16 +89,41 @@ final class Outcomes {
     }
   }
 
-  /** An outcome that was indexed under this digest, and that passes both tests. */
+  /**
+   * An outcome that was indexed under this digest, and is confirmed. The filter only saves
+   * decoding.
+   */
   @Nullable StoredOutcome find(
       long digest,
       StoredOutcome.Filter filter,
       Abridgement abridgement,
       Predicate<StoredOutcome> confirmed) {
     return index.find(
-        digest,
-        page ->
-            onPage(page, filter, abridgement).stream().filter(confirmed).findFirst().orElse(null));
+        digest, page -> findOn(new Place(digest, page), filter, abridgement, confirmed));
+  }
+
+  private @Nullable StoredOutcome findOn(
+      Place place,
+      StoredOutcome.Filter filter,
+      Abridgement abridgement,
+      Predicate<StoredOutcome> confirmed) {
+    boolean brief = abridgement.equals(Abridgement.BRIEF);
+    StoredOutcome found = brief ? briefBlocks.get(place) : null;
+    if (found != null && confirmed.test(found)) {
+      return found;
+    }
+    found =
+        onPage(place.page(), filter, abridgement).stream()
+            .filter(confirmed)
+            .findFirst()
+            .orElse(null);
+    if (brief && found != null && found.instruction().order().weight() > 1) {
+      briefBlocks.put(place, found);
+      if (briefBlocks.size() > BRIEF_BLOCKS) {
+        briefBlocks.pollFirstEntry();
+      }
+    }
+    return found;
   }
 
   /** A client's events from this one to the end of its page; none if this one is not kept. */
