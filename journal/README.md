@@ -52,6 +52,8 @@ was first written down there, from a run on that code or on code shortly before 
 | [True listings and messages](true-listings.md) | How does a listing miss no row, and what may an ISO 20022 message say or leave unread? |
 | [Whole pages](whole-pages.md) | How does a torn write spare what was synced, and how is rot told from a write that never ended? |
 | [History on disk](history-on-disk.md) | Where do outcomes and postings live, and how is a reference found without reading the disk? |
+| [Forgetting](forgetting.md) | By which clock is a reference forgotten? |
+| [Abridged blocks](abridged-blocks.md) | How does a small request that names a large block stay cheap? |
 | [Cheap history](cheap-history.md) | How few bytes can an order, an outcome and a posting take, and where does their time go? |
 | [Large ledgers](large-ledgers.md) | How does a full ledger avoid stalls, catch up under load and stay within its heap, and what does the store cost? |
 | [First settlement](first-settlement.md) | Which commit is the baseline, and what did it do? |
@@ -63,4 +65,5 @@ was first written down there, from a run on that code or on code shortly before 
 | [Chaos runs](chaos.md) | How are real processes judged from what clients saw? |
 | [The outside check](outside-check.md) | What did faults on separate machines find, and what could the check not see? |
 | [The rigs apart from the node](rigs-apart.md) | How are the test rigs kept out of the jar that holds money, and which checks stay twice? |
-| [Bugs](bugs.md) | Which real bugs were found, and by what? |
+| [Bugs](bugs.md) | Which real bugs were found, and by what? Those since 0.2.0 have [a page each](bugs) |
+| [Limits](limits.md) | Which faults break no promise, and why? |

@@ -5,25 +5,19 @@ checks, are in `planted/`. "Reading" means that no run had failed; a test named 
 
 ## Still open
 
-These faults are known, and not mended. None loses data or gives a wrong answer.
+The [README](../README.md#known-issues) lists the bugs that are open. Each bug that was found or taken up after 0.2.0 has a page in [bugs/](bugs), and
+[limits](limits.md) says which faults break no promise. These misses of our own targets remain too:
 
 | Fault | More |
 |---|---|
 | `due-at-once` fails among all institutions. The first date that a process meets settles at **45%** of capacity against 80%, and other trades' p99 is **1,318 ms** against 1 s. Compiling seems the cause. Later dates still reach only **69% to 75%**, with the cores nearly full. | [Windows](pacing-by-window.md#what-limits-a-date) |
 | `due-at-once --release` fails, at **57%** and **76%** of capacity. Among all institutions, other trades' p99 is **1,246 ms**. Each release is a request of its own. | [Overload](../docs/overload.md#the-scenarios) |
-| `brief-stall` passes with little to spare: recovery from a first stall took 8.1 and 9.3 s of the 10 allowed. Two runs with other JVM options lost trades, and the options are not proved to be the cause. | [Windows](pacing-by-window.md#fewer-compiler-threads) |
-| In one `scenario margins` run, packed processes lost all their leaders under overload. The cause was not found, though [elections that never ended](slow-disks.md#elections-never-ended) would explain it. | [Timeout squeeze](timeout-squeeze.md#margins) |
-| Failovers outlast the ladder's allowance on hosts that are starved of processor time, and outcomes are then late. | [The outside check](outside-check.md#runs-of-020) |
-| On one-core machines, seven failovers in turn take 2.8 to 3.4 s against a limit of 3, in groups of three and of five. With cores to spare they take 1.8 s. Starvation would explain it, and is not proved. | [The outside check](outside-check.md#the-last-run-of-020) |
-| After a power loss, one replica on a one-core machine took 29 and 22 s to start, and its group waited for it. Struck twice in 40 s, two replicas were out for over the minute that the check allows. The cause is not known. | [The outside check](outside-check.md#the-last-run-of-020) |
 | In the outside check, two replicas on one machine can both write its timeline's heading, and the checker then stops until the second is deleted. | [The outside check](outside-check.md#the-last-run-of-020) |
-| On one machine near its capacity, a slow spell of the disk leaves a backlog, and some sales are refused until too late. A trade still writes about 10 KB. | [Syncing beside the loop](syncing-beside-the-loop.md#the-last-sitting) |
 | JVMs that meet 5,000 trades a second with no warm-up keep them waiting for seconds while they compile. | [Syncing beside the loop](syncing-beside-the-loop.md#a-cold-start) |
 | In one `scenario large-ledger`, listing all instructions showed a hold of 71 ms, against a bound of 50. The cause is not known, and the next run passed. On a starved machine, a JVM's first pages miss it too. | [Large ledgers](large-ledgers.md#the-largest-pages) |
 | TLS handshakes take no turns, so a client that reconnects for every read escapes the readers' share. | [Noisy readers](noisy-readers.md#what-is-left) |
 | `thin-market` falls under 99% of the ideal count on about one seed in thirty. So does the ideal settler, if instructions reach it up to 100 ms late. | [Liquidity lockup](liquidity-lockup.md#the-thin-market) |
 | A busy ledger reads 35,000 to 50,000 instructions a second from one connection. Sellers who offer more wait in their client, for up to 14 s in `scenario squeeze` on 16 cores. | [Timeout squeeze](timeout-squeeze.md#when-trades-became-cheaper) |
-| Deep overloads of 108 machines have twice told parties after their deadline: 57 at `7842c5f`, and 65 at `5e4ef14f`, where one fund was silent for 7 s. The cause is not known. | [Separate machines](separate-machines.md#too-few-machines) |
 
 ## The ledger
 

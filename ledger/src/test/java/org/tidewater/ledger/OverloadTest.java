@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.LoadModel.Bottleneck;
 import org.tidewater.ledger.LoadModel.Trade;
 
@@ -136,6 +137,18 @@ class OverloadTest {
     model.offerTo("i1", CAPACITY / 2, 40_000);
 
     assertThat(model.settledASecond(25_000, 40_000)).isGreaterThan(CAPACITY / 4 * 6 / 10);
+  }
+
+  @Test
+  @ExpectedToFail(value = "buying-branch-expires", withExceptions = AssertionError.class)
+  void whatASlowBankCannotCarryIsRefusedAndNotLeftToExpire() {
+    LoadModel model = new LoadModel(2, Bottleneck.BUYERS_BANK, CAPACITY / 4, 15);
+    model.offerTo("i1", CAPACITY / 2, 40_000);
+    model.offer(0, 30_000);
+
+    assertThat(
+            model.trades.stream().filter(trade -> trade.putOffs == 0 && !trade.isSettled()).count())
+        .isZero();
   }
 
   private static double share(LoadModel model, String seller) {

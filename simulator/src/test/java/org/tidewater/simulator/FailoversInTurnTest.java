@@ -6,9 +6,11 @@ import static org.tidewater.simulator.Scripts.PRICE;
 import static org.tidewater.simulator.Scripts.QUANTITY;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
@@ -18,6 +20,7 @@ import org.tidewater.simulator.fault.Faults;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.layout.TopologyBuilder;
 import org.tidewater.simulator.world.SimulatedMachine;
+import org.tidewater.simulator.world.Violation;
 
 /**
  * Every ledger between the cash root and the deepest fund loses its leader, at the worst moment.
@@ -55,7 +58,11 @@ class FailoversInTurnTest {
         "PAUSE, 60, false"
   })
   void aRefundIsBookedByTheDeadline(Failure failure, int roundTripMillis, boolean bids) {
-    Simulation sim = deepest(roundTripMillis);
+    refundThroughFailovers(deepest(roundTripMillis), failure, bids, () -> {});
+  }
+
+  private static void refundThroughFailovers(
+      Simulation sim, Failure failure, boolean bids, Runnable beforeTheFirst) {
     Scripts.choosePath(sim, bids);
     Deal trade = sell(sim);
     Attempt attempt = Scripts.awaitAttempt(sim);
@@ -65,6 +72,7 @@ class FailoversInTurnTest {
     Scripts.runTo(sim, attempt.cutoff().epochMillis() - 1);
     assertThat(DESCENT.subList(1, DESCENT.size())).allMatch(name -> sim.health(name).locks() > 0);
 
+    beforeTheFirst.run();
     // Each is struck as the outcome leaves for it, so no failover overlaps the next.
     for (String ledger : DESCENT) {
       failure.strike(sim.faults(), sim.leader(ledger));
@@ -81,6 +89,45 @@ class FailoversInTurnTest {
 
     assertThat(trade.deliverer().outcome()).contains(Status.EXPIRED);
     sim.finish();
+  }
+
+  /**
+   * Distance stands in for whatever else slows every step: starved hosts, overload or slow disks.
+   */
+  @Test
+  @ExpectedToFail(value = "failovers-exceed-ladder", withExceptions = Violation.class)
+  void aRefundIsBookedByTheDeadlineWhenEveryStepIsSlow() {
+    Simulation sim = deepest(0);
+    refundThroughFailovers(sim, Failure.PAUSE, false, () -> setRoundTrip(sim, 400));
+  }
+
+  @Test
+  @ExpectedToFail(value = "skew-makes-late", withExceptions = AssertionError.class)
+  void aTradeSettlesThoughTheCashRootsClocksAreSecondsAhead() {
+    Simulation sim = deepest(0);
+    sim.cluster()
+        .group(sim.ledger(TopologyBuilder.CENTRAL_BANK))
+        .forEach(machine -> sim.faults().shiftClock(machine, 4_000));
+    sim.runFor(60_000);
+
+    Deal trade = sell(sim);
+    sim.runFor(30_000);
+
+    assertThat(trade.isSettled()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "slow-disk-elections", withExceptions = AssertionError.class)
+  void survivorsWithSlowDisksElectALeaderWithinThreeSeconds() {
+    Simulation sim = deepest(0);
+    SimulatedMachine leader = sim.leader("bob");
+    List<SimulatedMachine> group = sim.cluster().group(sim.ledger("bob"));
+    group.forEach(machine -> sim.faults().slowDisk(machine, 900_000));
+    sim.faults().cutPower(leader);
+
+    sim.runFor(3_000);
+
+    assertThat(sim.cluster().leader(sim.ledger("bob"))).isPresent();
   }
 
   @ParameterizedTest
@@ -110,6 +157,16 @@ class FailoversInTurnTest {
             .institution("alice", "lower", "bob-bank")
             .fund("fund", "alice");
     Simulation sim = new Simulation(Layout.of(sketch), 1);
+    setRoundTrip(sim, roundTripMillis);
+    sim.boot();
+    sim.fund("fund", TopologyBuilder.SHARES, QUANTITY);
+    sim.fund("bob", TopologyBuilder.CASH, PRICE);
+    sim.runFor(15_000);
+    sim.oracle().demandDeadlines();
+    return sim;
+  }
+
+  private static void setRoundTrip(Simulation sim, int roundTripMillis) {
     for (SimulatedMachine from : sim.cluster().machines()) {
       for (SimulatedMachine to : sim.cluster().machines()) {
         if (roundTripMillis > 0 && !from.equals(to)) {
@@ -117,11 +174,5 @@ class FailoversInTurnTest {
         }
       }
     }
-    sim.boot();
-    sim.fund("fund", TopologyBuilder.SHARES, QUANTITY);
-    sim.fund("bob", TopologyBuilder.CASH, PRICE);
-    sim.runFor(15_000);
-    sim.oracle().demandDeadlines();
-    return sim;
   }
 }

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.EnumSet;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionPage;
 import org.tidewater.api.json.IssuedCredential;
@@ -35,7 +34,7 @@ import org.tidewater.server.translate.LedgerViews;
 import org.tidewater.server.translate.Listings;
 import tools.jackson.databind.JsonNode;
 
-/** Compares a ledger with what release 0.1.0 said of it, in a sample's folder {@code api}. */
+/** Compares a ledger with what a release said of it, in a sample's folder {@code api}. */
 final class StoredAnswers {
   private static final int PAGE = 999;
 
@@ -57,7 +56,7 @@ final class StoredAnswers {
 
     assertStillSays(name, "balances", balances(ledger));
     assertStillSays(name, "locks", Listings.locks(locks, Consistency.AS_IT_STANDS));
-    assertStillSays(name, "instructions", open(ledger, null));
+    assertStillSays(name, "instructions", open(ledger, storedConsistency(name)));
     assertStillSays(name, "events", new Outcome.Page(outcomes, events.last()));
     assertStillSays(name, "credentials", new IssuedCredential.Listing(issued));
     assertHasTheStatement(name, ledger);
@@ -78,14 +77,20 @@ final class StoredAnswers {
     return Json.MAPPER.readTree(Json.MAPPER.writeValueAsString(document));
   }
 
-  static InstructionPage open(Ledger ledger, OpenInstructions.@Nullable Cursor after) {
+  private static Consistency storedConsistency(String name) throws IOException {
+    return stored(name, "instructions").path("consistency").asString("").equals("as_it_stands")
+        ? Consistency.AS_IT_STANDS
+        : Consistency.FRESH;
+  }
+
+  private static InstructionPage open(Ledger ledger, Consistency consistency) {
     var stages = EnumSet.allOf(OpenInstructions.Stage.class);
     var query =
-        new OpenInstructions.Query(Subtree.WHOLE, stages, null, null, null, null, after, PAGE);
+        new OpenInstructions.Query(Subtree.WHOLE, stages, null, null, null, null, null, PAGE);
     return Listings.instructions(
         ledger.openInstructions(query, ledger.nowMillis()).finish(),
         ledger.nowMillis(),
-        Consistency.FRESH);
+        consistency);
   }
 
   static void writeStatement(String name, Ledger ledger, StatementWriter writer)

@@ -54,6 +54,12 @@ class StoredBooksTest {
 
   @ParameterizedTest
   @FieldSource(LEDGERS)
+  void aBackupOfTheSecondReleaseRestores(String name) throws IOException {
+    aBackupRestores(Samples.SECOND_RELEASE + name);
+  }
+
+  @ParameterizedTest
+  @FieldSource(LEDGERS)
   void aBackupRestores(String name) throws IOException {
     HostConfig config = Samples.config(Samples.file(name));
     try (InputStream in = Files.newInputStream(Samples.file(name + "/backup.twb"));
@@ -100,6 +106,12 @@ class StoredBooksTest {
     String cursor = Files.readString(Samples.file("cursor.txt")).strip();
     assertThatThrownBy(() -> Listings.instructionCursor(cursor))
         .hasRootCauseMessage("the cursor has version 1, not 2");
+  }
+
+  @Test
+  void aCursorOfTheSecondReleaseIsRead() throws IOException {
+    String cursor = Files.readString(Samples.file(Samples.SECOND_RELEASE + "cursor.txt")).strip();
+    assertThat(Listings.instructionCursor(cursor)).isNotNull();
   }
 
   @Test

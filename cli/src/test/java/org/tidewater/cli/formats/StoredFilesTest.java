@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.live.CommandRun;
@@ -39,9 +41,10 @@ class StoredFilesTest {
     FixedSettings.of(config, loop).checkAgainst(node.resolve("data/" + loop.host() + ".json"));
   }
 
-  @Test
-  void anAuditExportVerifiesAgainstItsParentsStatements() {
-    assertThat(verifyAudit(Samples.FOLDER).out())
+  @ParameterizedTest
+  @ValueSource(strings = {"", Samples.SECOND_RELEASE})
+  void anAuditExportVerifiesAgainstItsParentsStatements(String release) {
+    assertThat(verifyAudit(Samples.file(release)).out())
         .contains("settlements with harbor", "settlements with caldera")
         .endsWith("VERIFIED\n");
   }

@@ -179,7 +179,9 @@ class WriteSamples {
       BalanceRequest all = BalanceRequest.TOTALS.withLevels(5).asItStands();
       save(ledger + "/api/balances.json", client.balances(all));
       save(ledger + "/api/locks.json", client.desk().locks(all));
-      save(ledger + "/api/instructions.json", client.desk().open(InstructionFilter.ALL, null, 99));
+      save(
+          ledger + "/api/instructions.json",
+          client.desk().open(InstructionFilter.ALL, null, 99, Consistency.AS_IT_STANDS));
       save(ledger + "/api/events.json", client.events(0, 99));
       save(ledger + "/api/credentials.json", client.credentials().list());
       live.succeed("backup --ledger " + ledger + " --to", path(ledger + "/backup.twb"));
@@ -187,7 +189,12 @@ class WriteSamples {
       client.operator().clearAlarms().join();
       leaders.put(ledger, live.network().leader(new LedgerName(ledger)).orElseThrow());
     }
-    String cursor = live.client(ALDER).desk().open(InstructionFilter.ALL, null, 1).join().next();
+    String cursor =
+        live.client(ALDER)
+            .desk()
+            .open(InstructionFilter.ALL, null, 1, Consistency.AS_IT_STANDS)
+            .join()
+            .next();
     Files.writeString(FOLDER.resolve("cursor.txt"), requireNonNull(cursor) + "\n");
     live.network().stop();
 

@@ -1,0 +1,40 @@
+package org.tidewater.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.tidewater.replica.answer.Answer;
+
+/** Each shows one of the README's known issues. Its name is that of its file in the journal. */
+class KnownIssuesTest {
+  @Test
+  @ExpectedToFail(value = "restart-stops-ledger", withExceptions = AssertionError.class)
+  void twoOfThreeServeAfterOneOfThemRestarts() {
+    Rig rig = Rig.alone(3);
+    Machine leader = rig.leader(Rig.CSD);
+    List<Machine> followers = rig.followers(Rig.CSD);
+    followers.getFirst().kill();
+    Orders.write(rig, leader, "kept", 1);
+
+    followers.getLast().restartWith(followers.getLast().disk);
+    rig.run(30_000);
+
+    assertThat(rig.submit(leader, Orders.open("later"))).isInstanceOf(Answer.Ok.class);
+  }
+
+  @Test
+  @ExpectedToFail(value = "restart-needs-parents", withExceptions = AssertionError.class)
+  void aGroupThatRestartsWholeServesWhileAParentIsDown() {
+    Rig rig = Orders.funded(Rig.network(1));
+    rig.run(2_000);
+    rig.group(Rig.CSD).forEach(Machine::kill);
+
+    rig.group(Rig.SELLER).forEach(machine -> machine.restartWith(machine.disk));
+    rig.run(30_000);
+
+    assertThat(rig.submit(rig.group(Rig.SELLER).getFirst(), Orders.open("later")))
+        .isInstanceOf(Answer.Ok.class);
+  }
+}
