@@ -19,10 +19,25 @@ variants of a file with the ten usual columns) showed none of these: each needs 
 Demanding that every row be exactly as wide as the header is the simple rule. It would refuse files that 0.1.0 read rightly, whose rows
 end in a separator or leave empty cells out. So a wide row passes only if a strictly formed cell, such as a currency, stands after everything
 that could have been split. The first version of this rule was wrong: it trusted any date, and a trade date shifted under `Value Date` is a good date.
-A row that is both short and split has the right width, and only the shape of the number gives it away. That test is a guess, and errs towards refusing.
+A row that is both short and split has the right width, and only the shape of the number gives it away. See [two readings](#two-readings).
 
 FastCSV 4.1 takes the end of the file as closing a quote, and 4.4 can refuse that. Two stray quotes are well-formed CSV, so a cell of
 several lines is refused if it holds a row's worth of separators.
+
+## Two readings
+
+0.2.0 guessed at a split number by its shape, and read `1,250,000.00` before `Trade Date` as 1.00.
+
+| Option | Verdict |
+|---|---|
+| Suspect any one to three digits before a cell of three | Refuses the ordinary `100,250.00` |
+| Refuse if the joined cells also make a valid instruction | Spares that row, since joined it has no amount. But one `10,250,77124` under quantity, amount and an id refuses a whole export |
+| The same, unless no row is short and the file speaks for this one | Chosen. Its price adds up, or rows that cannot be joined have cells of the same shapes |
+
+Quoted cells are never joined, so the advice to quote can always be followed. What remains is a typed file in which only the split row leaves
+a cell out, and the split's tail has the very length of the numbers in that column.
+
+`RandomCsvTest` writes sales in eleven spellings, drops their quotes or cuts them at each byte, and demands the same instructions or a refusal.
 
 ## References
 

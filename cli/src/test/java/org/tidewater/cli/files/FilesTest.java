@@ -75,7 +75,11 @@ class FilesTest {
     String sales =
         write(
             "sales.csv",
-            HEADER + row("=1+1", "sell", 100, FUNDED) + "\n" + row("lost", "sell", 1, "closed"));
+            HEADER
+                + row("=1+1", "sell", 100, FUNDED)
+                + "\n"
+                + row("lost", "sell", 1, "closed")
+                + "\n");
     assertThat(live.fail("instruct --ledger alder --dry-run", sales))
         .contains(
             "=1+1  would be accepted",

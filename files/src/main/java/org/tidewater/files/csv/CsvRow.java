@@ -38,6 +38,11 @@ public final class CsvRow {
     return position < fields.getFieldCount() ? trim(fields.getField(position)) : "";
   }
 
+  /** As {@link #text(String)}, by position. */
+  public static String text(List<String> cells, int position) {
+    return position < cells.size() ? trim(cells.get(position)) : "";
+  }
+
   /** A field that must be filled in. The parser refuses with an IllegalArgumentException. */
   public <T> T parse(String column, Function<String, T> parser) {
     String text = text(column);

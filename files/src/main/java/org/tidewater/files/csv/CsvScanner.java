@@ -3,16 +3,18 @@ package org.tidewater.files.csv;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import de.siegmar.fastcsv.reader.FieldModifier;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -32,6 +34,12 @@ public final class CsvScanner {
   /** A title, or a line of prose, has fewer cells than this. */
   private static final int CELLS_OF_A_ROW = 6;
 
+  /** What is done with each row. */
+  public interface RowAction {
+    /** {@code quoted} has the positions of the cells in quotes, and holds only during the call. */
+    void accept(CsvRecord row, BitSet quoted);
+  }
+
   private final List<String> required;
   private final UnaryOperator<String> naming;
 
@@ -42,16 +50,16 @@ public final class CsvScanner {
   }
 
   /** {@code reader} is given the header, and gives what is to be done with each row. */
-  public void read(
-      InputStream bytes, Problems problems, Function<CsvHeader, Consumer<CsvRecord>> reader)
+  public void read(InputStream bytes, Problems problems, Function<CsvHeader, RowAction> reader)
       throws IOException {
     InputStream in = new BufferedInputStream(bytes);
     in.mark(HEADER_WITHIN_BYTES);
     CsvHeader header = findHeader(problems.source(), in.readNBytes(HEADER_WITHIN_BYTES));
     in.reset();
-    Consumer<CsvRecord> action = reader.apply(header);
+    RowAction action = reader.apply(header);
+    BitSet quoted = new BitSet();
     long line = header.line();
-    try (CsvReader<CsvRecord> rows = open(in, header.separator())) {
+    try (CsvReader<CsvRecord> rows = open(in, header.separator(), quoted)) {
       for (CsvRecord row : rows) {
         long number = row.getStartingLineNumber();
         line = number + lineBreaks(row);
@@ -64,7 +72,7 @@ public final class CsvScanner {
           problems.add(
               new Problem(number, "", "has a quote that is not closed, and takes in later rows"));
         } else if (isBlankFrom(header.width(), row)) {
-          action.accept(row);
+          action.accept(row, quoted);
         } else {
           problems.add(new Problem(number, "", CsvRow.TOO_WIDE));
         }
@@ -107,7 +115,8 @@ public final class CsvScanner {
 
   private static void addFirstRows(byte[] start, char separator, List<CsvHeader> found)
       throws IOException {
-    try (CsvReader<CsvRecord> reader = open(new ByteArrayInputStream(start), separator)) {
+    try (CsvReader<CsvRecord> reader =
+        open(new ByteArrayInputStream(start), separator, new BitSet())) {
       reader.stream()
           .limit(HEADER_WITHIN_ROWS)
           .forEach(row ->
@@ -167,14 +176,22 @@ public final class CsvScanner {
     return count;
   }
 
-  private static CsvReader<CsvRecord> open(InputStream in, char separator) {
+  private static CsvReader<CsvRecord> open(InputStream in, char separator, BitSet quoted) {
+    FieldModifier noting =
+        new FieldModifier() {
+          @Override
+          public String modify(long line, int position, boolean inQuotes, String field) {
+            quoted.set(position, inQuotes);
+            return field;
+          }
+        };
     return CsvReader.builder()
         .fieldSeparator(separator)
         .detectBomHeader(true)
         .allowUnclosedQuote(false)
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-        .ofCsvRecord(in);
+        .build(CsvRecordHandler.of(handler -> handler.fieldModifier(noting)), in);
   }
 
   private static boolean isBlankFrom(int first, CsvRecord row) {

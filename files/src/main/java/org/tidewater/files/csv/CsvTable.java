@@ -83,7 +83,7 @@ public record CsvTable(List<String> required, List<String> optional) {
             problems,
             header -> {
               Map<String, Integer> positions = positions(source, header);
-              return fields -> {
+              return (fields, _) -> {
                 if (splitsNumber(header, positions, fields)) {
                   problems.add(new Problem(fields.getStartingLineNumber(), "", CsvRow.TOO_WIDE));
                 } else {

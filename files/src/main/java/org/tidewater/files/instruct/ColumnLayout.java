@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
@@ -42,14 +43,11 @@ final class ColumnLayout {
   private static final Set<Column> TIMES = EnumSet.of(Column.DEADLINE, Column.SETTLEMENT_DATE);
   private static final Set<Column> NUMBERS = EnumSet.of(Column.QUANTITY, Column.AMOUNT);
   private static final Pattern WHOLE = Pattern.compile("\\d+");
-  private static final Pattern TAIL_OF_A_NUMBER = Pattern.compile("\\d{1,3}|\\d+\\.\\d+");
-  private static final Pattern SPLIT_AMOUNT = Pattern.compile("[1-9]\\d{0,2},\\d{3}\\.\\d+");
 
   private enum Use {
     READ,
     /** Means the same as a column that is read, and must agree with it. */
     ECHO,
-    REMARK,
     PASSED_OVER,
     /** At the user's word. */
     IGNORED,
@@ -104,6 +102,29 @@ final class ColumnLayout {
   /** The cell without surrounding space; empty if the row or the file leaves it out. */
   String text(CsvRecord row, Column column) {
     return CsvRow.text(row, positions.getOrDefault(column, Integer.MAX_VALUE));
+  }
+
+  String text(List<String> cells, Column column) {
+    return CsvRow.text(cells, positions.getOrDefault(column, Integer.MAX_VALUE));
+  }
+
+  /** Where a number may stand that would change what is read, if it were split in two. */
+  List<Integer> numberPositions() {
+    return IntStream.rangeClosed(0, lastRead)
+        .filter(position ->
+            NUMBERS.contains(columns.get(position))
+                || uses.get(position) == Use.IGNORED
+                || ColumnSynonyms.isPrice(name(position)))
+        .boxed()
+        .toList();
+  }
+
+  /** Where the price of one share is, or -1. */
+  int pricePosition() {
+    return IntStream.range(0, header.width())
+        .filter(position -> ColumnSynonyms.isPrice(name(position)))
+        .findFirst()
+        .orElse(-1);
   }
 
   /** Whether the row's cells are under their own titles. Notes any that would be lost. */
@@ -162,9 +183,6 @@ final class ColumnLayout {
   }
 
   private Use otherUse(int position) {
-    if (ColumnSynonyms.isRemark(name(position))) {
-      return Use.REMARK;
-    }
     return ColumnSynonyms.isDescriptive(name(position)) ? Use.PASSED_OVER : Use.UNKNOWN;
   }
 
@@ -184,8 +202,6 @@ final class ColumnLayout {
     if (use == Use.ECHO && meant != null && !cell.equals(text(row, meant))) {
       return "but another column also gives the %s, and differs; make them agree, or"
           .formatted(meant.title());
-    } else if (endsANumber(row, position, cell)) {
-      return "which may be the end of the number before it; quote that number, or";
     } else if (use == Use.UNKNOWN && !isRowNumber(cell, position)) {
       return "and is not known; rename it, or if it has no bearing on settlement,";
     }
@@ -197,21 +213,6 @@ final class ColumnLayout {
     return position == 0
         && Titles.key(header.titles().getFirst()).isEmpty()
         && WHOLE.matcher(cell).matches();
-  }
-
-  /**
-   * An unquoted 2,500.00 fits a row that leaves its last cell out. Among remarks any number is
-   * suspect. Elsewhere, as under a price, only the plainest case is.
-   */
-  private boolean endsANumber(CsvRecord row, int position, String cell) {
-    Column before = position == 0 ? null : read(position - 1);
-    if (header.separator() != ',' || !NUMBERS.contains(before) || position <= lastAnchor(row)) {
-      return false;
-    }
-    String start = CsvRow.text(row, position - 1);
-    return uses.get(position) == Use.REMARK
-        ? WHOLE.matcher(start).matches() && TAIL_OF_A_NUMBER.matcher(cell).matches()
-        : before == Column.AMOUNT && SPLIT_AMOUNT.matcher(start + "," + cell).matches();
   }
 
   /**
@@ -235,7 +236,8 @@ final class ColumnLayout {
     return false;
   }
 
-  private int lastAnchor(CsvRecord row) {
+  /** No cell up to this position can have been split unseen. */
+  int lastAnchor(CsvRecord row) {
     int position = width(row) - 1;
     while (position >= 0 && (!isAnchor(position) || CsvRow.text(row, position).isEmpty())) {
       position--;
@@ -255,8 +257,9 @@ final class ColumnLayout {
     return Math.min(header.width(), row.getFieldCount());
   }
 
-  private @Nullable Column read(int position) {
-    return uses.get(position) == Use.READ ? columns.get(position) : null;
+  /** Null if the cells at this position give no term. */
+  @Nullable Column read(int position) {
+    return position < uses.size() && uses.get(position) == Use.READ ? columns.get(position) : null;
   }
 
   private static Set<String> keys(List<String> titles) {

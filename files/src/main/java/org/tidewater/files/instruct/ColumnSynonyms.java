@@ -18,23 +18,20 @@ final class ColumnSynonyms {
   private static final Pattern COMMA = Pattern.compile(",");
   private static final Map<String, Column> COLUMNS = new HashMap<>();
 
-  private static final Set<String> REMARKS =
+  private static final Set<String> DESCRIPTIONS =
       keys(
           """
           note, notes, comment, comments, remark, remarks, memo, description, narrative, free text,
           trader, trader name, dealer, entered by, created by, security name, security description,
-          instrument name, issuer, name, counterparty, counterparty name, broker, desk\
-          """);
-
-  private static final Set<String> PARTICULARS =
-      keys(
-          """
+          instrument name, issuer, name, counterparty, counterparty name, broker, desk,
           trade date, trade time, trade date time, td, execution time, created, created at, trader id,
           trade id, trade ref, trade reference, order id, deal id, execution id, internal id, id,
           client ref, client reference, our ref, our reference, ticker, symbol, cusip, sedol, security,
-          price, unit price, trade price, venue, exchange, account name, fund name,
+          venue, exchange, account name, fund name,
           row, line, no, row no, line no, row number, line number, index, unnamed 0\
           """);
+
+  private static final Set<String> PRICES = keys("price, unit price, trade price");
 
   static {
     for (Column column : Column.values()) {
@@ -50,12 +47,11 @@ final class ColumnSynonyms {
 
   /** Whether it tells of a trade, and cannot change how it settles. */
   static boolean isDescriptive(String title) {
-    return isRemark(title) || PARTICULARS.contains(Titles.key(title));
+    return isPrice(title) || DESCRIPTIONS.contains(Titles.key(title));
   }
 
-  /** Whether its cells are words, so that a bare number is out of place there. */
-  static boolean isRemark(String title) {
-    return REMARKS.contains(Titles.key(title));
+  static boolean isPrice(String title) {
+    return PRICES.contains(Titles.key(title));
   }
 
   private static String synonyms(Column column) {

@@ -1,37 +1,42 @@
 package org.tidewater.files.instruct;
 
-import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.files.FileException;
-import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
+import org.tidewater.files.csv.CsvScanner.RowAction;
 
 /** Reads a CSV file twice: to learn how it spells numbers and dates, and then for its rows. */
 final class CsvInstructions {
-  /** What a spreadsheet leaves of a long number, of a failed formula, or of text that it guards. */
+  /**
+   * What a spreadsheet leaves of a long number, of a failed formula in any language, or of text
+   * that it guards.
+   */
   private static final Pattern MANGLED =
       Pattern.compile(
-          "\\d([.,]\\d+)?E\\+\\d+|#(N/A|REF!|VALUE!|NAME\\?|DIV/0!|NUM!|NULL!|SPILL!|#+)|=?\".*\"");
+          "\\d([.,]\\d+)?[Ee]\\+\\d+|#\\D+(0!)?|(Err|Error|Errore|Fehler)\\h?:\\h?\\d{3}|=?\".*\"");
 
+  private final ApiRules rules;
   private final List<String> ignored;
   private final NumberSpelling numbers;
   private final TimeSpelling times;
+  private final RowShapes shapes = new RowShapes();
 
   // Most rows have the deadline of the row before, and reading a time is the costliest step.
   private String lastObserved = "";
   private String lastDeadline = "";
   private String lastPlainDeadline = "";
 
-  CsvInstructions(Conventions conventions) {
+  CsvInstructions(Conventions conventions, ApiRules rules) {
+    this.rules = rules;
     ignored = conventions.ignoredColumns();
     numbers = new NumberSpelling(conventions.decimalMark());
     times = new TimeSpelling(conventions.dateOrder(), conventions.zone());
@@ -39,14 +44,14 @@ final class CsvInstructions {
 
   void read(byte[] bytes, Problems problems, Consumer<InstructionDraft> action) {
     try {
-      pass(bytes, new Problems(problems.source()), this::observe);
+      pass(bytes, new Problems(problems.source()), this::observing);
     } catch (FileException _) {
       // The second pass meets the same problems, and reports them with all the others.
     }
-    pass(bytes, problems, (layout, row) -> action.accept(draft(layout, row)));
+    pass(bytes, problems, layout -> drafting(layout, action));
   }
 
-  private void pass(byte[] bytes, Problems problems, BiConsumer<ColumnLayout, CsvRecord> action) {
+  private void pass(byte[] bytes, Problems problems, Function<ColumnLayout, RowAction> reader) {
     Ending ending = new Ending();
     try {
       ColumnLayout.scanner(ignored)
@@ -55,10 +60,11 @@ final class CsvInstructions {
               problems,
               header -> {
                 ColumnLayout layout = new ColumnLayout(header, ignored, problems);
-                return row -> {
-                  ending.note(layout, row);
+                RowAction action = reader.apply(layout);
+                return (row, quoted) -> {
+                  ending.note(layout, row, quoted);
                   if (layout.check(row)) {
-                    action.accept(layout, row);
+                    action.accept(row, quoted);
                   }
                 };
               });
@@ -68,11 +74,25 @@ final class CsvInstructions {
     ending.check(bytes, problems);
   }
 
-  private void observe(ColumnLayout layout, CsvRecord row) {
-    numbers.observe(layout.text(row, Column.QUANTITY));
-    numbers.observe(layout.text(row, Column.AMOUNT));
-    observeTime(layout.text(row, Column.DEADLINE));
-    observeTime(layout.text(row, Column.SETTLEMENT_DATE));
+  private RowAction observing(ColumnLayout layout) {
+    RunOns runOns = new RunOns(layout, shapes);
+    return (row, quoted) -> {
+      runOns.observe(row, quoted);
+      numbers.observe(layout.text(row, Column.QUANTITY));
+      numbers.observe(layout.text(row, Column.AMOUNT));
+      observeTime(layout.text(row, Column.DEADLINE));
+      observeTime(layout.text(row, Column.SETTLEMENT_DATE));
+    };
+  }
+
+  private RowAction drafting(ColumnLayout layout, Consumer<InstructionDraft> action) {
+    RunOns runOns = new RunOns(layout, shapes);
+    return (row, quoted) -> {
+      long number = row.getStartingLineNumber();
+      InstructionDraft draft = draft(layout, number, row.getFields());
+      runOns.check(row, quoted, cells -> draft(layout, number, cells).finish(rules), draft);
+      action.accept(draft);
+    };
   }
 
   private void observeTime(String text) {
@@ -90,8 +110,8 @@ final class CsvInstructions {
     return lastPlainDeadline;
   }
 
-  private InstructionDraft draft(ColumnLayout layout, CsvRecord row) {
-    InstructionDraft draft = new InstructionDraft(row.getStartingLineNumber(), _ -> "");
+  private InstructionDraft draft(ColumnLayout layout, long number, List<String> row) {
+    InstructionDraft draft = new InstructionDraft(number, _ -> "");
     for (Column column : Column.values()) {
       draft.set(column, layout.text(row, column), spelling(layout, row, column, draft));
     }
@@ -99,7 +119,7 @@ final class CsvInstructions {
   }
 
   private UnaryOperator<String> spelling(
-      ColumnLayout layout, CsvRecord row, Column column, InstructionDraft draft) {
+      ColumnLayout layout, List<String> row, Column column, InstructionDraft draft) {
     char separator = layout.header().separator();
     return switch (column) {
       case REFERENCE -> CsvInstructions::intact;
@@ -134,33 +154,6 @@ final class CsvInstructions {
       return AssetCodes.scale(AssetCodes.currency(currency.toUpperCase(Locale.ROOT)));
     } catch (IllegalArgumentException _) {
       return 0; // The currency gets an error of its own.
-    }
-  }
-
-  /** Tells a file that was cut off in its last row from one whose rows leave empty cells out. */
-  private static final class Ending {
-    private long shortRows;
-    private long rows;
-    private long lastIfShort;
-
-    void note(ColumnLayout layout, CsvRecord row) {
-      boolean isShort = layout.endsEarly(row);
-      rows++;
-      shortRows += isShort ? 1 : 0;
-      lastIfShort = isShort ? row.getStartingLineNumber() : 0;
-    }
-
-    void check(byte[] bytes, Problems problems) {
-      // UTF-16 may put a zero after the line break.
-      int last = bytes[bytes.length - (bytes.length > 1 && bytes[bytes.length - 1] == 0 ? 2 : 1)];
-      if (lastIfShort > 0 && shortRows == 1 && rows > 1 && last != '\n' && last != '\r') {
-        problems.add(
-            new Problem(
-                lastIfShort,
-                "",
-                "has fewer fields than the rows before it, so the file may have been cut off;"
-                    + " if it is whole, end it with a line break"));
-      }
     }
   }
 }

@@ -17,11 +17,15 @@ public enum DecimalMark {
   DecimalMark(String mark, String grouping) {
     this.mark = mark;
     this.grouping = grouping;
-    // Groups are threes, or twos and then a three as in India.
-    String gap = "[" + grouping + "\\h'’]";
+    // With gaps of two kinds, the decimal comma of 1 250,500 would pass for one.
     String grouped =
-        "[1-9]\\d{0,2}(" + gap + "\\d{3})+|[1-9]\\d?(" + gap + "\\d{2})+" + gap + "\\d{3}";
+        String.join("|", grouped("[" + grouping + "]"), grouped("\\h"), grouped("['’]"));
     this.shape = Pattern.compile("(\\d+|" + grouped + ")([" + mark + "]\\d+)?");
+  }
+
+  /** Groups are threes, or twos and then a three as in India. */
+  private static String grouped(String gap) {
+    return "[1-9]\\d{0,2}(" + gap + "\\d{3})+|[1-9]\\d?(" + gap + "\\d{2})+" + gap + "\\d{3}";
   }
 
   boolean fits(String number) {

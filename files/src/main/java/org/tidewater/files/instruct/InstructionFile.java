@@ -87,7 +87,7 @@ public final class InstructionFile {
       conventions.refuseForXml(problems);
       Sese023.read(bytes, problems, file::check);
     } else {
-      new CsvInstructions(conventions)
+      new CsvInstructions(conventions, rules)
           .read(bytes, problems, draft -> file.check(COLUMNS, () -> draft));
     }
     return file.finish();

@@ -2,7 +2,6 @@ package org.tidewater.files.instruct;
 
 import static java.util.stream.Collectors.joining;
 
-import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Share;
 import org.tidewater.api.json.Json;
-import org.tidewater.api.text.SettlementDay;
 
 /**
  * An instruction in its plainest spelling.
@@ -42,7 +40,7 @@ public record InstructionRow(long number, InstructionRequest instruction) {
             instruction.hold()));
   }
 
-  /** The ten usual columns, and any other term that is set and that they do not show. */
+  /** The ten usual columns, and any other term that is set. */
   public Map<String, String> columns() {
     Map<String, String> columns = new LinkedHashMap<>();
     always(columns, Column.REFERENCE, instruction.reference());
@@ -57,22 +55,11 @@ public record InstructionRow(long number, InstructionRequest instruction) {
     always(columns, Column.TICKET, instruction.ticket());
     ifSet(columns, Column.PRIORITY.title(), instruction.priority());
     ifSet(columns, Column.INTERNAL.title(), instruction.internal());
-    ifSet(columns, Column.SETTLEMENT_DATE.title(), unusualSettlementDate());
+    ifSet(columns, Column.SETTLEMENT_DATE.title(), instruction.settlementDate());
     ifSet(columns, Column.HOLD.title(), instruction.hold());
     ifSet(columns, "securities_allocations", text(instruction.securitiesAllocations()));
     ifSet(columns, "cash_allocations", text(instruction.cashAllocations()));
     return columns;
-  }
-
-  /** Null where the deadline shows it, by being that day's cut-off. */
-  private @Nullable String unusualSettlementDate() {
-    String date = instruction.settlementDate();
-    if (date == null) {
-      return null;
-    }
-    Instant deadline = Instant.parse(instruction.deadline());
-    var day = SettlementDay.of(deadline);
-    return date.equals(day.toString()) && deadline.equals(SettlementDay.cutOff(day)) ? null : date;
   }
 
   private static void always(Map<String, String> columns, Column column, @Nullable String value) {

@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class NumberSpelling {
   private static final Pattern GAP = Pattern.compile("[\\h'’]");
 
-  /** Such as 1,234: a thousand and more, or one and a bit. */
-  private static final Pattern AMBIGUOUS = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
-
   private static final Pattern EXPONENT = Pattern.compile("\\d([.,]\\d{1,30})?[eE][-+]?\\d{1,2}");
   private static final int GROUP_DIGITS = 3;
   private static final int MAX_LENGTH = 60;
@@ -60,9 +57,9 @@ final class NumberSpelling {
               + (chosen == DecimalMark.COMMA ? "1250,50" : "1250.50")
               + ", with no sign or symbol");
     }
-    boolean twoReadings = fitting.size() > 1 && AMBIGUOUS.matcher(text).matches();
-    return (twoReadings ? settle(text, scale, separator) : fitting.getFirst())
-        .plain(GAP.matcher(text).replaceAll(""));
+    String digits = GAP.matcher(text).replaceAll("");
+    boolean twoReadings = fitting.stream().map(mark -> mark.plain(digits)).distinct().count() > 1;
+    return (twoReadings ? settle(text, scale, separator) : fitting.getFirst()).plain(digits);
   }
 
   /** Only if its digits reach down to the asset's smallest unit. */
@@ -110,9 +107,11 @@ final class NumberSpelling {
         && isWhole(text.substring(point + 1));
   }
 
+  static boolean fits(String text, DecimalMark mark) {
+    return text.length() <= MAX_LENGTH && mark.fits(text);
+  }
+
   private static List<DecimalMark> fitting(String text) {
-    return Arrays.stream(DecimalMark.values())
-        .filter(mark -> text.length() <= MAX_LENGTH && mark.fits(text))
-        .toList();
+    return Arrays.stream(DecimalMark.values()).filter(mark -> fits(text, mark)).toList();
   }
 }

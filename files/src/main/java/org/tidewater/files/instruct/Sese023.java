@@ -54,8 +54,20 @@ final class Sese023 {
   private static final int PLAIN_DATE_LENGTH = "2030-01-31".length();
   private static final int NORMAL_PRIORITY = 4;
   private static final Pattern LINE_BREAK = Pattern.compile("(?<!\\h)\\h*+\\R\\s*+");
-  private static final Pattern TICKET = Pattern.compile("TICKET/\\h*([\\w.-]*)");
-  private static final Pattern INTERNAL = Pattern.compile("INTERNAL/(\\d*)");
+
+  /** A line break joins the parts of a ticket, but at these places it parts two words. */
+  private static final Pattern BREAK_BESIDE_A_MARK =
+      Pattern.compile(
+          "(?<=INTERNAL/\\d)\\h*+\\R\\s*+|(?<![\\s/])\\h*+\\R\\s*+(?=INTERNAL/|TICKET/)");
+
+  private static final Pattern TICKET =
+      Pattern.compile("(?:(?<!\\S)TICKET/|TICKET/(?=\\h*+tw\\d))\\h*([\\w.-]*)");
+  private static final Pattern INTERNAL =
+      Pattern.compile("(?<![^\\s\\h,;(])INTERNAL/([^\\s\\h,;)]*?)\\.?(?![^\\s\\h,;)])");
+
+  /** What is left of other text may be the mark without its space, or part of some name. */
+  private static final Pattern JOINED_INTERNAL = Pattern.compile("INTERNAL/\\d(?!\\w)");
+
   private static final Pattern DECIMAL =
       Pattern.compile("\\+?(\\d{1,30}(\\.\\d{0,30})?|\\.\\d{1,30})");
 
@@ -179,7 +191,9 @@ final class Sese023 {
     if (message.all(NOTES).isEmpty()) {
       return;
     }
-    String notes = LINE_BREAK.matcher(String.join(" ", message.texts(NOTES))).replaceAll("");
+    String lines =
+        BREAK_BESIDE_A_MARK.matcher(String.join(" ", message.texts(NOTES))).replaceAll(" ");
+    String notes = LINE_BREAK.matcher(lines).replaceAll("");
     Matcher internal = INTERNAL.matcher(notes);
     if (internal.find()) {
       draft.set(Column.INTERNAL, internal.group(), _ -> Words.digit(internal.group(1)));
@@ -187,7 +201,13 @@ final class Sese023 {
         draft.refuse(Column.INTERNAL, "has more than one INTERNAL/");
       }
     }
-    Matcher ticket = TICKET.matcher(internal.replaceAll(" "));
+    String rest = internal.replaceAll(" ");
+    if (JOINED_INTERNAL.matcher(rest).find()) {
+      draft.refuse(
+          Column.INTERNAL,
+          "has INTERNAL/ joined to other text; set it apart by spaces, or reword it");
+    }
+    Matcher ticket = TICKET.matcher(rest);
     if (ticket.find()) {
       draft.set(Column.TICKET, ticket.group(1), UnaryOperator.identity());
       draft.require(Column.TICKET);
@@ -234,6 +254,10 @@ final class Sese023 {
   }
 
   private static String id(String text) {
+    if (text.indexOf(Messages.UNREAD) >= 0) {
+      throw new IllegalArgumentException(
+          "its letters are damaged, or not in the encoding of the file's first message; give a file one encoding");
+    }
     if (text.length() > Aliases.MAX_ID_LENGTH) {
       throw new IllegalArgumentException(
           "ISO 20022 allows " + Aliases.MAX_ID_LENGTH + " characters");

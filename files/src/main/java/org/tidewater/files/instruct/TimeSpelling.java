@@ -7,6 +7,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.Month;
 import java.time.OffsetDateTime;
+import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -32,6 +33,9 @@ final class TimeSpelling {
   private static final int MAX_LENGTH = 80;
   private static final int MONTHS = 12;
   private static final int CENTURY = 2000;
+
+  /** No zone is further behind UTC. */
+  private static final LocalTime FARTHEST_WEST = LocalTime.NOON;
 
   private static final Pattern MOMENT =
       Pattern.compile(
@@ -81,13 +85,13 @@ final class TimeSpelling {
     Matcher moment = moment(text);
     if (moment.matches()) {
       OffsetDateTime stated = parseWithOffset(text);
-      checkYear(moment.group("date"), stated.getYear(), deadline);
+      checkYear(moment.group("date"), stated.toLocalDate(), deadline);
       return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(stated);
     }
     try {
       String capitals = text.toUpperCase(Locale.ROOT);
       LocalDate day = date(capitals, "expected a date such as 2030-01-31");
-      checkYear(capitals, day.getYear(), deadline);
+      checkYear(capitals, day, deadline);
       return day.toString();
     } catch (DateTimeException e) {
       throw new IllegalArgumentException("there is no such date", e);
@@ -97,14 +101,27 @@ final class TimeSpelling {
   /**
    * Spreadsheets put the year of 31-Mar-18 last. If its writer did not, it would settle at once.
    */
-  private static void checkYear(String date, int year, @Nullable String deadline) {
-    if (deadline != null
-        && !FULL_YEAR.matcher(date).find()
-        && year < SettlementDay.of(Instant.parse(deadline)).getYear() - 1) {
-      throw new IllegalArgumentException(
-          "that would be in %s, long before the deadline; write all four digits of the year"
-              .formatted(year));
+  private void checkYear(String written, LocalDate day, @Nullable String deadline) {
+    if (deadline == null || FULL_YEAR.matcher(written).find()) {
+      return;
     }
+    LocalDate last = SettlementDay.of(Instant.parse(deadline));
+    boolean farOff = day.getYear() < last.getYear() - 1 || day.isAfter(last.plusDays(1));
+    if (farOff || (chosen == null && fitsYearFirst(day, last))) {
+      throw new IllegalArgumentException(
+          "that would be in %s, far from the deadline; write all four digits of the year"
+              .formatted(day.getYear()));
+    }
+  }
+
+  /** Whether swapping its day and its year gives a later date that the deadline allows too. */
+  private static boolean fitsYearFirst(LocalDate day, LocalDate last) {
+    YearMonth month = YearMonth.of(CENTURY + day.getDayOfMonth(), day.getMonth());
+    int dayOfMonth = day.getYear() - CENTURY;
+    // In the east, a day starts while the UTC day before is still open.
+    return month.getYear() > day.getYear()
+        && month.isValidDay(dayOfMonth)
+        && !month.atDay(dayOfMonth).isAfter(last.plusDays(1));
   }
 
   Instant parse(String text) {
@@ -119,6 +136,10 @@ final class TimeSpelling {
     try {
       LocalDateTime local = date(moment.group("date"), RULE).atTime(time(moment));
       String stated = moment.group("zone");
+      if (stated != null && mayEndASpan(moment, local.toLocalTime())) {
+        throw new IllegalArgumentException(
+            "this may be a span of hours; give one time, such as 2030-01-31T17:00:00-05:00");
+      }
       List<ZoneOffset> offsets =
           (stated == null ? zone : ZoneId.of(stated)).getRules().getValidOffsets(local);
       if (offsets.size() != 1) {
@@ -129,6 +150,19 @@ final class TimeSpelling {
     } catch (DateTimeException e) {
       throw new IllegalArgumentException("there is no such date or time", e);
     }
+  }
+
+  /** As the -17:00 of 09:00-17:00 does. With a T or seconds, a real offset is taken as one. */
+  private static boolean mayEndASpan(Matcher moment, LocalTime start) {
+    String stated = moment.group("zone");
+    if (!stated.startsWith("-")) {
+      return false;
+    }
+    LocalTime end = LocalTime.ofSecondOfDay(-ZoneOffset.of(stated).getTotalSeconds());
+    boolean typed =
+        moment.group().charAt(moment.end("date")) != 'T'
+            && moment.start("zone") == moment.end("minute");
+    return end.isAfter(FARTHEST_WEST) || (typed && end.isAfter(start));
   }
 
   private static Matcher moment(String text) {

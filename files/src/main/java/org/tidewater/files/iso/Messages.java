@@ -22,6 +22,9 @@ import org.tidewater.files.Problems;
  * read, so no entity can be declared or loaded.
  */
 public final class Messages {
+  /** Stands for each character of a text whose encoding is in doubt. */
+  public static final char UNREAD = '\ufffd';
+
   private static final int MAX_DEPTH = 32;
   private static final int MAX_ELEMENTS_IN_MESSAGE = 10_000;
   private static final int MAX_ATTRIBUTES = 32;
@@ -30,13 +33,20 @@ public final class Messages {
   private static final Pattern BUSINESS_MESSAGE =
       Pattern.compile(":(?!head)[a-z]{4}\\.\\d{3}\\.\\d{3}\\.\\d{2}$");
 
+  /** How ISO 20022 names its requests and reports on securities, for those with no namespace. */
+  private static final Pattern MESSAGE_NAME = Pattern.compile("Scties[A-Z]\\w*(Req|Advc|Conf|Rpt)");
+
+  private static final Pattern MESSAGE_AS_TEXT = Pattern.compile("<(\\w+:)?(Document|Scties[A-Z])");
+
   private final XMLStreamReader xml;
+  private final Encodings encodings;
   private final Problems problems;
   private long number;
   private int elements;
 
   private Messages(XMLStreamReader xml, Problems problems) {
     this.xml = xml;
+    this.encodings = new Encodings(xml.getEncoding());
     this.problems = problems;
   }
 
@@ -59,22 +69,29 @@ public final class Messages {
   private void scan(String kind, String root, BiConsumer<Long, Element> action)
       throws XMLStreamException {
     while (xml.hasNext()) {
-      int event = xml.next();
-      if (event == XMLStreamConstants.DTD) {
-        throw problems.stop(0, "a DOCTYPE is not allowed, as no DTD or entity is ever loaded");
-      } else if (event == XMLStreamConstants.START_ELEMENT) {
-        String name = xml.getLocalName();
-        if (name.equals("Document")) {
-          document(kind, root, action);
-        } else if (Header.NAMES.contains(name) || name.equals(Header.COPY)) {
-          header(kind);
-        } else if (name.equals(root) || isOtherMessage(kind)) {
-          offer(kind, root, action);
-        }
+      switch (xml.next()) {
+        case XMLStreamConstants.DTD ->
+            throw problems.stop(0, "a DOCTYPE is not allowed, as no DTD or entity is ever loaded");
+        case XMLStreamConstants.START_DOCUMENT -> encodings.next(xml.getCharacterEncodingScheme());
+        case XMLStreamConstants.CHARACTERS -> refuseMessageAsText();
+        case XMLStreamConstants.START_ELEMENT -> enter(kind, root, action);
+        default -> {}
       }
     }
     if (number == 0) {
       throw problems.stop(0, "there is no " + kind + " message (" + root + ") in this XML");
+    }
+  }
+
+  private void enter(String kind, String root, BiConsumer<Long, Element> action)
+      throws XMLStreamException {
+    String name = xml.getLocalName();
+    if (name.equals("Document")) {
+      document(kind, root, action);
+    } else if (Header.NAMES.contains(name) || name.equals(Header.COPY)) {
+      header(kind);
+    } else if (name.equals(root) || isOtherMessage(kind)) {
+      offer(kind, root, action);
     }
   }
 
@@ -85,10 +102,20 @@ public final class Messages {
     for (int event = xml.next(); event != XMLStreamConstants.END_ELEMENT; event = xml.next()) {
       if (event == XMLStreamConstants.START_ELEMENT) {
         offer(kind, root, action);
+      } else if (event == XMLStreamConstants.CHARACTERS) {
+        refuseMessageAsText();
       }
     }
     if (number == before) {
       problems.add(new Problem(++number, "", "this Document is empty"));
+    }
+  }
+
+  private void refuseMessageAsText() {
+    if (!xml.isWhiteSpace() && MESSAGE_AS_TEXT.matcher(xml.getText()).find()) {
+      problems.add(
+          new Problem(
+              ++number, "", "this message is in CDATA or escaped text; give it as plain XML"));
     }
   }
 
@@ -108,7 +135,8 @@ public final class Messages {
   /** Such as a request to cancel, standing in a wrapper with no Document around it. */
   private boolean isOtherMessage(String kind) {
     String namespace = Objects.requireNonNullElse(xml.getNamespaceURI(), "");
-    return !namespace.contains(kind) && BUSINESS_MESSAGE.matcher(namespace).find();
+    return MESSAGE_NAME.matcher(xml.getLocalName()).matches()
+        || (!namespace.contains(kind) && BUSINESS_MESSAGE.matcher(namespace).find());
   }
 
   private void offer(String kind, String root, BiConsumer<Long, Element> action)
@@ -153,7 +181,7 @@ public final class Messages {
         throw problems.stop(number, "a text has at most " + MAX_TEXT_LENGTH + " characters");
       }
     }
-    return new Element(name, text.strip(), children);
+    return new Element(name, encodings.certain(text.strip()), children);
   }
 
   private static String explain(Exception failure) {

@@ -9,7 +9,10 @@ import org.tidewater.ledger.command.Reference;
 public final class FileRules implements ApiRules {
   @Override
   public void checkReference(String text) {
-    var _ = new Reference(text);
+    if (!new Reference(text).isClear()) {
+      throw new IllegalArgumentException(
+          "a reference cannot start or end with an unseen character");
+    }
   }
 
   @Override

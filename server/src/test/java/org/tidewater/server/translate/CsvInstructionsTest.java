@@ -61,6 +61,8 @@ class CsvInstructionsTest {
           ; | 1 500     | 1 250,5      | 1500    | 1250.50
           ; | 1'500     | 1'250.50     | 1500    | 1250.50
           ; | 1.500.000 | 1.250        | 1500000 | 1250.00
+          ; | 2 000,000 | 1 250,500    | 2000    | 1250.50
+          ; | 2'000,000 | 1'250,500    | 2000    | 1250.50
           ; | 1,500     | 0.5          | 1500    | 0.50
           """)
   void readsNumbers(
@@ -94,6 +96,9 @@ class CsvInstructionsTest {
       strings = {
         "2030-01-31 17:00",
         "2030-01-31T18:00:00.000+01:00",
+        "2030-01-31T09:00-08:00",
+        "2030-01-31 09:00:00-08:00",
+        "2030-01-31 12:00-05:00",
         "2030/1/31 12:00:00 -0500",
         "31/01/2030 17:00 UTC",
         "1/31/30 5:00 PM",
@@ -109,6 +114,8 @@ class CsvInstructionsTest {
   @CsvSource({
     "01/02/2030 17:00,--date-order",
     "2030-01-31,date and time",
+    "2030-01-31 09:00-17:00,span of hours",
+    "2030-01-31 09:00-11:00,span of hours",
     "2030-02-30 17:00,no such date",
     "1/31/2030 17:00 PM,no such date"
   })
@@ -213,6 +220,18 @@ class CsvInstructionsTest {
         .hasMessageContaining("row 4, currency: differs from row 2");
   }
 
+  @Test
+  void rowsOfABlockHaveOneDateEvenIfTheDeadlineIsItsCutOff() {
+    String text =
+        """
+        reference,side,isin,quantity,amount,currency,deadline,securities_account,block,settlement_date
+        B,sell,US0378331005,60,600,USD,2030-01-31T23:59:59Z,f/a,yes,
+        B,sell,US0378331005,40,400,USD,2030-01-31T23:59:59Z,f/b,yes,2030-01-31
+        """;
+    assertThatThrownBy(() -> read(text, DEFAULTS))
+        .hasMessageContaining("row 3, settlement_date: differs from row 2");
+  }
+
   private static String rows(int count, String quantity) {
     return IntStream.range(0, count)
         .mapToObj(i -> "T" + i + ",sell,US0378331005," + quantity + ",1,USD," + TIME + ",a")
@@ -224,7 +243,7 @@ class CsvInstructionsTest {
         + "\n"
         + Stream.of("T-1", "deliver", "US0378331005", quantity, amount, "USD", deadline, "a")
             .map(field -> '"' + field + '"')
-            .collect(Collectors.joining(separator));
+            .collect(Collectors.joining(separator, "", "\n"));
   }
 
   private static List<Map<String, String>> read(String text, Conventions conventions) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.files.FileException;
 import org.tidewater.files.instruct.Conventions;
 import org.tidewater.files.instruct.DateOrder;
@@ -46,7 +47,8 @@ class CsvMeaningTest {
             only(
                 "Client Ref,Buy/Sell,ISIN Code,Ccy,Value Date,Safekeeping Account,Qty,Net Amount",
                 "A,sell,US0378331005,USD,2031-03-20,a,100,2500.00"))
-        .isEqualTo(only(HEADER, A.replace("17:00:00", "23:59:59")));
+        .isEqualTo(
+            only(HEADER + ",settlement_date", A.replace("17:00:00", "23:59:59") + ",2031-03-20"));
     refused("lacks deadline, or settlement_date", HEADER.replace("deadline", "Trade Date"), A);
   }
 
@@ -152,6 +154,81 @@ class CsvMeaningTest {
     assertThat(parse(cut + "\n", Conventions.DEFAULT)).hasSize(2);
   }
 
+  @Test
+  void aCutIsSeenWhateverRowsComeBeforeIt() {
+    for (String before : List.of("", B + "\n")) {
+      assertThatThrownBy(() -> parse(HEADER + ",ISD,hold\n" + before + A, Conventions.DEFAULT))
+          .hasMessageContainingAll("settlement_date", "cut off");
+    }
+    String whole = String.join("\n", HEADER, A, B);
+    assertThat(parse(whole, Conventions.DEFAULT)).hasSize(2);
+    assertThatThrownBy(() -> parse(whole.substring(0, whole.length() - 4), Conventions.DEFAULT))
+        .hasMessageContainingAll("row 3, amount", "cut off");
+  }
+
+  @Test
+  @ExpectedToFail("a whole file that ends with no line break can have the very same bytes")
+  void aCutInsideTheLastCellOfAFullRowIsRefused() {
+    assertThatThrownBy(() -> parse(HEADER + ",hold\n" + A + ",", Conventions.DEFAULT))
+        .hasMessageContaining("cut off");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Trade Date,Trade ID | 5000,1,250,000.00  | amount: '1,250'
+          Trade Date          | 1,500,37500.00     | quantity: '1,500'
+          Trade Date          | 1,500.00,37500.00  | quantity: '1,500.00'
+          Fund Name           | 100,2,500          | amount: '2,500'
+          Price               | 100,2,500.00       | amount: '2,500.00'
+          Trade Date          | 100,2500,5         | amount: '2500,5'
+          """)
+  void aNumberThatMayRunOnIsRefusedByItsField(String titles, String cells, String problem) {
+    refused("row 2, " + problem, HEADER + "," + titles, "A" + TERMS + cells);
+    refused("row 3, " + problem, HEADER + "," + titles, B, "A" + TERMS + cells);
+    refused("row 3, " + problem, HEADER + "," + titles, B + ",77", "A" + TERMS + cells);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Notes      | 100,250.00
+          Notes      | 100,250.00,rush
+          Trade Date | 100,250,2031-03-17
+          Trade ID   | 100,250.00,77123
+          Trade ID   | "100","250",77123
+          Price      | 100,250.00,2.50
+          priority   | 100,250.00,0
+          """)
+  void twoNumbersSideBySideAreReadAsTwo(String title, String cells) {
+    assertThat(only(HEADER + "," + title, "A" + TERMS + cells))
+        .containsEntry("quantity", "100")
+        .containsEntry("amount", "250.00");
+  }
+
+  @Test
+  void theOtherRowsOfAFullFileSpeakForOneThatCouldBeJoined() {
+    String[] lines = {
+      HEADER + ",Trade ID", "A" + TERMS + "100,2500,77123", "B" + TERMS + "10,250,77124"
+    };
+    assertThat(read(lines).getLast()).containsEntry("quantity", "10");
+    refused("row 2, quantity", lines[0], lines[2]);
+  }
+
+  @Test
+  void aNamedMonthDoesNotShowWhereTheYearIs() {
+    String header = HEADER + ",settlement_date";
+    String row = A.replace("2031-03-20", "2031-03-30");
+    refused("four digits", header, row + ",31-Mar-30");
+    assertThat(only(header, row + ",30-Mar-31")).containsEntry("settlement_date", "2031-03-30");
+    assertThat(only(header, A.replace("2031-03-20", "2031-01-02") + ",31-Dec-30"))
+        .containsEntry("settlement_date", "2030-12-31");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"GBp", "ZAr", "USd", "EUr", "ILs", "GBX", "ZAc"})
   void aMinorUnitIsNotItsCurrency(String code) {
@@ -194,14 +271,41 @@ class CsvMeaningTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"T\u00a01", "売り-1", "Mu\u0308ller", "007", "a  b", "1E5"})
+  @ValueSource(
+      strings = {
+        "T\u00a01",
+        "売り-1",
+        "Mu\u0308ller",
+        "007",
+        "a  b",
+        "1E5",
+        "#123",
+        "#A-1",
+        "Lot:502"
+      })
   void aReferenceIsKeptAsItIs(String reference) {
     assertThat(only(HEADER, "\u00a0" + reference + " " + TERMS + "1,1"))
         .containsEntry("reference", reference);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1.23457E+11", "#N/A", "#REF!", "=\"007\"", " \"A\""})
+  @ValueSource(
+      strings = {
+        "1.23457E+11",
+        "1.23457e+17",
+        "#N/A",
+        "#REF!",
+        "#NV",
+        "#BEZUG!",
+        "#Н/Д",
+        "#¡DIV/0!",
+        "#ERROR!",
+        "Err:502",
+        "####",
+        "A\u200b",
+        "=\"007\"",
+        " \"A\""
+      })
   void aReferenceThatWasDamagedIsRefused(String reference) {
     refused("row 2, reference", HEADER, reference + TERMS + "1,1");
   }

@@ -1,5 +1,6 @@
 package org.tidewater.server.translate;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,8 +55,8 @@ class Sese023Test {
   void saysWhatTheSameCsvRowSays() {
     String csv =
         """
-        reference,side,isin,quantity,amount,currency,deadline,securities_account
-        R&D-1,deliver,US0378331005,1500,281250.70,USD,2030-01-31T23:59:59Z,f/a
+        reference,side,isin,quantity,amount,currency,deadline,securities_account,settlement_date
+        R&D-1,deliver,US0378331005,1500,281250.70,USD,2030-01-31T23:59:59Z,f/a,2030-01-31
         """;
     assertThat(read(SALE)).isEqualTo(read(csv));
     assertThat(rows(SALE.getBytes(UTF_8)).getFirst().instruction().settlementDate())
@@ -296,6 +298,52 @@ class Sese023Test {
         .hasMessageContaining("SctiesTxCxlReq");
     assertThatThrownBy(() -> read(SALE.replace("</Document>", element("Hold=Y") + "</Document>")))
         .hasMessageContaining("Hold");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SEE MEMO COMPLIANCE/INTERNAL/0A7|",
+        "SEE HELPDESK-TICKET/77|",
+        "RUSH, INTERNAL/1.|1",
+        "RUSH&#10;INTERNAL/1&#10;THANKS|1"
+      })
+  void aMarkCountsOnlyApartFromOtherText(String notes, @Nullable Integer internal) {
+    assertThat(instruction(with(SALE, "TradDtls/SttlmInstrPrcgAddtlDtls=" + notes)).internal())
+        .isEqualTo(internal);
+  }
+
+  @Test
+  void aMarkThatMayBePartOfANameIsRefused() {
+    assertThatThrownBy(() -> read(with(SALE, "TradDtls/SttlmInstrPrcgAddtlDtls=MEMO/INTERNAL/0")))
+        .hasMessageContaining("row 1, internal");
+  }
+
+  @Test
+  void anAppendedMessageIsNotReadInTheEncodingOfTheFirst() {
+    String first = "<?xml version='1.0' encoding='ISO-8859-1'?>" + SALE;
+    String zurich = SALE.replace("R&amp;D-1", "Zürich-1");
+    for (String start : List.of("<?xml version='1.0' encoding='UTF-8'?>", "")) {
+      assertThatThrownBy(() -> read(first + start + zurich))
+          .hasMessageContainingAll("row 2, reference", "encoding");
+      assertThat(read(first + start + with(SALE.replace("D-1", "D-2"), "FinInstrmId/Desc=Zürich")))
+          .hasSize(2);
+    }
+    assertThat(rows((first + zurich).getBytes(ISO_8859_1)).getLast().instruction().reference())
+        .isEqualTo("Zürich-1");
+    assertThat(read(SALE + "<?xml version='1.0' encoding='utf-8'?>" + zurich).getLast())
+        .containsEntry("reference", "Zürich-1");
+  }
+
+  @Test
+  void aWrapperHidesNoMessageAsTextOrWithoutItsNamespace() {
+    String second = SALE.replace("D-1", "D-2");
+    for (String hidden :
+        List.of("<![CDATA[" + second + "]]>", second.replace("<", "&lt;"), "<SctiesTxCxlReq/>")) {
+      assertThatThrownBy(() -> read("<All>" + SALE + "<Msg>" + hidden + "</Msg></All>"))
+          .hasMessageContaining("row 2");
+    }
   }
 
   /** The message with one more element, given as {@code A/B=text}. */

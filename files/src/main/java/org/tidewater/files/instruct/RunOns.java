@@ -1,0 +1,157 @@
+package org.tidewater.files.instruct;
+
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.files.Problems;
+import org.tidewater.files.csv.CsvRow;
+
+/**
+ * Finds numbers that an unquoted comma may have split. In a row that leaves its last cell out, such
+ * a number makes the width look right. So the row is read again with those cells joined, and is
+ * refused if that gives another instruction.
+ */
+final class RunOns {
+  /** A row that can be joined in more ways is refused untried. */
+  private static final int MAX_READINGS = 64;
+
+  private static final int MAX_GROUPS = 8;
+  private static final int MAX_DECIMALS = 3;
+
+  /** A row with some cells joined. {@code position} is that of the first {@code number} made. */
+  private record Reading(List<String> cells, int position, String number) {}
+
+  private final ColumnLayout layout;
+  private final RowShapes shapes;
+  private final List<Integer> numberPositions;
+  private final int pricePosition;
+
+  RunOns(ColumnLayout layout, RowShapes shapes) {
+    this.layout = layout;
+    this.shapes = shapes;
+    numberPositions = layout.header().separator() == ',' ? layout.numberPositions() : List.of();
+    pricePosition = layout.pricePosition();
+  }
+
+  /** For each row, before any is checked. */
+  void observe(CsvRecord row, BitSet quoted) {
+    shapes.noteWidth(layout, row);
+    if (mayRunOn(row) && readings(row, quoted).isEmpty()) {
+      shapes.add(layout, row, layout.lastAnchor(row) + 1);
+    }
+  }
+
+  /** {@code reader} gives the instruction that some cells make, or null if they make none. */
+  void check(
+      CsvRecord row,
+      BitSet quoted,
+      Function<List<String>, @Nullable InstructionRequest> reader,
+      InstructionDraft draft) {
+    List<Reading> readings = mayRunOn(row) ? readings(row, quoted) : List.of();
+    if (readings.isEmpty() || isBorneOut(row, readings.getFirst().position)) {
+      return;
+    }
+    InstructionRequest asWritten = reader.apply(row.getFields());
+    for (Reading reading : readings) {
+      InstructionRequest joined = isLikely(reading) ? reader.apply(reading.cells) : null;
+      if (readings.size() > MAX_READINGS || (joined != null && !joined.equals(asWritten))) {
+        Column column = layout.read(reading.position);
+        draft.refuse(
+            column == null ? layout.header().titles().get(reading.position) : column.title(),
+            Problems.quote(reading.number)
+                + " may be one number that runs on into the next cell; quote that number, or if"
+                + " they are several, quote each");
+        return;
+      }
+    }
+  }
+
+  private boolean mayRunOn(CsvRecord row) {
+    return !numberPositions.isEmpty() && numberPositions.getLast() > layout.lastAnchor(row);
+  }
+
+  /** In a file whose rows are all full, its other rows or its own price can speak for a row. */
+  private boolean isBorneOut(CsvRecord row, int from) {
+    return !shapes.leavesCellsOut() && (shapes.hasTheLikeOf(layout, row, from) || addsUp(row));
+  }
+
+  private boolean addsUp(CsvRecord row) {
+    String quantity = layout.text(row, Column.QUANTITY);
+    String amount = layout.text(row, Column.AMOUNT);
+    String price = pricePosition < 0 ? "" : CsvRow.text(row, pricePosition);
+    if (!List.of(quantity, amount, price).stream().allMatch(RowShapes::isNumber)) {
+      return false;
+    }
+    BigDecimal product = new BigDecimal(quantity).multiply(new BigDecimal(price));
+    return product.subtract(new BigDecimal(amount)).abs().compareTo(BigDecimal.ONE) < 0;
+  }
+
+  /** Nobody gives decimals to shares and none to their price, as 100,250.00,7 would if joined. */
+  private boolean isLikely(Reading reading) {
+    String amount = layout.text(reading.cells, Column.AMOUNT);
+    return !layout.text(reading.cells, Column.QUANTITY).contains(".")
+        || amount.isEmpty()
+        || amount.contains(".")
+        || layout.read(reading.position) != Column.QUANTITY;
+  }
+
+  /** By the position of their first join. */
+  private List<Reading> readings(CsvRecord row, BitSet quoted) {
+    List<Reading> found = new ArrayList<>();
+    join(row.getFields(), layout.lastAnchor(row) + 1, null, row, quoted, found);
+    return found;
+  }
+
+  /** Adds each way of joining cells from a position on. {@code before} has the joins before it. */
+  private void join(
+      List<String> cells,
+      int from,
+      @Nullable Reading before,
+      CsvRecord row,
+      BitSet quoted,
+      List<Reading> found) {
+    int shift = row.getFieldCount() - cells.size();
+    for (int start : numberPositions) {
+      if (start >= cells.size() || found.size() > MAX_READINGS) {
+        return;
+      }
+      if (start < from || quoted.get(start + shift)) {
+        continue;
+      }
+      String number = CsvRow.text(cells, start);
+      int limit = Math.min(cells.size(), start + MAX_GROUPS);
+      for (int end = start + 1; end < limit && !quoted.get(end + shift); end++) {
+        number += "," + cells.get(end).stripTrailing();
+        if (isOneNumber(number, start, end)) {
+          List<String> joined = new ArrayList<>(cells);
+          joined.subList(start + 1, end + 1).clear();
+          joined.set(start, number);
+          Reading reading =
+              before == null
+                  ? new Reading(joined, start, number)
+                  : new Reading(joined, before.position, before.number);
+          found.add(reading);
+          join(joined, start + 1, reading, row, quoted, found);
+        }
+      }
+    }
+  }
+
+  /** Whether the cells from {@code start} to {@code end}, which make this text, may be one. */
+  private boolean isOneNumber(String text, int start, int end) {
+    if (NumberSpelling.fits(text, DecimalMark.POINT)) {
+      return true;
+    }
+    // Shares have no decimals, and a lone digit is at home under a title such as priority.
+    int decimals = RowShapes.decimals(text);
+    return NumberSpelling.fits(text, DecimalMark.COMMA)
+        && decimals <= MAX_DECIMALS
+        && (layout.read(start) != Column.QUANTITY || text.endsWith(",00"))
+        && (decimals > 1 || layout.read(end) == null);
+  }
+}

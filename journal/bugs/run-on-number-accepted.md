@@ -1,0 +1,25 @@
+# An unquoted number ran on into the next cell
+
+## Found by
+
+The tester of a desk's day.
+
+## How it showed
+
+`1,250,000.00` before `Trade Date`, in a row that left its last cells out, was instructed as 1.00.
+
+## Cause
+
+Only an amount shaped like `d,ddd.dd`, or a number before a remark, was suspected.
+
+## Fix
+
+`RunOns` reads the row again with the cells joined, and refuses it if that gives another instruction. [Misread files](../misread-files.md#two-readings) has the options.
+
+## Test
+
+`CsvMeaningTest.aNumberThatMayRunOnIsRefusedByItsField`, and `RandomCsvTest`.
+
+## Cost
+
+A small file with rows such as `100,250,77123` under quantity, amount and an id needs quotes.
