@@ -34,6 +34,7 @@ import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.HeapShelf;
 import org.tidewater.ledger.tape.Shelf;
+import org.tidewater.ledger.trade.LockLister;
 import org.tidewater.ledger.trade.OpenWorkLister;
 import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.ledger.view.Alarm;
@@ -196,8 +197,17 @@ public final class Ledger {
 
   /** The locks on accounts in those of the given trees that this ledger is in. */
   public Scan<Locks> locks(Locks.Query query, Set<Tree> inTrees) {
-    return new OpenWorkLister(parts.parties)
-        .locks(query, inTrees.stream().filter(config().role()::isIn).toList());
+    return lockLister(query, inTrees).page();
+  }
+
+  /** The same with no pages. Any thread may take the answer, once. */
+  public Scan<Supplier<Locks>> allLocks(Locks.Query query, Set<Tree> inTrees) {
+    return lockLister(query, inTrees).all();
+  }
+
+  private LockLister lockLister(Locks.Query query, Set<Tree> inTrees) {
+    return new LockLister(
+        parts.parties, query, inTrees.stream().filter(config().role()::isIn).toList());
   }
 
   /** Looks at every open instruction. {@code wallMillis} judges what is overdue. */

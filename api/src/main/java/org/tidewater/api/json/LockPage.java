@@ -13,7 +13,8 @@ public record LockPage(Consistency consistency, List<Lock> locks, @Nullable Stri
   /**
    * One attempt's lock on one account.
    *
-   * @param hash the trade's, which is all that a ledger knows of a child's
+   * @param hash the trade's, which is all that a ledger knows of a child's. It is absent for
+   *     instructions that the caller may not see, whose locks are summed by cut-off
    * @param dueAt when it becomes overdue
    * @param client absent, as is the reference, unless the caller may see the instruction
    */
@@ -21,7 +22,7 @@ public record LockPage(Consistency consistency, List<Lock> locks, @Nullable Stri
       String account,
       String asset,
       String amount,
-      String hash,
+      @Nullable String hash,
       Instant cutoffAt,
       Instant dueAt,
       @Nullable String client,

@@ -29,7 +29,8 @@ public final class LocksCommand extends BookCommand {
         lock.account(),
         lock.asset(),
         requireNonNullElse(lock.client(), "-"),
-        requireNonNullElse(lock.reference(), "hash " + lock.hash()),
+        requireNonNullElse(
+            lock.reference(), lock.hash() == null ? "another desk's" : "hash " + lock.hash()),
         lock.dueAt().toString(),
         lock.amount());
   }

@@ -12,29 +12,21 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.relay.OpenRecord;
-import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.table.Rows;
-import org.tidewater.ledger.view.Locks;
 import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.OpenInstructions.Cursor;
 import org.tidewater.ledger.view.OpenInstructions.Stage;
 import org.tidewater.ledger.view.Scan;
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.protocol.value.Direction;
-import org.tidewater.protocol.value.Tree;
 
 /**
- * Lists a ledger's open work for those who may see it. Each page takes one pass over that work, in
- * short steps.
+ * Lists a ledger's open instructions for those who may see it. Each page takes one pass over them,
+ * in short steps.
  */
 public final class OpenWorkLister {
   private static final int WEIGHT_A_STEP = 2_500;
@@ -136,7 +128,7 @@ public final class OpenWorkLister {
   }
 
   /** {@code visit} returns the weight of the item that it was given. */
-  private static <E, T> Scan<T> scan(Iterator<E> rest, ToIntFunction<E> visit, Supplier<T> answer) {
+  static <E, T> Scan<T> scan(Iterator<E> rest, ToIntFunction<E> visit, Supplier<T> answer) {
     return () -> {
       for (int weight = 0; weight < WEIGHT_A_STEP && rest.hasNext(); ) {
         weight += visit.applyAsInt(rest.next());
@@ -172,59 +164,5 @@ public final class OpenWorkLister {
         && (query.asset() == null || query.asset().equals(split.asset()))
         && (account == null
             || split.allocations().stream().anyMatch(share -> account.contains(share.account())));
-  }
-
-  private record Entry(Relay relay, OpenRecord record) {}
-
-  /** One snapshot, however many steps it takes. */
-  public Scan<Locks> locks(Locks.Query query, List<Tree> trees) {
-    Rows<PartyDetails> owners = parties.table().rows().freeze();
-    List<Iterator<Entry>> records = new ArrayList<>();
-    for (Tree tree : trees) {
-      Relay relay = parties.relay(tree);
-      records.add(
-          relay.records().freeze().all().map(record -> new Entry(relay, record)).iterator());
-    }
-    Shortlist<Locks.Place, Locks.Row> shortlist = new Shortlist<>(query.after(), query.limit());
-    return scan(
-        Stream.generate(() -> records.stream().filter(Iterator::hasNext).findFirst())
-            .takeWhile(Optional::isPresent)
-            .map(rest -> rest.get().next())
-            .iterator(),
-        entry -> entry.record().isPayment() ? offer(entry, owners, query, shortlist) : 1,
-        () -> new Locks(List.copyOf(shortlist.page().values()), shortlist.next()));
-  }
-
-  private int offer(
-      Entry entry,
-      Rows<PartyDetails> owners,
-      Locks.Query query,
-      Shortlist<Locks.Place, Locks.Row> shortlist) {
-    OpenRecord lock = entry.record();
-    PartyRow owner = lock.isOwn() ? new PartyRow(owners, lock.holderSlot()) : null;
-    ResolvedLeg stake =
-        owner == null
-            ? entry.relay().stakeOfChild(lock)
-            : owner.stake(Direction.OUT, parties.book());
-    PartyRow shown =
-        owner != null && query.viewer().covers(owner.order(Abridgement.BRIEF)) ? owner : null;
-    for (int share = 0; share < stake.shares(); share++) {
-      AccountPath account = stake.account(share).path();
-      long units = stake.units(share);
-      if (query.accounts().covers(account)
-          && (query.asset() == null || query.asset().equals(stake.asset()))) {
-        Locks.Place place = new Locks.Place(account, stake.asset(), lock.attempt());
-        shortlist.offer(
-            place,
-            () ->
-                new Locks.Row(
-                    place,
-                    new Amount(units),
-                    entry.relay().rungMillis(place.attempt().cutoff()),
-                    shown == null ? null : shown.client(),
-                    shown == null ? null : shown.reference()));
-      }
-    }
-    return stake.shares();
   }
 }

@@ -2,6 +2,7 @@ package org.tidewater.ledger.trade;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,13 @@ final class Shortlist<K extends Comparable<K>, V> {
       if (first.size() > limit) {
         first.pollLastEntry();
       }
+    }
+  }
+
+  /** The same for keys that may repeat. One that has dropped off the page never comes back. */
+  void merge(K key, V value, BinaryOperator<V> sum) {
+    if (first.computeIfPresent(key, (_, earlier) -> sum.apply(earlier, value)) == null) {
+      offer(key, () -> value);
     }
   }
 

@@ -10,6 +10,7 @@ import org.tidewater.ledger.command.Subtree;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.HashLock;
 
 /**
  * One page of the locks that make up the locked balances, in order of account and asset.
@@ -17,6 +18,12 @@ import org.tidewater.protocol.value.Attempt;
  * @param next the cursor of the next page, or null on the last
  */
 public record Locks(List<Row> rows, @Nullable Place next) {
+  /**
+   * Stands for the hashes of instructions that the viewer may not see. Their locks on an account
+   * are summed by cut-off, so that a cursor needs no hash either.
+   */
+  public static final HashLock HIDDEN = new HashLock(0, 0, 0, 0);
+
   /** One attempt's lock on one account. */
   public record Place(AccountPath account, Asset asset, Attempt attempt)
       implements Comparable<Place> {

@@ -100,11 +100,11 @@ public final class HttpApi {
   }
 
   /** Where a request's body goes as it arrives. */
-  Body expect(Request request, Reply reply) {
+  Body expect(Request request, long declaredBytes, Reply reply) {
     Caller caller = request.caller();
     return request.endpoint() == Endpoint.UPLOAD
         ? new Upload(request, reply, row -> writes.instructions.command(caller, row))
-        : new ShortBody(caller.quota(), body -> read(request, body, reply));
+        : new ShortBody(caller.quota(), declaredBytes, body -> read(request, body, reply));
   }
 
   private CompletableFuture<Runnable> read(Request request, ByteBuf body, Reply reply) {

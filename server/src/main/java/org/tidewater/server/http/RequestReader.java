@@ -102,7 +102,11 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         }
         connection.admit(reply, request.caller(), request.endpoint().isBulky());
         incoming =
-            new Incoming(request.endpoint().kind(), reply, api.expect(request, reply), maxBytes);
+            new Incoming(
+                request.endpoint().kind(),
+                reply,
+                api.expect(request, HttpUtil.getContentLength(head, 0L), reply),
+                maxBytes);
         reply.inviteBody();
       });
     }

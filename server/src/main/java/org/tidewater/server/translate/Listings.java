@@ -96,7 +96,9 @@ public final class Listings {
         place.account().value(),
         place.asset().code(),
         Decimals.format(place.asset(), row.amount().units()),
-        place.attempt().hash().toString(),
+        place.attempt().hash().equals(Locks.HIDDEN) && row.client() == null
+            ? null
+            : place.attempt().hash().toString(),
         Instant.ofEpochMilli(place.attempt().cutoff().epochMillis()),
         Instant.ofEpochMilli(row.dueMillis()),
         row.client() == null ? null : row.client().value(),

@@ -47,7 +47,7 @@ export class AccountView {
   /** A lock that only passes through this ledger has a hash and no reference. */
   #row(lock) {
     return el('tr', {},
-      el('td', { class: 'clipped', title: lock.account }, lock.reference ? instructionLink(this.#session, lock) : lock.hash),
+      el('td', { class: 'clipped', title: lock.account }, lock.reference ? instructionLink(this.#session, lock) : (lock.hash ?? 'Another desk’s')),
       el('td', { class: 'number' }, leg(lock)),
       el('td', { class: 'number' }, clockTime(lock.due_at)));
   }

@@ -41,7 +41,12 @@ public final class Authenticator {
     for (Credential credential : credentials) {
       fromFile.put(
           credential.tokenSha256(),
-          new Caller(ledger, credential.client(), credential.rights(), null, new Quota()));
+          new Caller(
+              ledger,
+              credential.client(),
+              credential.rights(),
+              null,
+              new Quota(RequestRoom.SHARED, credential.rights())));
     }
   }
 
@@ -71,7 +76,7 @@ public final class Authenticator {
         grant.client(),
         grant.rights(),
         grant,
-        quotas.computeIfAbsent(grant.name(), _ -> new Quota()));
+        quotas.computeIfAbsent(grant.name(), _ -> new Quota(RequestRoom.SHARED, grant.rights())));
   }
 
   @Nullable Grant validGrant(String tokenSha256) {

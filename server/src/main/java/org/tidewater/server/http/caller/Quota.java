@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
+import org.tidewater.ledger.command.Rights;
 
 /**
  * What one credential may take of its replica, so that no client can exhaust the heap or hold up
@@ -18,9 +19,16 @@ public final class Quota {
   private final LoopShare time = new LoopShare(2);
   private final ReadTurns.Line requests = new ReadTurns.Line();
   private final ReadTurns.Line streams = new ReadTurns.Line();
+  private final RequestRoom room;
+  private final boolean operator;
   private long heldBytes;
   private int sideJobs;
   private CompletableFuture<?> lastSideJob = CompletableFuture.completedFuture(null);
+
+  Quota(RequestRoom room, Rights rights) {
+    this.room = room;
+    this.operator = rights == Rights.OPERATOR;
+  }
 
   public ReadTurns.Line requests() {
     return requests;
@@ -52,14 +60,15 @@ public final class Quota {
    */
   public void hold(long bytes) {
     heldBytes += bytes;
+    room.add(bytes);
   }
 
   public void release(long bytes) {
-    heldBytes -= bytes;
+    hold(-bytes);
   }
 
   public boolean isFull() {
-    return heldBytes > MAX_HELD_BYTES;
+    return heldBytes > MAX_HELD_BYTES || room.isFullFor(heldBytes, operator);
   }
 
   /** Makes a write's answer that may be long, unless this credential has had its share. */
@@ -76,6 +85,6 @@ public final class Quota {
     return new ApiException(
         ErrorCode.OVERLOADED,
         null,
-        "this credential has too much in progress here; try again shortly");
+        "this credential, or all together, have too much in progress here; try again shortly");
   }
 }

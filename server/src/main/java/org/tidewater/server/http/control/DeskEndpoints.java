@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionPage;
+import org.tidewater.api.json.LockPage;
 import org.tidewater.api.json.PriorityChange;
 import org.tidewater.api.json.Wire;
 import org.tidewater.api.text.AssetCodes;
@@ -133,14 +134,14 @@ public final class DeskEndpoints {
             new Subtree(read.account()),
             read.asset(),
             request.parameter("cursor", Listings::lockCursor),
-            all ? Integer.MAX_VALUE : request.pageSize());
+            request.pageSize());
     Lister lister = new Lister(read.caller());
     read.run(
         ledger ->
-            lister.begin(() ->
-                ledger
-                    .locks(query, read.trees())
-                    .map(page -> Listings.locks(page, read.consistency()))),
+            lister.<Supplier<Locks>>begin(() ->
+                all
+                    ? ledger.allLocks(query, read.trees())
+                    : ledger.locks(query, read.trees()).map(page -> () -> page)),
         reply,
         scan ->
             lister.finish(
@@ -150,6 +151,9 @@ public final class DeskEndpoints {
                     WholeListing.send(
                         request,
                         reply,
-                        () -> WholeListing.json(found.locks().size(), "locks", found))));
+                        () -> {
+                          LockPage page = Listings.locks(found.get(), read.consistency());
+                          return WholeListing.json(page.locks().size(), "locks", page);
+                        })));
   }
 }

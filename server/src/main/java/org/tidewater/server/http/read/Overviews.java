@@ -9,7 +9,9 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.BalanceTree;
+import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Senders;
 import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.Ledger;
@@ -19,13 +21,18 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.BalanceQuery;
+import org.tidewater.ledger.view.Balances;
 import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.caller.RequestRoom;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.translate.Fields;
 
 /** Reads that a screen needs whole, because it could not piece them together from others. */
 public final class Overviews {
+  private static final long MOST_ROWS =
+      Math.clamp(2 * RequestRoom.SHARED.capacity() / WholeListing.ROW_BYTES, 40_000, 400_000);
+
   private Overviews() {}
 
   /** One page of an account's children: those past {@code after}. */
@@ -51,17 +58,35 @@ public final class Overviews {
                     at.account, read.tree(), read.asset(), 1, at.after, limit, branches.size()))
             .toList();
     read.run(
-        ledger -> queries.stream().map(ledger::balances).toList(),
+        ledger -> pagesThatFit(ledger, queries),
         reply,
-        answers ->
-            WholeListing.sendPage(
-                request,
-                reply,
-                answers.stream().mapToLong(WholeListing::rowsOf).sum(),
-                new BalanceTree(
-                    IntStream.range(0, queries.size())
-                        .mapToObj(i -> read.page(queries.get(i), answers.get(i)))
-                        .toList())));
+        answers -> {
+          if (answers.size() < queries.size()) {
+            throw new ApiException(
+                ErrorCode.REQUEST_TOO_LARGE,
+                "open",
+                "these groups have over %d holdings between them; open fewer, or name an asset"
+                    .formatted(MOST_ROWS));
+          }
+          WholeListing.sendPage(
+              request,
+              reply,
+              answers.stream().mapToLong(WholeListing::rowsOf).sum(),
+              new BalanceTree(
+                  IntStream.range(0, queries.size())
+                      .mapToObj(i -> read.page(queries.get(i), answers.get(i)))
+                      .toList()));
+        });
+  }
+
+  /** Every page has all its totals and at least one whole row, whatever its limit. */
+  private static List<Balances> pagesThatFit(Ledger ledger, List<BalanceQuery> queries) {
+    List<Balances> pages = new ArrayList<>();
+    for (long rows = 0; pages.size() < queries.size() && rows <= MOST_ROWS; ) {
+      pages.add(ledger.balances(queries.get(pages.size())));
+      rows += WholeListing.rowsOf(pages.getLast());
+    }
+    return pages;
   }
 
   private static List<Branch> branches(Caller caller, String text) {

@@ -80,7 +80,8 @@ public record WholeListing(
 
   static long rowsOf(Balances answer) {
     return answer instanceof Balances.Page page
-        ? page.accounts().stream().mapToLong(account -> 1 + account.holdings().size()).sum()
+        ? page.totals().size()
+            + page.accounts().stream().mapToLong(account -> 1 + account.holdings().size()).sum()
         : 0;
   }
 
@@ -101,7 +102,7 @@ public record WholeListing(
     } else {
       int counted = (int) Math.min(rows, Wire.MAX_PAGE_SIZE);
       send(request, reply, () -> json(counted, "page", document));
-      reply.expect(counted * ROW_BYTES);
+      reply.expect((int) Math.min(rows * ROW_BYTES, Integer.MAX_VALUE));
     }
   }
 

@@ -57,7 +57,9 @@ class DownloadRoomTest {
   }
 
   private DownloadRoom.Place enter(String client, Rights rights, long bytes) {
-    Caller caller = new Caller(null, new ClientId(client), rights, null, new Quota());
+    Caller caller =
+        new Caller(
+            null, new ClientId(client), rights, null, new Quota(RequestRoom.SHARED, Rights.TRADER));
     return room.enter(caller, bytes, () -> broken.add(client));
   }
 }

@@ -2,14 +2,16 @@ package org.tidewater.server.http.caller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.command.Rights;
 
 class QuotaTest {
   @Test
   void aLongReadIsRepaidBeforeTheNextOneRuns() {
-    Quota quota = new Quota();
+    Quota quota = new Quota(RequestRoom.SHARED, Rights.TRADER);
     assertThat(
             quota.spend(() ->
                 new CompletableFuture<String>()
@@ -21,8 +23,28 @@ class QuotaTest {
   }
 
   @Test
+  void credentialsShareOneRoomAndThoseThatHoldMostAreRefusedFirst() {
+    RequestRoom room = new RequestRoom(10 << 20);
+    Quota busy = new Quota(room, Rights.TRADER);
+    Quota other = new Quota(room, Rights.TRADER);
+    Quota quiet = new Quota(room, Rights.TRADER);
+    busy.hold(6 << 20);
+    assertThat(busy.isFull()).isFalse();
+
+    other.hold(6 << 20);
+    assertThat(List.of(busy, other, quiet)).map(Quota::isFull).containsExactly(true, true, false);
+
+    other.hold(9 << 20);
+    assertThat(quiet.isFull()).isTrue();
+    assertThat(new Quota(room, Rights.OPERATOR).isFull()).isFalse();
+
+    other.release(15 << 20);
+    assertThat(List.of(busy, other, quiet)).noneMatch(Quota::isFull);
+  }
+
+  @Test
   void nothingIsReadWhileTooManyBytesAreHeld() {
-    Quota quota = new Quota();
+    Quota quota = new Quota(RequestRoom.SHARED, Rights.TRADER);
     quota.hold(Integer.MAX_VALUE);
     assertThat(quota.spend(() -> "page")).isEmpty();
 

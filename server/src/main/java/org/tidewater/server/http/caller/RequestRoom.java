@@ -1,0 +1,40 @@
+package org.tidewater.server.http.caller;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What all credentials together may hold of a process's heap. Any thread may use it. */
+public final class RequestRoom {
+  /** A body takes several times its size once it is read, and the room may fill twice over. */
+  private static final int PARTS_OF_THE_HEAP = 24;
+
+  /** One for the process, as its loops share a heap. */
+  public static final RequestRoom SHARED =
+      new RequestRoom(Runtime.getRuntime().maxMemory() / PARTS_OF_THE_HEAP);
+
+  private static final long LITTLE_BYTES = 64 << 10;
+
+  private final long capacity;
+  private final AtomicLong heldBytes = new AtomicLong();
+
+  RequestRoom(long capacity) {
+    this.capacity = capacity;
+  }
+
+  public long capacity() {
+    return capacity;
+  }
+
+  void add(long bytes) {
+    heldBytes.addAndGet(bytes);
+  }
+
+  /**
+   * Those that hold much are refused first, and as much room again is left for those that hold
+   * little. An operator that holds little is never refused.
+   */
+  boolean isFullFor(long ownBytes, boolean operator) {
+    return ownBytes > LITTLE_BYTES
+        ? heldBytes.get() > capacity
+        : !operator && heldBytes.get() > 2 * capacity;
+  }
+}
