@@ -51,8 +51,8 @@ These were reasoned, not measured.
   A paused sale with no buyer can then hold back an urgent one, so those next in line shorten it.
 - **One draw for each instruction.** One for each account would release its trades together, and show that they share it.
 - **A party that an attempt finds short joins the line at once.** If it joined when the attempt ended, a parent could keep back `GONE` or `REFUNDED` until just after a credit, and see it go with no pause.
-- **Fresh entropy in each instruction.** The trade's secret was to hand, but every hop learns it afterwards and could subtract the pause. Books from the first release have no key until their next instruction, so a pause
-  drawn before then can be worked out.
+- **Fresh entropy in each instruction.** The trade's secret was to hand, but every hop learns it afterwards and could subtract the pause. Books from the first release have no key, so they
+  [take one from their open instructions](bugs/predictable-old-pause.md).
 - **Moves pause too.** No outsider sees a move, but a program that sweeps credits to desks makes it follow one that they do see.
 - **A paused instruction's `cause` is `network`,** with its own text. A new value would have broken clients that know only the first six.
 

@@ -44,11 +44,11 @@ final class Parts {
     context = new Context(config, salt);
     links = new Links(config.neighbours(), digest);
     lag = new Lag(context, links);
-    book = new Book(salt, this::freed, this::posted);
+    book = new Book(salt, this::changed, this::posted);
     journal = new Journal(context, book, shelf);
     trees = new Trees(context, links, lag, book, this::owner);
     archive = new Archive(context, shelf);
-    parties = new Parties(context, book, archive, trees::relay, lag::millis);
+    parties = new Parties(context, book, archive, trees::relay, lag::millis, this::hasDesks);
     roster =
         new Roster(config, links, (tree, child) -> trees.relay(tree).addChild(links.get(child)));
     recovery = new Recovery(context, links, trees, this::confirmed);
@@ -78,12 +78,16 @@ final class Parts {
     return parties.at(slot);
   }
 
+  private boolean hasDesks() {
+    return reception.credentials().hasDesks();
+  }
+
   private void confirmed() {
     reception.distrustPast();
   }
 
-  private void freed(Account account, Asset asset) {
-    parties.room().freed(account, asset);
+  private void changed(Account account, Asset asset) {
+    parties.room().changed(account, asset);
   }
 
   private void posted(Account account, Asset asset, long amount, Cause cause) {

@@ -13,10 +13,12 @@ import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
@@ -61,6 +63,29 @@ class MemoryLimitTest {
     net.assertEverythingEnds();
     net.acknowledgeAll();
     assertThat(used("beta")).isLessThan(LIMIT_BYTES / 10);
+  }
+
+  @Test
+  void aPriorityIsRefusedIfThereIsNoRoomForItsLien() {
+    Split shares = Orders.spread(SHARE, Orders.open(net, "alpha", "f/%d", 1_000), 1);
+    Order block = Orders.sale(shares, net.in(60_000), 0);
+    List<Handle> sales = IntStream.range(0, 4).mapToObj(_ -> net.instruct("alpha", block)).toList();
+    net.apply("alpha", new Command.RaiseLimit(Limit.MEMORY_MIB, 2));
+
+    List<Handle> more = IntStream.range(0, 6).mapToObj(_ -> net.instruct("alpha", block)).toList();
+    assertThat(prioritise(sales.getFirst(), 5)).isInstanceOf(Result.Accepted.class);
+    assertThat(more.stream().map(sale -> prioritise(sale, 5)).toList()).endsWith(FULL);
+    assertThat(prioritise(sales.getFirst(), 9)).isInstanceOf(Result.Accepted.class);
+    net.assertEverythingEnds();
+    net.acknowledgeAll();
+    assertThat(used("alpha")).isLessThan(LIMIT_BYTES / 5);
+  }
+
+  private Result prioritise(Handle party, int priority) {
+    Revision seen = party.now().standing().priorityRevision();
+    return net.apply(
+        party.ledger,
+        new Control.Prioritise(TestNetwork.CLIENT, party.first.reference(), priority, seen));
   }
 
   @Test

@@ -172,6 +172,23 @@ class PauseTest {
   }
 
   @Test
+  void aFundPausesEvenIfItWasShortAsAWhole() {
+    Handle sale = net.sell("fund1", 100, 1);
+    net.buy("beta", sale);
+    net.fund("fund1", SHARE, 100);
+    assertPauses(sale);
+  }
+
+  @Test
+  void soDoesALedgerThatHasDesks() {
+    Orders.giveADesk(net, "alpha");
+    net.restoreTwin("alpha");
+    Handle sale = sale(2 * PLENTY);
+    net.fund("alpha", SHARE, 2 * PLENTY);
+    assertPauses(sale);
+  }
+
+  @Test
   void thePauseFollowsFromEntropyAndNotFromAnythingThatIsRevealed() {
     List<Long> pauses = LongStream.of(1, 1, 2, 3).map(this::pauseWithEntropy).boxed().toList();
     assertThat(pauses.get(0)).isEqualTo(pauses.get(1));

@@ -2,6 +2,7 @@ package org.tidewater.cli.formats;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.type;
 import static org.tidewater.cli.formats.BusyNetwork.LEDGERS;
 import static org.tidewater.cli.formats.BusyNetwork.STOPPED_MILLIS;
 import static org.tidewater.cli.formats.StoredAnswers.assertKeeps;
@@ -41,6 +42,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.liquidity.WaitingRoom;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
@@ -93,6 +95,17 @@ class BusyDayTest {
       Ledger caldera = network.replicas("caldera").getFirst().inspect();
       assertThat(caldera.health(STOPPED_MILLIS).attempts().queued()).isPositive();
       assertThat(caldera.nowMillis()).isBetween(STOPPED_MILLIS - 1_000, STOPPED_MILLIS);
+    }
+  }
+
+  @Test
+  void booksThatHadNoKeyForPausesHaveOneBeforeTheirNextInstruction() throws IOException {
+    try (BusyNetwork network = new BusyNetwork(configFiles, STOPPED_MILLIS)) {
+      for (String name : INSTITUTIONS) {
+        assertThat(network.replicas(name).getFirst().inspect())
+            .extracting("parts.parties.waits.room", type(WaitingRoom.class))
+            .matches(WaitingRoom::hasKey);
+      }
     }
   }
 

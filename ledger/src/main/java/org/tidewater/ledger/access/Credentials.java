@@ -48,6 +48,8 @@ public final class Credentials {
   /** A client keeps its sub-tree for good, or a new desk would inherit another's events. */
   private final Map<ClientId, Subtree> subtrees = new TreeMap<>();
 
+  private boolean hasDesks;
+
   public Credentials(Context context, Predicate<ClientId> hasInstructed) {
     this.context = context;
     this.hasInstructed = hasInstructed;
@@ -73,7 +75,7 @@ public final class Credentials {
       byToken.remove(displaced.grant().tokenSha256());
       spent.add(displaced.grant());
     }
-    subtrees.put(grant.client(), grant.subtree());
+    confine(grant.client(), grant.subtree());
     long issuedMillis =
         Math.max(context.nowMillis(), earlier == null ? 0 : earlier.issuedMillis() + 1);
     put(new Issued(grant, issuedMillis, 0, false));
@@ -181,6 +183,16 @@ public final class Credentials {
     return subtrees.getOrDefault(client, Subtree.WHOLE);
   }
 
+  private void confine(ClientId client, Subtree subtree) {
+    subtrees.put(client, subtree);
+    hasDesks |= !subtree.isWhole();
+  }
+
+  /** Whether any client has ever been limited to a part of the ledger. */
+  public boolean hasDesks() {
+    return hasDesks;
+  }
+
   /** The clients of issued credentials whose sub-trees lie within this one, in order of name. */
   public List<ClientId> clientsWithin(Subtree subtree) {
     return subtrees.keySet().stream().filter(client -> subtree.covers(subtreeOf(client))).toList();
@@ -206,7 +218,7 @@ public final class Credentials {
 
   public void restore(ByteReader in) {
     for (int left = in.readCount(); left > 0; left--) {
-      subtrees.put(ClientId.read(in), Subtree.read(in));
+      confine(ClientId.read(in), Subtree.read(in));
     }
     for (int left = in.readCount(); left > 0; left--) {
       long issuedMillis = in.readLong();

@@ -21,7 +21,7 @@ public final class Accounts {
   private static final int ACCOUNT_BYTES = 96;
 
   /** A row in a table that has just doubled. */
-  private static final int ROW_BYTES = 56;
+  static final int ROW_BYTES = 56;
 
   final AccountNames names;
   final PathOrder order;
@@ -50,6 +50,11 @@ public final class Accounts {
   /** In order of path. */
   public Stream<Account> all() {
     return order.accountsWithin(null).mapToObj(account -> new Account(this, account));
+  }
+
+  /** That of the account with this {@link Account#id}. */
+  public AccountPath path(int account) {
+    return names.path(account);
   }
 
   int add(AccountPath path, int place) {

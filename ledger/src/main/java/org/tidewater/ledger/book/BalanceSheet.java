@@ -63,21 +63,23 @@ public final class BalanceSheet {
           long[] table = tableOf(path, first);
           rows.add(row(path, first, table, positions));
           pageSize += 1 + rows.getLast().holdings().size();
-          pageWork += Figures.size(table) + (rows.getLast().leaf() ? 0 : summing(path));
+          pageWork += Figures.size(table) + (rows.getLast().leaf() ? 0 : summing(path, table));
           return true;
         });
     return answer(rows, positions, next);
   }
 
   /** What summing a group may cost. It follows from the books, so all replicas end a page alike. */
-  private long summing(AccountPath group) {
+  private long summing(AccountPath group, long[] sum) {
+    long unkeptRows = (long) Totals.ROWS_PER_SUM * Figures.size(sum);
     int from = order.startOf(group);
     int to = order.endOf(group);
     if (order.count(from, to) >= Totals.SURELY_KEPT) {
-      return 0;
+      return unkeptRows;
     }
+    long most = Math.max(Totals.LARGE, unkeptRows);
     long work = 0;
-    for (int place = from; place < to && work < Totals.LARGE; place = order.next(place)) {
+    for (int place = from; place < to && work < most; place = order.next(place)) {
       work += 1 + Figures.size(accounts.table(order.accountAt(place)));
     }
     return work;

@@ -31,18 +31,18 @@ public final class Book {
 
   private final Accounts accounts;
   private final Totals totals;
-  private final BiConsumer<Account, Asset> onFreed;
+  private final BiConsumer<Account, Asset> onChanged;
   private final Recorder recorder;
 
   /** Currencies that have run out since this replica started, so that their gauges fall to zero. */
   private final Set<Asset> spentCurrencies = new TreeSet<>();
 
-  /** {@code onFreed} hears of every rise in what an account has available. */
-  public Book(Salt salt, BiConsumer<Account, Asset> onFreed, Recorder recorder) {
+  /** {@code onChanged} hears of every rise in what an account has available, and every debit. */
+  public Book(Salt salt, BiConsumer<Account, Asset> onChanged, Recorder recorder) {
     this.accounts = Accounts.none(salt);
     this.totals = new Totals(accounts, salt);
     this.recorder = recorder;
-    this.onFreed = onFreed;
+    this.onChanged = onChanged;
   }
 
   public int size() {
@@ -50,7 +50,7 @@ public final class Book {
   }
 
   public long heapBytes() {
-    return accounts.heapBytes();
+    return accounts.heapBytes() + (long) Accounts.ROW_BYTES * totals.assets();
   }
 
   /** Opens a client's leaf account, or says why not. */
@@ -195,8 +195,8 @@ public final class Book {
     for (int share = 0; share < stake.shares(); share++) {
       long units = stake.units(share);
       change(stake.account(share).id(), key, balanceSign * units, lockedSign * units);
-      if (balanceSign > lockedSign) {
-        onFreed.accept(stake.account(share), stake.asset());
+      if (balanceSign > lockedSign || balanceSign < 0) {
+        onChanged.accept(stake.account(share), stake.asset());
       }
     }
   }
@@ -212,8 +212,9 @@ public final class Book {
   }
 
   private void change(int account, long key, long firstBy, long secondBy) {
+    int rows = totals.rowsOf(account);
     int growth = accounts.change(account, key, firstBy, secondBy);
-    totals.changed(account, key, firstBy, secondBy);
+    totals.changed(account, key, firstBy, secondBy, totals.rowsOf(account) - rows);
     if (growth > 0) {
       totals.grew(account, growth);
     }

@@ -2,7 +2,9 @@ package org.tidewater.ledger.book;
 
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.table.Salt;
@@ -10,7 +12,8 @@ import org.tidewater.protocol.value.Asset;
 
 /**
  * Running sums for the whole ledger and for each large group, so that no roll-up reads many
- * accounts. They follow from the accounts, and are not stored.
+ * accounts. They follow from the accounts, and are not stored. Replicas differ in which they keep,
+ * so a group's cannot be counted as memory, and is kept only while it is small beside its accounts.
  *
  * <p>Only the whole ledger's balances are wanted by a trade. Other changes wait in a short list,
  * and are rolled up together when it is full or somebody reads.
@@ -28,6 +31,9 @@ final class Totals {
   /** A group with this many accounts has been weighed since it became large, all but certainly. */
   static final int SURELY_KEPT = LARGE + 12 * GROWTH_PER_WEIGHING;
 
+  /** A group's sum is kept if it saves reading this many rows for each of its own. */
+  static final int ROWS_PER_SUM = 16;
+
   private static final int MOST_WAITING = 64;
 
   // The words of a change that waits.
@@ -35,15 +41,43 @@ final class Totals {
   private static final int KEY = 1;
   private static final int FIRST_BY = 2;
   private static final int SECOND_BY = 3;
-  private static final int WIDTH = 4;
+  private static final int ROWS_BY = 4;
+  private static final int WIDTH = 5;
 
-  private static final class Group {
+  private final class Group {
+    final AccountPath path;
     final @Nullable Group above;
-    long[] sum;
 
-    Group(@Nullable Group above, long[] sum) {
+    /** How many rows its accounts have. */
+    long rows;
+
+    long rowsWhenSummed;
+    long @Nullable [] kept;
+
+    Group(AccountPath path, @Nullable Group above) {
+      this.path = path;
       this.above = above;
-      this.sum = sum;
+    }
+
+    long[] sum() {
+      if (kept != null) {
+        return kept;
+      }
+      long[] sum = accounts.sum(path);
+      rowsWhenSummed = rows;
+      kept = rows >= (long) ROWS_PER_SUM * Figures.size(sum) ? sum : null;
+      return sum;
+    }
+
+    void follow(int at) {
+      rows += waiting[at + ROWS_BY];
+      if (kept != null) {
+        long[] sum = add(kept, at);
+        kept = 2 * rows >= (long) ROWS_PER_SUM * Figures.size(sum) ? sum : null;
+        rowsWhenSummed = rows;
+      } else if (rows > 2 * rowsWhenSummed) {
+        outgrown.add(this);
+      }
     }
   }
 
@@ -51,14 +85,19 @@ final class Totals {
   private final Figures figures;
   private final Salt salt;
   private final Map<AccountPath, Group> large = new LinkedHashMap<>();
+
+  /** Groups that may have become worth a sum, within one roll-up. */
+  private final Set<Group> outgrown = new LinkedHashSet<>();
+
   private long[] whole = Figures.NONE;
 
   /** Each account's nearest large group. Accounts past the end have none. */
   private @Nullable Group[] nearest = {};
 
-  private long[] waiting = {};
+  private long[] waiting = new long[WIDTH];
   private int waitingWords;
   private long growths;
+  private int assets;
 
   /** Kept only so that the loads that feed it are not optimised away. */
   @SuppressWarnings("UnusedVariable")
@@ -74,6 +113,11 @@ final class Totals {
     return figures.first(whole, Figure.HELD.of(asset));
   }
 
+  /** How many the ledger holds. */
+  int assets() {
+    return assets;
+  }
+
   long[] whole() {
     return whole;
   }
@@ -86,28 +130,31 @@ final class Totals {
   long[] sum(@Nullable AccountPath path) {
     rollUp();
     Group group = large.get(path);
-    return path == null ? whole : group == null ? accounts.sum(path) : group.sum;
+    return path == null ? whole : group == null ? accounts.sum(path) : group.sum();
   }
 
   /** Follows a change that has just been made to an account. */
-  void changed(int account, long key, long firstBy, long secondBy) {
+  void changed(int account, long key, long firstBy, long secondBy, int rowsBy) {
     if (Figure.HELD.matches(key)) {
+      int before = Figures.size(whole);
       whole = figures.add(whole, key, firstBy, secondBy);
+      assets += Figures.size(whole) - before;
       if (large.isEmpty()) {
         return;
-      }
-    }
-    if (waitingWords == waiting.length) {
-      rollUp();
-      if (waiting.length < MOST_WAITING * WIDTH) {
-        waiting = new long[Math.max(WIDTH, 2 * waiting.length)];
       }
     }
     waiting[waitingWords + ACCOUNT] = account;
     waiting[waitingWords + KEY] = key;
     waiting[waitingWords + FIRST_BY] = firstBy;
     waiting[waitingWords + SECOND_BY] = secondBy;
+    waiting[waitingWords + ROWS_BY] = rowsBy;
     waitingWords += WIDTH;
+    if (waitingWords == waiting.length) {
+      rollUp();
+      if (waiting.length < MOST_WAITING * WIDTH) {
+        waiting = new long[2 * waiting.length];
+      }
+    }
   }
 
   private void rollUp() {
@@ -115,7 +162,7 @@ final class Totals {
     for (int at = 0; at < waitingWords; at += WIDTH) {
       touched += touch(waiting[at + KEY]);
       for (Group group = nearestAt(at); group != null; group = group.above) {
-        touched += figures.touch(group.sum, waiting[at + KEY]);
+        touched += group.kept == null ? 0 : figures.touch(group.kept, waiting[at + KEY]);
       }
     }
     for (int at = 0; at < waitingWords; at += WIDTH) {
@@ -123,10 +170,14 @@ final class Totals {
         whole = add(whole, at);
       }
       for (Group group = nearestAt(at); group != null; group = group.above) {
-        group.sum = add(group.sum, at);
+        group.follow(at);
       }
     }
     waitingWords = 0;
+    if (!outgrown.isEmpty()) {
+      outgrown.forEach(Group::sum);
+      outgrown.clear();
+    }
   }
 
   private long[] add(long[] sum, int at) {
@@ -170,18 +221,20 @@ final class Totals {
       return null;
     }
     rollUp();
-    Group group = new Group(above, accounts.sum(path));
+    Group group = new Group(path, above);
+    group.rows = accounts.order.accountsWithin(path).mapToLong(this::rowsOf).sum();
+    group.sum();
     accounts.order.accountsWithin(path).forEach(account -> setNearest(account, group));
     large.put(path, group);
     return group;
   }
 
   private long weight(AccountPath path) {
-    return accounts
-        .order
-        .accountsWithin(path)
-        .mapToLong(account -> 1 + Figures.size(accounts.table(account)))
-        .sum();
+    return accounts.order.accountsWithin(path).mapToLong(account -> 1 + rowsOf(account)).sum();
+  }
+
+  int rowsOf(int account) {
+    return Figures.size(accounts.table(account));
   }
 
   private void setNearest(int account, Group group) {

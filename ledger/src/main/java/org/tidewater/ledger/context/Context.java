@@ -121,6 +121,10 @@ public final class Context {
     errands = new ArrayDeque<>(4);
   }
 
+  public boolean hasErrands() {
+    return !errands.isEmpty();
+  }
+
   public void runErrands() {
     for (Runnable errand = errands.poll(); errand != null; errand = errands.poll()) {
       errand.run();

@@ -9,6 +9,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 public final class TidyingPace {
   private static final long TIDYING_STEPS_A_MILLISECOND = 20;
+  private static final long STARTS_A_MILLISECOND = 50;
   public static final long STEPS_AT_ONCE = 1_000;
 
   /** Steps go in runs, so that a crowd does not cost a commit for every millisecond. */
@@ -23,8 +24,12 @@ public final class TidyingPace {
     this(TIDYING_STEPS_A_MILLISECOND);
   }
 
-  /** For work that is more pressing. */
-  public TidyingPace(long stepsAMillisecond) {
+  /** For work that brings an instruction nearer its start, which is more pressing. */
+  public static TidyingPace forStarts() {
+    return new TidyingPace(STARTS_A_MILLISECOND);
+  }
+
+  private TidyingPace(long stepsAMillisecond) {
     this.stepsAMillisecond = stepsAMillisecond;
   }
 
@@ -37,12 +42,22 @@ public final class TidyingPace {
     return Math.max(dueMillis, nextStep / stepsAMillisecond + PAUSE_MILLIS);
   }
 
+  /** The same, but with no pause while the pace has steps to spare. */
+  public long nextMillis(long dueMillis, long nowMillis) {
+    return allowsStep(nowMillis) ? dueMillis : nextMillis(dueMillis);
+  }
+
   /** Takes a step, if the pace allows one. */
   public boolean step(long nowMillis) {
+    return step(nowMillis, 1);
+  }
+
+  /** A heavy step starts as soon as a light one, or its delay would show a block's split. */
+  public boolean step(long nowMillis, int weight) {
     if (!allowsStep(nowMillis)) {
       return false;
     }
-    nextStep = Math.max(nextStep, nowMillis * stepsAMillisecond - STEPS_AT_ONCE) + 1;
+    nextStep = Math.max(nextStep, nowMillis * stepsAMillisecond - STEPS_AT_ONCE) + weight;
     return true;
   }
 

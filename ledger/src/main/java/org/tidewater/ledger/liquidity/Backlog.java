@@ -1,39 +1,27 @@
 package org.tidewater.ledger.liquidity;
 
-import org.tidewater.ledger.context.Agenda;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * The work of one line that the waiting room's pace has put off. One credit may fund 200,000
- * waiters, and to start them all in one command would hold the loop for seconds.
+ * A line's place among those that have somebody to fund. The highest priority goes first, whichever
+ * line it is in, and lines of one priority take turns.
  *
- * @param resumeMillis when to go on with it
- * @param priority the highest that has a sleeper who is funded and has not been reached, or -1
+ * @param priority the highest in the line that has not been reached
  */
-record Backlog(long resumeMillis, int priority) {
-  static final Backlog NONE = new Backlog(Agenda.NEVER, -1);
-
-  boolean isEmpty() {
-    return resumeMillis == Agenda.NEVER;
-  }
-
-  Backlog resumingBy(long millis) {
-    return new Backlog(Math.min(resumeMillis, millis), priority);
-  }
-
-  Backlog stoppedAt(int unreachedPriority) {
-    return new Backlog(resumeMillis, unreachedPriority);
+record Backlog(int priority, long ticket) implements Comparable<Backlog> {
+  @Override
+  public int compareTo(Backlog other) {
+    return priority != other.priority
+        ? Integer.compare(other.priority, priority)
+        : Long.compare(ticket, other.ticket);
   }
 
   void write(ByteWriter out) {
-    out.writeBoolean(!isEmpty());
-    if (!isEmpty()) {
-      out.writeLong(resumeMillis).writeInt(priority);
-    }
+    out.writeByte(priority).writeLong(ticket);
   }
 
   static Backlog read(ByteReader in) {
-    return in.readBoolean() ? new Backlog(in.readLong(), in.readInt()) : NONE;
+    return new Backlog(in.readByte(), in.readLong());
   }
 }

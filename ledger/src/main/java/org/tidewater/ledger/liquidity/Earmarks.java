@@ -2,9 +2,8 @@ package org.tidewater.ledger.liquidity;
 
 import static org.tidewater.ledger.liquidity.Seniority.plus;
 
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.tidewater.ledger.context.Agenda;
@@ -24,14 +23,16 @@ final class Earmarks {
   private static final int NARROWING = 16;
 
   record Earmark(long line, int slot, long serial, Waiter waiter, long lapseMillis)
-      implements WaitingFacts.Fact {
+      implements Members.Member {
     void write(ByteWriter out) {
       waiter.write(out);
       out.writeLong(lapseMillis);
     }
   }
 
-  private final SequencedMap<Waiter, Earmark> oldestFirst = new LinkedHashMap<>();
+  static final Comparator<Earmark> OLDEST_FIRST = Comparator.comparingLong(Earmark::serial);
+
+  private final Members<Earmark> woken;
   private final WaitingFacts register;
   private final long line;
   private final NeedsByPriority needs = new NeedsByPriority();
@@ -40,6 +41,7 @@ final class Earmarks {
   private long slack;
 
   Earmarks(WaitingFacts register, long line) {
+    this.woken = new Members<>(register, OLDEST_FIRST);
     this.register = register;
     this.line = line;
   }
@@ -49,9 +51,7 @@ final class Earmarks {
   }
 
   void add(Waiter waiter, long untilMillis) {
-    oldestFirst.put(
-        waiter,
-        register.add(slot -> new Earmark(line, slot, register.nextSerial(), waiter, untilMillis)));
+    woken.put(slot -> new Earmark(line, slot, register.nextSerial(), waiter, untilMillis));
     needs.add(waiter);
   }
 
@@ -65,12 +65,11 @@ final class Earmarks {
   }
 
   boolean remove(Waiter waiter) {
-    Earmark earmark = oldestFirst.remove(waiter);
-    if (earmark != null) {
+    boolean wasWoken = woken.remove(waiter);
+    if (wasWoken) {
       needs.remove(waiter);
-      register.remove(earmark);
     }
-    return earmark != null;
+    return wasWoken;
   }
 
   /** A woken waiter has found its counterparty. */
@@ -86,16 +85,22 @@ final class Earmarks {
   /** Those whose time is up, oldest first, for a step each. The caller removes them. */
   List<Waiter> lapse(long nowMillis, BooleanSupplier step) {
     List<Waiter> lapsed =
-        oldestFirst.values().stream()
+        woken.inOrder().stream()
             .takeWhile(earmark -> earmark.lapseMillis() <= nowMillis && step.getAsBoolean())
             .map(Earmark::waiter)
             .toList();
-    lapsed.forEach(waiter -> slack = plus(slack, WIDENING - 1, waiter.need()));
+    lapsed.forEach(waiter -> wasted(waiter.need()));
     return lapsed;
   }
 
+  /** So much was set aside, or locked, for a counterparty that did not come. */
+  void wasted(long units) {
+    slack = plus(slack, WIDENING - 1, units);
+  }
+
   long nextLapseMillis() {
-    return oldestFirst.isEmpty() ? Agenda.NEVER : oldestFirst.firstEntry().getValue().lapseMillis();
+    Earmark oldest = woken.first();
+    return oldest == null ? Agenda.NEVER : oldest.lapseMillis();
   }
 
   NeedsByPriority needs() {
@@ -103,7 +108,7 @@ final class Earmarks {
   }
 
   Set<Waiter> waiters() {
-    return oldestFirst.keySet();
+    return woken.waiters();
   }
 
   long slack() {

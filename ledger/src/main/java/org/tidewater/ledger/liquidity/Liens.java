@@ -1,86 +1,149 @@
 package org.tidewater.ledger.liquidity;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Account;
+import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.context.Agenda;
-import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.ledger.table.Salt;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * What funded instructions keep from lower priorities on one spot, while they pause, rest or ask
+ * What funded instructions keep from lower priorities, while they pause, rest, are set aside or ask
  * for an attempt. Unlike an earmark, a lien covers every account of a block, comes back with a
  * refund, and holds back no equal: a trade that keeps failing must not starve its peers.
  */
 final class Liens {
-  record Lien(long line, int slot, Waiter waiter, long lapseMillis) implements WaitingFacts.Fact {
+  record Lien(int slot, long number, int priority, ResolvedLeg stake, long lapseMillis)
+      implements WaitingFacts.Fact {
+    @Override
+    public long line() {
+      return WaitingFacts.NO_LINE;
+    }
+
+    Waiter on(int share) {
+      return new Waiter(priority, stake.units(share), number);
+    }
+
     void write(ByteWriter out) {
-      waiter.write(out.writeLong(lapseMillis));
+      out.writeLong(number).writeLong(lapseMillis);
     }
   }
 
   static final Comparator<Lien> BY_LAPSE =
-      comparingLong(Lien::lapseMillis).thenComparing(Lien::waiter);
+      comparingLong(Lien::lapseMillis).thenComparingLong(Lien::number);
 
-  private final Map<Waiter, Lien> byWaiter = new LinkedHashMap<>();
-  private final NavigableSet<Lien> byLapse = new TreeSet<>(BY_LAPSE);
-  private final NeedsByPriority needs = new NeedsByPriority();
+  /** The liens on one asset in one account. */
+  private record Kept(NavigableSet<Waiter> holders, NeedsByPriority needs) {}
+
   private final WaitingFacts register;
-  private final long line;
+  private final PairMap<Lien> byNumber;
+  private final PairMap<Kept> byAccount;
+  private final NavigableSet<Lien> byLapse = new TreeSet<>(BY_LAPSE);
 
-  Liens(WaitingFacts register, long line) {
+  Liens(WaitingFacts register, Salt salt) {
     this.register = register;
-    this.line = line;
+    this.byNumber = new PairMap<>(salt);
+    this.byAccount = new PairMap<>(salt);
   }
 
-  void put(Waiter waiter, long lapseMillis) {
-    remove(waiter);
-    Lien lien = register.add(slot -> new Lien(line, slot, waiter, lapseMillis));
-    byWaiter.put(waiter, lien);
+  /** It lasts until it is limited or dropped. To take it again touches no account. */
+  void take(long number, int priority, ResolvedLeg stake) {
+    if (has(number)) {
+      limit(number, Agenda.NEVER);
+      return;
+    }
+    Lien lien = note(number, priority, stake, Agenda.NEVER);
+    for (int share = 0; share < stake.shares(); share++) {
+      Kept kept = find(stake.account(share), stake.asset());
+      if (kept == null) {
+        kept = new Kept(new TreeSet<>(), new NeedsByPriority());
+        byAccount.add(stake.account(share).id(), stake.asset().packed(), kept);
+      }
+      Waiter holder = lien.on(share);
+      kept.holders().add(holder);
+      kept.needs().add(holder);
+    }
+  }
+
+  /** Does nothing if the instruction has none. */
+  void limit(long number, long lapseMillis) {
+    Lien lien = forget(number);
+    if (lien != null) {
+      note(number, lien.priority(), lien.stake(), lapseMillis);
+    }
+  }
+
+  /** Returns what is free again, if the instruction had a lien. */
+  @Nullable ResolvedLeg drop(long number) {
+    Lien lien = forget(number);
+    if (lien == null) {
+      return null;
+    }
+    ResolvedLeg stake = lien.stake();
+    for (int share = 0; share < stake.shares(); share++) {
+      Kept kept = requireNonNull(find(stake.account(share), stake.asset()));
+      Waiter holder = lien.on(share);
+      kept.holders().remove(holder);
+      kept.needs().remove(holder);
+      if (kept.holders().isEmpty()) {
+        byAccount.remove(stake.account(share).id(), stake.asset().packed());
+      }
+    }
+    return stake;
+  }
+
+  private Lien note(long number, int priority, ResolvedLeg stake, long lapseMillis) {
+    Lien lien = register.add(slot -> new Lien(slot, number, priority, stake, lapseMillis));
+    byNumber.add(number, 0, lien);
     byLapse.add(lien);
-    needs.add(waiter);
+    return lien;
   }
 
-  void remove(Waiter waiter) {
-    Lien lien = byWaiter.remove(waiter);
+  private @Nullable Lien forget(long number) {
+    Lien lien = byNumber.remove(number, 0);
     if (lien != null) {
       byLapse.remove(lien);
       register.remove(lien);
-      needs.remove(waiter);
     }
+    return lien;
   }
 
-  long above(int priority) {
-    return needs.above(priority);
+  boolean has(long number) {
+    return byNumber.get(number, 0) != null;
   }
 
-  /** Those whose time is up, for a step each. The caller removes them. */
-  List<Waiter> lapsed(long nowMillis, BooleanSupplier step) {
-    return byLapse.stream()
-        .takeWhile(lien -> lien.lapseMillis() <= nowMillis && step.getAsBoolean())
-        .map(Lien::waiter)
-        .toList();
+  boolean areOn(Account account, Asset asset) {
+    return find(account, asset) != null;
+  }
+
+  long above(int priority, Account account, Asset asset) {
+    Kept kept = find(account, asset);
+    return kept == null ? 0 : kept.needs().above(priority);
+  }
+
+  /** The first holder whose need the balance no longer covers. */
+  @Nullable Waiter uncovered(Account account, Asset asset) {
+    Kept kept = find(account, asset);
+    return kept == null ? null : Waiter.firstAbove(account.balance(asset), kept.holders());
+  }
+
+  private @Nullable Kept find(Account account, Asset asset) {
+    return byAccount.get(account.id(), asset.packed());
   }
 
   long nextLapseMillis() {
-    return byLapse.isEmpty() ? Agenda.NEVER : byLapse.getFirst().lapseMillis();
+    return byLapse.isEmpty() ? Agenda.NEVER : byLapse.first().lapseMillis();
   }
 
-  Set<Waiter> waiters() {
-    return byWaiter.keySet();
-  }
-
-  void restore(ByteReader in) {
-    for (int left = in.readCount(); left > 0; left--) {
-      long lapseMillis = in.readLong();
-      put(Waiter.read(in), lapseMillis);
-    }
+  /** The number of the instruction whose lien lapses then. */
+  long nextToLapse() {
+    return byLapse.first().number();
   }
 }

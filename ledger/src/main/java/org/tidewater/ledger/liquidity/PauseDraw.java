@@ -1,9 +1,6 @@
 package org.tidewater.ledger.liquidity;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.function.LongFunction;
-import org.tidewater.ledger.command.Order;
+import java.util.function.BooleanSupplier;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.wire.ByteReader;
@@ -34,16 +31,18 @@ public final class PauseDraw {
   private static final long MOST_MILLIS = 3_600_000;
 
   private final Context context;
-  private final LongFunction<Order.Settle> orders;
+  private final Instructions instructions;
+  private final BooleanSupplier hasDesks;
 
   // The key. A trade's own secret would not do, since the whole route learns it afterwards.
   private long keyHigh;
   private long keyLow;
   private long draws;
 
-  PauseDraw(Context context, LongFunction<Order.Settle> orders) {
+  PauseDraw(Context context, Instructions instructions, BooleanSupplier hasDesks) {
     this.context = context;
-    this.orders = orders;
+    this.instructions = instructions;
+    this.hasDesks = hasDesks;
   }
 
   void stir(long entropy) {
@@ -52,14 +51,26 @@ public final class PauseDraw {
     keyLow = mixed;
   }
 
+  boolean hasKey() {
+    return (keyHigh | keyLow) != 0;
+  }
+
   /** How long one that has just been funded is to pause. */
   long pauseMillis(Waiter waiter) {
-    Leg leg = requireNonNull(orders.apply(waiter.number()).gives()).leg();
-    if (!context.recentCredits().couldPointToACredit(leg)) {
+    Leg leg = instructions.leg(waiter.number());
+    if (isTotalKnownToAll() && !context.recentCredits().couldPointToACredit(leg)) {
       return 0;
     }
     long gapMillis = context.recentCredits().gapMillis(leg, context.nowMillis());
     return draw(windowMillis(gapMillis, leftMillis(waiter, context.ladder().allowanceMillis())));
+  }
+
+  /**
+   * Skipping a pause says that the whole ledger was short. That is news to a fund's custodian,
+   * which sees only the institution, and to a desk, which sees only its own accounts.
+   */
+  private boolean isTotalKnownToAll() {
+    return !context.config().isFund() && !hasDesks.getAsBoolean();
   }
 
   /** The rule is no secret. {@code spareMillis} runs until the allowance before expiry. */
@@ -77,7 +88,7 @@ public final class PauseDraw {
 
   /** The time until a margin before its expiry. */
   private long leftMillis(Waiter waiter, long marginMillis) {
-    long expiryMillis = context.ladder().expiryMillis(orders.apply(waiter.number()).deadline());
+    long expiryMillis = context.ladder().expiryMillis(instructions.deadline(waiter.number()));
     return Math.max(0, expiryMillis - marginMillis - context.nowMillis());
   }
 

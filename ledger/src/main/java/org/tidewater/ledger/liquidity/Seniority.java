@@ -1,21 +1,18 @@
 package org.tidewater.ledger.liquidity;
 
 import static java.util.Comparator.comparingLong;
-import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.NavigableSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.context.Invariant;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Measures how far each waiter in a line has been passed over, and says who has earned a {@link
- * Turn}. The measure is the line's flow: all that others have locked while it waited. A waiter that
+ * Turn}. The measure is the line's flow: all that others have paid while it waited. A waiter that
  * the flow could not have paid never earns one.
  */
 final class Seniority {
@@ -30,7 +27,7 @@ final class Seniority {
 
   record Standing(
       long line, int slot, Waiter waiter, long sinceMillis, long sinceFlow, long dueFlow)
-      implements WaitingFacts.Fact {
+      implements Members.Member {
     void write(ByteWriter out) {
       waiter.write(out);
       out.writeLong(sinceMillis).writeLong(sinceFlow).writeLong(dueFlow);
@@ -40,15 +37,13 @@ final class Seniority {
   static final Comparator<Standing> BY_DUE =
       comparingLong(Standing::dueFlow).thenComparingLong(one -> one.waiter().number());
 
-  private final Map<Long, Standing> byNumber = new LinkedHashMap<>();
-  private final NavigableSet<Standing> byDue = new TreeSet<>(BY_DUE);
-  private final WaitingFacts register;
+  private final Members<Standing> sleepers;
   private final long line;
   private long flow;
   private long nextTurnFlow;
 
   Seniority(WaitingFacts register, long line) {
-    this.register = register;
+    this.sleepers = new Members<>(register, BY_DUE);
     this.line = line;
   }
 
@@ -61,16 +56,16 @@ final class Seniority {
   }
 
   private void put(Waiter waiter, long sinceMillis, long sinceFlow, long dueFlow) {
-    Standing standing =
-        register.add(slot -> new Standing(line, slot, waiter, sinceMillis, sinceFlow, dueFlow));
-    byNumber.put(standing.waiter().number(), standing);
-    byDue.add(standing);
+    sleepers.put(slot -> new Standing(line, slot, waiter, sinceMillis, sinceFlow, dueFlow));
   }
 
   void remove(Waiter waiter) {
-    Standing standing = requireNonNull(byNumber.remove(waiter.number()));
-    byDue.remove(standing);
-    register.remove(standing);
+    Invariant.check(sleepers.remove(waiter), "a waiter is not in its line");
+  }
+
+  /** In the order of the line. */
+  NavigableSet<Waiter> sleepers() {
+    return sleepers.waiters();
   }
 
   void passedBy(long units) {
@@ -79,10 +74,10 @@ final class Seniority {
 
   /** The turn that is due, if any, given what is neither locked nor earmarked. */
   @Nullable Turn nextTurn(long free, long nowMillis, Ladder ladder) {
-    if (byDue.isEmpty() || flow < nextTurnFlow) {
+    Standing first = sleepers.first();
+    if (first == null || flow < nextTurnFlow) {
       return null;
     }
-    Standing first = byDue.first();
     Waiter waiter = first.waiter();
     long gap = waiter.need() - free;
     if (gap <= 0 || first.dueFlow() > plus(flow, PATIENCE, free)) {
@@ -92,7 +87,6 @@ final class Seniority {
     long timesPassed = Math.max(1, (flow - first.sinceFlow()) / gap);
     long expectedMillis = (nowMillis - first.sinceMillis()) / timesPassed;
     if (expectedMillis > ladder.hopMillis() && timesPassed < LONG_PATIENCE) {
-      remove(waiter);
       put(waiter, first.sinceMillis(), first.sinceFlow());
       return null;
     }

@@ -1,6 +1,7 @@
 package org.tidewater.ledger.liquidity;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -12,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.tidewater.ledger.book.Accounts;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -22,9 +24,10 @@ import org.tidewater.protocol.wire.ByteWriter;
  * sorts the facts back into lines.
  */
 final class WaitingFacts {
-  /** Something true of one line. */
-  sealed interface Fact
-      permits WaitingLine.Head, Seniority.Standing, Earmarks.Earmark, Pauses.Pause, Liens.Lien {
+  static final long NO_LINE = 0;
+
+  /** Something true of one line, or a lien. */
+  sealed interface Fact permits WaitingLine.Head, Members.Member, Liens.Lien {
     /** The line's serial number. */
     long line();
 
@@ -50,7 +53,7 @@ final class WaitingFacts {
     facts.remove(fact.slot());
   }
 
-  Frozen freeze() {
+  Frozen freeze(Accounts accounts) {
     Rows<Fact> frozen = facts.freeze();
     return out -> {
       Map<Long, List<Fact>> lines =
@@ -58,7 +61,9 @@ final class WaitingFacts {
               .slots()
               .mapToObj(frozen::attached)
               .collect(groupingBy(Fact::line, TreeMap::new, toList()));
-      out.writeList(lines.values(), WaitingFacts::writeLine);
+      List<Fact> liens = requireNonNullElse(lines.remove(NO_LINE), List.of());
+      out.writeList(lines.values(), (line, to) -> writeLine(line, accounts, to));
+      out.writeList(sorted(liens, Liens.Lien.class, Liens.BY_LAPSE), Liens.Lien::write);
     };
   }
 
@@ -70,7 +75,7 @@ final class WaitingFacts {
       for (int slot : frozen.slots().toArray()) {
         switch (frozen.attached(slot)) {
           case Seniority.Standing standing -> unfunded.add(standing.waiter().number());
-          case Pauses.Pause pause -> paused.add(pause.waiter().number());
+          case Pause pause -> paused.add(pause.waiter().number());
           case WaitingLine.Head head -> {
             Turn turn = head.turn();
             if (turn != null && !turn.isWoken()) {
@@ -98,23 +103,19 @@ final class WaitingFacts {
   }
 
   /** As {@link WaitingLine#restore} expects it. */
-  private static void writeLine(List<Fact> facts, ByteWriter out) {
+  private static void writeLine(List<Fact> facts, Accounts accounts, ByteWriter out) {
     WaitingLine.Head head =
         sorted(facts, WaitingLine.Head.class, comparingLong(Fact::line)).getFirst();
     List<Seniority.Standing> standings = sorted(facts, Seniority.Standing.class, Seniority.BY_DUE);
-    head.spot().account().write(out);
-    head.spot().asset().write(out);
-    out.writeList(
-        standings.stream().map(Seniority.Standing::waiter).sorted().toList(), Waiter::write);
+    accounts.path(head.account()).write(out);
+    head.asset().write(out);
     out.writeNullable(head.turn(), Turn::write).writeLong(head.slack());
     out.writeList(
-        sorted(facts, Earmarks.Earmark.class, comparingLong(Earmarks.Earmark::serial)),
-        Earmarks.Earmark::write);
+        sorted(facts, Earmarks.Earmark.class, Earmarks.OLDEST_FIRST), Earmarks.Earmark::write);
     out.writeLong(head.flow()).writeLong(head.nextTurnFlow());
     out.writeList(standings, Seniority.Standing::write);
-    out.writeList(sorted(facts, Pauses.Pause.class, Pauses.BY_END), Pauses.Pause::write);
-    out.writeList(sorted(facts, Liens.Lien.class, Liens.BY_LAPSE), Liens.Lien::write);
-    head.backlog().write(out);
+    out.writeList(sorted(facts, Pause.class, Pause.BY_END), Pause::write);
+    out.writeLong(head.resumeMillis()).writeNullable(head.backlog(), Backlog::write);
   }
 
   private static <F> List<F> sorted(List<Fact> facts, Class<F> kind, Comparator<? super F> order) {

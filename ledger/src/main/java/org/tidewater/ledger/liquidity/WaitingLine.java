@@ -3,20 +3,18 @@ package org.tidewater.ledger.liquidity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.context.Agenda;
-import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
- * The instructions that wait on one spot. Each is asleep, earmarked, or has the {@link Turn}. The
- * only way from asleep to an attempt is through a pause, which keeps its earmark or its turn. Each
- * priority has the use only of what the earmarks and {@link Liens} of higher ones leave.
+ * The instructions that wait on one asset in one account. Each is asleep, earmarked, or has the
+ * {@link Turn}. The only way from asleep to an attempt is through a pause, which keeps its earmark
+ * or its turn. Each priority has the use only of what the earmarks and {@link Liens} of higher ones
+ * leave.
  */
 final class WaitingLine implements Comparable<WaitingLine> {
   /** How many of those next in line are looked at for a deadline that a pause would cost them. */
@@ -26,58 +24,47 @@ final class WaitingLine implements Comparable<WaitingLine> {
   record Head(
       long line,
       int slot,
-      Spot spot,
+      int account,
+      Asset asset,
       @Nullable Turn turn,
       long slack,
       long flow,
       long nextTurnFlow,
-      Backlog backlog)
+      long resumeMillis,
+      @Nullable Backlog backlog)
       implements WaitingFacts.Fact {}
 
-  final Spot spot;
   final Account account;
-  final Liens liens;
+  final Asset asset;
   final Agenda.Timer<WaitingLine> timer = new Agenda.Timer<>(this);
 
-  private final Context context;
-  private final SettlingTime settlingTime;
-  private final PauseDraw pauseDraw;
-  private final TidyingPace pace;
-  private final WaitingFacts register;
+  /** {@link Lines} keeps it. */
+  @Nullable Backlog backlog;
+
+  private final Surroundings room;
   private final long serial;
-  private final NavigableSet<Waiter> asleep = new TreeSet<>();
-  private final Pauses pauses;
+  private final Members<Pause> pauses;
   private final Earmarks earmarks;
   private final Seniority seniority;
-  private Backlog backlog = Backlog.NONE;
+
+  /** When to go on with waking, hurrying or lapsing that the pace has put off. */
+  private long resumeMillis = Agenda.NEVER;
+
   private @Nullable Turn turn;
   private @Nullable Head head;
 
-  WaitingLine(
-      Account account,
-      Asset asset,
-      Context context,
-      SettlingTime settlingTime,
-      PauseDraw pauseDraw,
-      TidyingPace pace,
-      WaitingFacts register) {
-    this.spot = new Spot(account.path(), asset);
+  WaitingLine(Account account, Asset asset, Surroundings room) {
     this.account = account;
-    this.context = context;
-    this.settlingTime = settlingTime;
-    this.pauseDraw = pauseDraw;
-    this.pace = pace;
-    this.register = register;
-    this.serial = register.nextSerial();
-    this.liens = new Liens(register, serial);
-    this.pauses = new Pauses(register, serial);
-    this.earmarks = new Earmarks(register, serial);
-    this.seniority = new Seniority(register, serial);
+    this.asset = asset;
+    this.room = room;
+    this.serial = room.register().nextSerial();
+    this.pauses = new Members<>(room.register(), Pause.BY_END);
+    this.earmarks = new Earmarks(room.register(), serial);
+    this.seniority = new Seniority(room.register(), serial);
   }
 
   void join(Waiter waiter) {
-    asleep.add(waiter);
-    seniority.add(waiter, context.nowMillis());
+    seniority.add(waiter, room.nowMillis());
   }
 
   void leave(Waiter waiter) {
@@ -87,113 +74,157 @@ final class WaitingLine implements Comparable<WaitingLine> {
     } else if (paused) {
       earmarks.unreserve(waiter);
     } else if (!earmarks.remove(waiter)) {
-      asleep.remove(waiter);
       seniority.remove(waiter);
     }
   }
 
-  /** Whether one that has no earmark, a newcomer included, may ask for an attempt. */
+  /** Whether a newcomer may ask for an attempt. */
   boolean letsStart(Waiter waiter) {
-    return waiter.priority() > backlog.priority()
-        && letsLock(waiter)
-        && earmarks.fits(waiter, usableBy(waiter, false));
+    return (backlog == null || waiter.priority() > backlog.priority()) && canFund(waiter);
+  }
+
+  /** The slack is there to get past absentees, so one that has failed has no use of it. */
+  boolean letsRetry(Waiter waiter) {
+    return letsStart(waiter)
+        && waiter.need() <= usableBy(waiter, false) - earmarks.needs().at(waiter.priority());
+  }
+
+  private boolean canFund(Waiter waiter) {
+    long usable = usableBy(waiter, false);
+    return waiter.need() <= usable && earmarks.fits(waiter, usable);
   }
 
   /** An attempt that has both parties goes ahead of an equal's earmark, which may have only one. */
   boolean letsLock(Waiter waiter) {
     boolean isFunded = isWoken(waiter) || isPaused(waiter);
-    return (isFunded || waiter.priority() >= backlog.priority())
+    return (isFunded || backlog == null || waiter.priority() >= backlog.priority())
         && waiter.need() <= usableBy(waiter, isFunded);
   }
 
-  /** It has locked its need, ahead of all who still wait. */
-  void passedBy(Waiter waiter) {
-    seniority.passedBy(waiter.need());
+  void locked(Waiter waiter) {
     if (isWoken(waiter)) {
       earmarks.used();
     }
   }
 
-  void offerTurn() {
+  /** So much has gone to another, ahead of all who still wait. */
+  void paid(long units) {
+    seniority.passedBy(units);
     Turn due =
-        turn != null ? null : seniority.nextTurn(free(), context.nowMillis(), context.ladder());
+        turn != null ? null : seniority.nextTurn(free(), room.nowMillis(), room.context().ladder());
     if (due != null) {
       leave(due.waiter());
       turn = due;
     }
   }
 
-  /** Starts the pauses of those whom the balance can fund, and returns them. */
-  List<Waiter> fund() {
-    List<Waiter> chosen = new ArrayList<>();
-    backlog = backlog.stoppedAt(Backlog.NONE.priority());
+  /** A refunded lock took nothing, so it has passed only those that the balance could have paid. */
+  void refunded(long units) {
+    NavigableSet<Waiter> asleep = seniority.sleepers();
     Waiter next = asleep.isEmpty() ? null : asleep.first();
-    while (next != null) {
-      if (!letsStart(next)) {
-        next = asleep.higher(next.endOfPriority());
-      } else if (step()) {
-        leave(next);
-        earmarks.reserve(next);
-        chosen.add(next);
-        next = asleep.higher(next);
-      } else {
-        backlog = backlog.stoppedAt(next.priority());
-        break;
-      }
+    while (next != null && next.need() > account.balance(asset)) {
+      next = asleep.higher(next.endOfPriority());
     }
-    if (turn != null
-        && !turn.isWoken()
-        && turn.waiter().priority() > backlog.priority()
-        && turn.waiter().need() <= freeFor(turn.waiter())) {
-      turn = turn.until(Agenda.NEVER, 0);
-      chosen.add(turn.waiter());
+    if (next != null) {
+      earmarks.wasted(units);
+      paid(units);
     }
-    earmarks.forgetIfIdle();
-    chosen.forEach(
-        waiter -> pauses.add(waiter, context.nowMillis() + pauseDraw.pauseMillis(waiter)));
-    if (hasPauses()) {
-      hurryForRivals();
-    }
-    return chosen;
   }
 
-  /** Whether the pace allows work on one more waiter. Otherwise the line goes on by its timer. */
-  private boolean step() {
-    if (pace.step(context.nowMillis())) {
+  /** The first who waits and whom the balance can fund. */
+  @Nullable Waiter fundable() {
+    NavigableSet<Waiter> asleep = seniority.sleepers();
+    Waiter next = asleep.isEmpty() ? null : asleep.first();
+    while (next != null && !canFund(next)) {
+      next = asleep.higher(next.endOfPriority());
+    }
+    return turn != null && !turn.isWoken() && turn.waiter().need() <= freeFor(turn.waiter())
+        ? higher(turn.waiter(), next)
+        : next;
+  }
+
+  /** The first that keeps funds here which the account no longer has, locked or not. */
+  @Nullable Waiter uncovered() {
+    return higher(
+        Waiter.firstAbove(account.balance(asset), pauses.waiters()),
+        room.liens().uncovered(account, asset));
+  }
+
+  /** The one with the higher priority, or else the first. */
+  static @Nullable Waiter higher(@Nullable Waiter first, @Nullable Waiter second) {
+    return first == null || (second != null && second.priority() > first.priority())
+        ? second
+        : first;
+  }
+
+  /** Starts a waiter's pause. */
+  void fund(Waiter waiter) {
+    if (turn != null && hasTurn(waiter)) {
+      turn = turn.until(Agenda.NEVER, 0);
+    } else {
+      leave(waiter);
+      earmarks.reserve(waiter);
+    }
+    pause(waiter, room.nowMillis() + room.pauseDraw().pauseMillis(waiter));
+  }
+
+  private void pause(Waiter waiter, long endMillis) {
+    pauses.put(slot -> new Pause(serial, slot, waiter, endMillis));
+  }
+
+  /** Whether the pace allows this much more work. Otherwise the line goes on by its timer. */
+  private boolean step(int weight) {
+    if (room.pace().step(room.nowMillis(), weight)) {
       return true;
     }
-    backlog = backlog.resumingBy(context.nowMillis() + 1);
+    resumeMillis = Math.min(resumeMillis, room.nowMillis() + 1);
     return false;
+  }
+
+  private boolean stepFor(Waiter waiter) {
+    return step(room.instructions().weight(waiter.number()));
   }
 
   /**
    * One that is paused may turn out to have no counterparty, and must then leave time for those
-   * that its earmark holds back. One that is about to expire would leave no pause worth the name.
+   * that its earmark holds back. Returns one whose time is too short for any pause worth the name,
+   * and which is to be funded whatever its equals have earmarked.
    */
-  private void hurryForRivals() {
-    long nowMillis = context.nowMillis();
-    asleep.stream()
-        .limit(RIVALS)
-        .filter(rival -> rival.need() <= available())
-        .mapToLong(pauseDraw::patienceMillis)
-        .filter(millis -> millis >= context.ladder().hopMillis())
-        .min()
-        .ifPresent(millis ->
-            pauses.shorten(
-                nowMillis + millis, () -> nowMillis + pauseDraw.draw(millis), this::step));
+  @Nullable Waiter hurryForRivals() {
+    if (pauses.isEmpty()) {
+      return null;
+    }
+    long leastMillis = Agenda.NEVER;
+    for (Waiter rival : seniority.sleepers().stream().limit(RIVALS).toList()) {
+      long millis = rival.need() <= available() ? room.pauseDraw().patienceMillis(rival) : 0;
+      if (millis >= room.context().ladder().hopMillis()) {
+        leastMillis = Math.min(leastMillis, millis);
+      } else if (millis > 0 && rival.need() <= usableBy(rival, true) && stepFor(rival)) {
+        return rival;
+      }
+    }
+    while (pauses.inOrder().last().endMillis() - room.nowMillis() > leastMillis && step(1)) {
+      pause(
+          pauses.inOrder().last().waiter(), room.nowMillis() + room.pauseDraw().draw(leastMillis));
+    }
+    return null;
   }
 
   /** Wakes those whose pause is over, and returns them. */
   List<Waiter> endPauses() {
-    long nowMillis = context.nowMillis();
-    List<Waiter> woken = pauses.ended(nowMillis, this::step);
+    long nowMillis = room.nowMillis();
+    List<Waiter> woken =
+        pauses.inOrder().stream()
+            .takeWhile(pause -> pause.endMillis() <= nowMillis && stepFor(pause.waiter()))
+            .map(Pause::waiter)
+            .toList();
     for (Waiter waiter : woken) {
       pauses.remove(waiter);
       if (turn != null && hasTurn(waiter)) {
-        turn = turn.until(nowMillis + 2 * settlingTime.earmarkMillis(), 0);
+        turn = turn.until(nowMillis + 2 * room.settlingTime().earmarkMillis(), 0);
       } else {
         earmarks.unreserve(waiter);
-        earmarks.add(waiter, nowMillis + settlingTime.earmarkMillis());
+        earmarks.add(waiter, nowMillis + room.settlingTime().earmarkMillis());
       }
     }
     return woken;
@@ -204,12 +235,13 @@ final class WaitingLine implements Comparable<WaitingLine> {
    * woken and found no counterparty, so they keep their EXPECTs but hold nobody up.
    */
   List<Waiter> runTimers() {
-    long nowMillis = context.nowMillis();
-    backlog = Backlog.NONE;
-    List<Waiter> lapsed = new ArrayList<>(earmarks.lapse(nowMillis, this::step));
+    long nowMillis = room.nowMillis();
+    resumeMillis = Agenda.NEVER;
+    List<Waiter> lapsed = new ArrayList<>(earmarks.lapse(nowMillis, () -> step(1)));
     if (turn != null && turn.checkMillis() <= nowMillis) {
       Waiter waiter = turn.waiter();
-      long gap = waiter.need() - freeFor(waiter);
+      // A gap of 0 would read as woken, though the pace may not have reached it yet.
+      long gap = Math.max(1, waiter.need() - freeFor(waiter));
       if (turn.isWoken()) {
         lapsed.add(waiter);
       } else if (turn.isWorking(gap)) {
@@ -223,22 +255,18 @@ final class WaitingLine implements Comparable<WaitingLine> {
     return lapsed;
   }
 
-  /** The caller drops them. */
-  List<Waiter> lapsedLiens() {
-    return liens.lapsed(context.nowMillis(), this::step);
-  }
-
   long nextTimerMillis() {
-    if (!backlog.isEmpty() && !isEmpty()) {
-      return backlog.resumeMillis();
+    if (resumeMillis != Agenda.NEVER && !isEmpty()) {
+      return resumeMillis;
     }
+    Pause first = pauses.first();
     return Math.min(
-        Math.min(pauses.nextEndMillis(), earmarks.nextLapseMillis()),
-        Math.min(liens.nextLapseMillis(), turn == null ? Agenda.NEVER : turn.checkMillis()));
+        Math.min(first == null ? Agenda.NEVER : first.endMillis(), earmarks.nextLapseMillis()),
+        turn == null ? Agenda.NEVER : turn.checkMillis());
   }
 
   private long available() {
-    return account.available(spot.asset());
+    return account.available(asset);
   }
 
   private long free() {
@@ -249,9 +277,12 @@ final class WaitingLine implements Comparable<WaitingLine> {
     return Math.max(0, leftFor(waiter) - earmarks.needs().at(waiter.priority()));
   }
 
-  /** What higher priorities leave. One that is woken has an earmark a moment before its lien. */
+  /** What higher priorities leave. Most that have an earmark have a lien for the same need. */
   private long leftFor(Waiter waiter) {
-    long kept = Math.max(liens.above(waiter.priority()), earmarks.needs().above(waiter.priority()));
+    long kept =
+        Math.max(
+            room.liens().above(waiter.priority(), account, asset),
+            earmarks.needs().above(waiter.priority()));
     return Math.max(0, available() - kept);
   }
 
@@ -263,7 +294,7 @@ final class WaitingLine implements Comparable<WaitingLine> {
     boolean isClear =
         waiter.priority() == turn.waiter().priority()
             ? isFunded
-            : liens.waiters().contains(turn.waiter());
+            : room.liens().has(turn.waiter().number());
     return Math.max(0, leftFor(waiter) - (isClear ? 0 : turn.waiter().need()));
   }
 
@@ -277,24 +308,19 @@ final class WaitingLine implements Comparable<WaitingLine> {
   }
 
   boolean isPaused(Waiter waiter) {
-    return pauses.waiters().contains(waiter);
-  }
-
-  boolean hasPauses() {
-    return !pauses.waiters().isEmpty();
+    return pauses.contains(waiter);
   }
 
   boolean isEmpty() {
-    return asleep.isEmpty()
+    return seniority.sleepers().isEmpty()
         && earmarks.waiters().isEmpty()
         && turn == null
-        && !hasPauses()
-        && liens.waiters().isEmpty();
+        && pauses.isEmpty();
   }
 
   Stream<Waiter> members() {
     return Stream.of(
-            asleep.stream(),
+            seniority.sleepers().stream(),
             pauses.waiters().stream(),
             earmarks.waiters().stream(),
             Stream.ofNullable(turn).map(Turn::waiter))
@@ -302,44 +328,74 @@ final class WaitingLine implements Comparable<WaitingLine> {
         .distinct();
   }
 
-  /** Brings the register's head of this line up to date. An empty line has none. */
+  /** Ends a review, and brings the register's head up to date. An empty line has none. */
   void record() {
-    if (head != null) {
-      register.remove(head);
+    if (backlog == null) {
+      earmarks.forgetIfIdle();
     }
-    head =
-        isEmpty()
-            ? null
-            : register.add(slot ->
-                new Head(
-                    serial,
-                    slot,
-                    spot,
-                    turn,
-                    earmarks.slack(),
-                    seniority.flow(),
-                    seniority.nextTurnFlow(),
-                    backlog));
+    if (head != null) {
+      room.register().remove(head);
+    }
+    head = isEmpty() ? null : room.register().add(this::head);
   }
 
-  /** Reads what the {@link WaitingFacts} wrote after the line's spot. */
+  private Head head(int slot) {
+    return new Head(
+        serial,
+        slot,
+        account.id(),
+        asset,
+        turn,
+        earmarks.slack(),
+        seniority.flow(),
+        seniority.nextTurnFlow(),
+        resumeMillis,
+        backlog);
+  }
+
+  /** Reads what the {@link WaitingFacts} wrote after the line's account and asset. */
   void restore(ByteReader in) {
-    asleep.addAll(in.readList(Waiter::read));
+    if (in.isBefore(3)) {
+      // The sleepers, whom their standings name again.
+      in.readList(Waiter::read);
+    }
     turn = in.readNullable(Turn::read);
     earmarks.restore(in);
     seniority.restore(in);
-    if (!in.isBefore(2)) {
-      pauses.restore(in);
-      pauses.waiters().stream().filter(waiter -> !hasTurn(waiter)).forEach(earmarks::reserve);
-      liens.restore(in);
-      backlog = Backlog.read(in);
+    if (in.isBefore(2)) {
+      return;
     }
-    record();
+    for (int left = in.readCount(); left > 0; left--) {
+      long endMillis = in.readLong();
+      pause(Waiter.read(in), endMillis);
+    }
+    pauses.waiters().stream().filter(waiter -> !hasTurn(waiter)).forEach(earmarks::reserve);
+    if (in.isBefore(3)) {
+      restoreVersionTwo(in);
+    } else {
+      resumeMillis = in.readLong();
+      backlog = in.readNullable(Backlog::read);
+    }
   }
 
-  /** Timers that are due together fire in this order. */
+  /** It had a lien in the line of each of its accounts, and a timer for each line's backlog. */
+  private void restoreVersionTwo(ByteReader in) {
+    for (int left = in.readCount(); left > 0; left--) {
+      long lapseMillis = in.readLong();
+      Waiter holder = Waiter.read(in);
+      long number = holder.number();
+      room.liens().take(number, holder.priority(), room.instructions().stake(number));
+      room.liens().limit(number, lapseMillis);
+    }
+    if (in.readBoolean()) {
+      resumeMillis = in.readLong();
+      in.readInt();
+    }
+  }
+
+  /** Timers that are due together fire in this order, the oldest line first. */
   @Override
   public int compareTo(WaitingLine other) {
-    return spot.compareTo(other.spot);
+    return Long.compare(serial, other.serial);
   }
 }

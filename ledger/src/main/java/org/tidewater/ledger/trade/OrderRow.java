@@ -13,6 +13,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.liquidity.WaitingRoom;
 import org.tidewater.ledger.table.Row;
 import org.tidewater.ledger.table.RowLayout;
 import org.tidewater.ledger.table.RowLayout.Field;
@@ -167,6 +168,15 @@ abstract sealed class OrderRow extends Row permits PartyRow {
    */
   int heapBytes() {
     return 1_400 + 1_150 * (weight() - 1) + 3 * details().stored().length;
+  }
+
+  /** What a lien would take besides. The lowest priority has none. */
+  int lienBytes(int priority) {
+    if (priority == 0 || !has(Direction.OUT)) {
+      return 0;
+    }
+    ResolvedLeg block = details().gives();
+    return WaitingRoom.lienBytes(block == null ? 1 : block.shares());
   }
 
   /** A buyer's, until it has made its one bid. */

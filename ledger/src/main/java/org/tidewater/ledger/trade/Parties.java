@@ -3,8 +3,10 @@ package org.tidewater.ledger.trade;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
+import java.security.MessageDigest;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
@@ -34,6 +36,7 @@ import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.Sha256;
 
 /** The trades and transfers that this ledger is party to and that are still open. */
 public final class Parties {
@@ -42,6 +45,8 @@ public final class Parties {
 
   /** So one ledger retries at most 250 lapsed attempts a second, until they fill ten seconds. */
   private static final long STAGGER_MILLIS = 4;
+
+  private static final int NUMBER_BITS = 59;
 
   private final Context context;
   private final Book book;
@@ -73,7 +78,8 @@ public final class Parties {
       Book book,
       Archive archive,
       Function<Tree, Relay> relays,
-      LongSupplier lagMillis) {
+      LongSupplier lagMillis,
+      BooleanSupplier hasDesks) {
     this.context = context;
     this.book = book;
     this.archive = archive;
@@ -81,7 +87,7 @@ public final class Parties {
     this.table = new PartyTable(context.salt());
     this.dues = new Dues(table, book);
 
-    this.waits = new WaitingParties(context, table, relays, lagMillis, advance);
+    this.waits = new WaitingParties(context, table, book, relays, lagMillis, hasDesks, advance);
     this.views = new PartyViews(this, context);
     this.pacer = new Pacer(context, lagMillis);
   }
@@ -107,7 +113,7 @@ public final class Parties {
   private void add(PartyRow row, Reference reference) {
     table.index(row, reference);
     weight += row.weight();
-    heapBytes += row.heapBytes();
+    heapBytes += row.heapBytes() + row.lienBytes(row.priority());
     if (!row.isFinished()) {
       dues.opened(row);
     }
@@ -147,8 +153,20 @@ public final class Parties {
 
   void forget(PartyRow row) {
     weight -= row.weight();
-    heapBytes -= row.heapBytes();
+    heapBytes -= row.heapBytes() + row.lienBytes(row.priority());
     table.remove(row);
+  }
+
+  /** Whether there is room for the lien that a priority would let a party take. */
+  boolean hasRoomFor(PartyRow row, int priority) {
+    return row.lienBytes(priority) <= row.lienBytes(row.priority())
+        || context.memory().hasRoomForLock();
+  }
+
+  void setPriority(PartyRow row, int priority) {
+    heapBytes += row.lienBytes(priority) - row.lienBytes(row.priority());
+    row.setPriority(priority);
+    file(row);
   }
 
   boolean hasRoomToExpect(Order.Settle order) {
@@ -194,10 +212,15 @@ public final class Parties {
   private void file(PartyRow row) {
     if (isRest(row)) {
       timers.clear(row.slot());
-      partyTimers.rests().set(row.slot(), row.timerMillis(), row.number());
+      partyTimers.rests().set(row.slot(), row.timerMillis(), rank(row));
     } else {
-      timers.set(row.slot(), row.timerMillis(), row.number());
+      timers.set(row.slot(), row.timerMillis(), rank(row));
     }
+  }
+
+  /** A date opens for the highest priority first, and then for the oldest. */
+  private static long rank(PartyRow row) {
+    return (long) (Order.Settle.MAX_PRIORITY - row.priority()) << NUMBER_BITS | row.number();
   }
 
   /** Whether its timer is for a retry, and not for its date or its expiry. */
@@ -330,6 +353,7 @@ public final class Parties {
               }
             },
             waits.freeze(
+                book,
                 Frozen.inOrder(Frozen.copyOf(pacer::write), Frozen.copyOf(partyTimers::write))));
     return new Snapshot(state, numbers);
   }
@@ -349,5 +373,24 @@ public final class Parties {
           pacer.restore(in);
           partyTimers.restore(in);
         });
+    if (in.isBefore(3) && !room().hasKey()) {
+      keyFromPrivateTerms();
+    }
+  }
+
+  /**
+   * Books of version 1 have no key for pauses, and a restore has no random bits. So the key is a
+   * digest of what never leaves the ledger: whoever could work it out knows the split already.
+   */
+  private void keyFromPrivateTerms() {
+    MessageDigest digest = Sha256.newDigest();
+    for (int slot : table.rows().sortedBy(each -> table.at(each).number())) {
+      ByteWriter terms = new ByteWriter();
+      PartyCodec.write(table.at(slot), context.ladder(), terms);
+      digest.update(terms.toArray());
+    }
+    ByteReader key = new ByteReader(digest.digest());
+    room().stir(key.readLong());
+    room().stir(key.readLong());
   }
 }

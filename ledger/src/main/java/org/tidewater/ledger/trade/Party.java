@@ -9,6 +9,7 @@ import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Context;
@@ -45,9 +46,6 @@ final class Party implements Holder.Owner {
   /** Does whatever comes next, if no attempt is live. It is safe to call at any time. */
   void advance() {
     long expiryMillis = expiryMillis();
-    if (mayTakeLien() && parties.room().isPaused(row.number())) {
-      takeLien();
-    }
     if (row.hasLock()) {
       setTimer(Timers.NEVER);
     } else if (!isOpen() || context.nowMillis() >= expiryMillis) {
@@ -70,6 +68,7 @@ final class Party implements Holder.Owner {
     takeLienIfAtRisk();
     if (isStranded) {
       setTimer(expiryMillis);
+      takeLien();
     } else if (row.isShadowed()) {
       setTimer(expiryMillis);
       limitLien();
@@ -79,6 +78,8 @@ final class Party implements Holder.Owner {
       setTimer(expiryMillis);
       if (parties.waits().takeTurn(row)) {
         begin();
+      } else {
+        takeLien();
       }
     }
   }
@@ -89,12 +90,15 @@ final class Party implements Holder.Owner {
   }
 
   private void takeLien() {
-    parties.waits().takeLien(row, stake(OUT));
+    if (mayTakeLien()) {
+      parties.waits().takeLien(row, stake(OUT));
+    }
   }
 
-  /** One that has never failed, on accounts where nobody waits, needs none. */
+  /** One that starts as it arrives, on accounts where nobody waits, needs none until it fails. */
   private void takeLienIfAtRisk() {
-    if (mayTakeLien() && (row.failures() > 0 || parties.room().isContested(stake(OUT)))) {
+    if (mayTakeLien()
+        && (row.failures() > 0 || row.startsLate() || parties.room().isContested(stake(OUT)))) {
       takeLien();
     }
   }
@@ -204,7 +208,7 @@ final class Party implements Holder.Owner {
     parties.dues().booked(row, direction);
     if (direction == OUT) {
       row.become(Giving.PAID);
-      parties.room().paid(context.nowMillis() - row.lockedMillis());
+      parties.room().paid(stake(OUT), context.nowMillis() - row.lockedMillis());
     } else {
       row.become(Getting.RECEIVED);
       if (row.isFinished()) {
@@ -221,9 +225,8 @@ final class Party implements Holder.Owner {
         Backoff.rest(row, parties.staggerMillis(row.tree(OUT)), context);
       }
       row.become(Giving.OPEN);
-      if (mayTakeLien()) {
-        takeLien();
-      }
+      takeLien();
+      parties.room().refunded(stake(OUT));
       withdraw();
       // Rule 8: only now that its own lock is back may the party let the other leg go.
       Cutoff receiving = row.lockOf(IN);
@@ -258,7 +261,7 @@ final class Party implements Holder.Owner {
   private void lock(Cutoff cutoff, Tag tag) {
     row.lock(OUT, cutoff);
     noteAttempt(cutoff);
-    parties.waits().locked(row, stake(OUT));
+    parties.waits().locked(row);
     send(new Message.Lock(new Attempt(row.hash(), cutoff), row.terms(OUT), tag));
   }
 
@@ -313,6 +316,9 @@ final class Party implements Holder.Owner {
   }
 
   Result prioritise(Control.Prioritise change) {
+    if (!parties.hasRoomFor(row, change.priority())) {
+      return new Result.Refused(Refusal.MEMORY_FULL, Field.NONE);
+    }
     return row.priorityRevision()
         .guard(
             change.revision(),
@@ -325,7 +331,7 @@ final class Party implements Holder.Owner {
     row.setPriorityRevision(row.priorityRevision().next());
     if (next != row.priority()) {
       parties.room().prioritise(row.number(), next);
-      row.setPriority(next);
+      parties.setPriority(row, next);
       if (row.getting() != Getting.OPEN && !parties.room().isShort(row.number())) {
         takeLienIfAtRisk();
         limitLien();

@@ -169,10 +169,14 @@ final class PartyRow extends OrderRow {
     return is(HELD);
   }
 
-  /** Whether it starts on a date or a release, and not as it arrives, and goes to the roots. */
+  /** Whether it starts on a date or a release, and not as it arrives. */
+  boolean startsLate() {
+    return notBeforeMillis() > get(INSTRUCTED) || !hold().revision().equals(Revision.FIRST);
+  }
+
+  /** Whether it does so, and goes to the roots. */
   boolean isDeferred() {
-    return !scope().isInternal()
-        && (notBeforeMillis() > get(INSTRUCTED) || !hold().revision().equals(Revision.FIRST));
+    return !scope().isInternal() && startsLate();
   }
 
   HoldState hold() {

@@ -3,6 +3,7 @@ package org.tidewater.ledger.trade;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -37,14 +38,16 @@ final class WaitingParties {
   WaitingParties(
       Context context,
       PartyTable table,
+      Book book,
       Function<Tree, Relay> relays,
       LongSupplier lagMillis,
+      BooleanSupplier hasDesks,
       LongConsumer advance) {
     this.context = context;
     this.table = table;
     this.relays = relays;
     this.advance = advance;
-    this.room = new WaitingRoom(context, number -> table.get(number).order(), advance);
+    this.room = new WaitingRoom(context, new EnrolledParties(table, book, advance), hasDesks);
     this.crowd =
         new Crowd(
             context,
@@ -58,7 +61,8 @@ final class WaitingParties {
 
   /** See {@link WaitingRoom}, as for the next few. */
   boolean waitIfShort(PartyRow row, ResolvedLeg stake) {
-    return mayHaveToWait(row, stake) && room.waitIfShort(table.enrol(row), row.priority(), stake);
+    return mayHaveToWait(row, stake)
+        && room.waitIfShort(table.enrol(row), row.priority(), stake, row.failures() > 0);
   }
 
   boolean waitIfCannotLock(PartyRow row, ResolvedLeg stake) {
@@ -70,10 +74,9 @@ final class WaitingParties {
     return row.mayBeWaiting() || !stake.isFunded() || room.isContested(stake);
   }
 
-  void locked(PartyRow row, ResolvedLeg stake) {
-    room.locked(row.number(), row.priority(), stake);
+  void locked(PartyRow row) {
     if (row.mayBeWaiting()) {
-      room.leave(row.number());
+      room.locked(row.number());
     }
   }
 
@@ -94,7 +97,7 @@ final class WaitingParties {
     } else {
       return false;
     }
-    room.leave(row.number());
+    room.leaveLine(row.number());
     return true;
   }
 
@@ -156,9 +159,9 @@ final class WaitingParties {
   }
 
   /** A snapshot has the pacing state in the middle of this. */
-  Frozen freeze(Frozen pacing) {
+  Frozen freeze(Book book, Frozen pacing) {
     return Frozen.inOrder(
-        room.freeze(),
+        room.freeze(book),
         Frozen.copyOf(stranded::write),
         pacing,
         Frozen.copyOf(crowdedOut::write),

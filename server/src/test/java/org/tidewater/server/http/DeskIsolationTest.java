@@ -66,6 +66,31 @@ class DeskIsolationTest {
             "moves");
   }
 
+  @Test
+  void aFundedPaymentWaitsAlikeWhateverAnotherDeskHolds() throws Exception {
+    assertThat(fundedPayment(true)).containsExactlyElementsOf(fundedPayment(false));
+  }
+
+  /** The desk's own cash comes by a transfer, and then it funds a short payment by a move. */
+  private List<String> fundedPayment(boolean otherHolds) throws Exception {
+    try (Office office = new Office(folder, deadline)) {
+      if (otherHolds) {
+        office.fund("apac", "bank/apac/a");
+      }
+      office.succeed("emea", "accounts", new OpenAccount("bank/emea/a"));
+      office.succeed("emea", "accounts", new OpenAccount("bank/emea/b"));
+      office.receive("emea", "bank/emea/a");
+      String ticket = office.ticket(new Secret(1, 2, 3, 4).hash()).text();
+      View view = new View(office, "emea");
+      view.add("instructions", office.payment("short", "bank/emea/b", ticket).build());
+      view.add("moves", MoveRequest.of("funds", "bank/emea/a", "bank/emea/b", EURO, 100));
+      view.add("instructions/short", null);
+      assertThat(view.lines.getFirst()).contains("\"status\":\"short\"");
+      assertThat(view.lines.getLast()).contains("\"cause\":\"network\"");
+      return view.lines;
+    }
+  }
+
   private List<String> view(String viewer, boolean busy) throws Exception {
     try (Office office = new Office(folder, deadline)) {
       String ticket = office.ticket(new Secret(1, 2, 3, 4).hash()).text();

@@ -18,6 +18,7 @@ import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
@@ -25,14 +26,19 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Ticket;
+import org.tidewater.protocol.value.Tree;
 import tools.jackson.databind.JsonNode;
 
 /** The rig's cash root with two desks, "bank/emea" and "bank/apac". */
 final class Office implements AutoCloseable {
   static final String PATH = "/v1/ledgers/reserve/";
   static final Asset EURO = Asset.of("EUR");
+
+  private static final LedgerName CHILD = new LedgerName("child");
+  private static final Secret CHILDS_SECRET = new Secret(5, 6, 7, 8);
 
   final ApiRig rig;
   private final Instant deadline;
@@ -58,19 +64,42 @@ final class Office implements AutoCloseable {
     succeed(ApiRig.RESERVE, "issues", SupplyRequest.of(account, account, EURO, 1_000));
   }
 
-  /** The ticket of a payment that the child ledger expects, and will never claim. */
+  /** The ticket of a payment that the child ledger expects, and does not claim by itself. */
   String expectedByChild() {
-    HashLock hash = new Secret(5, 6, 7, 8).hash();
+    HashLock hash = CHILDS_SECRET.hash();
     Ticket ticket = ticket(hash);
-    Message expect =
-        new Message.Expect(
-            hash, new Terms(Kind.TRANSFER, Scope.NETWORK, ticket.cash(), ticket.deadline()));
-    synchronized (rig.reserve) {
-      rig.reserve.apply(
-          System.currentTimeMillis(),
-          new Command.Deliver(new LedgerName("child"), 1, List.of(expect), 0));
-    }
+    fromChild(new Message.Expect(hash, terms()));
     return ticket.text();
+  }
+
+  /** Settles a transfer of 100 to a desk. The child pays it, with what the operator has paid it. */
+  void receive(String desk, String account) throws Exception {
+    succeed(ApiRig.RESERVE, "accounts", new OpenAccount("mint"));
+    succeed(ApiRig.RESERVE, "issues", SupplyRequest.of("minted", "mint", EURO, 100));
+    JsonNode paid =
+        succeed(ApiRig.RESERVE, "instructions", payment("out", "mint", expectedByChild()).build());
+    assertThat(paid.path("status").stringValue()).isEqualTo("locked");
+    Attempt attempt;
+    synchronized (rig.reserve) {
+      attempt = ((Message.Locked) rig.reserve.links().get(CHILD).after(0, 1).getFirst()).attempt();
+    }
+    fromChild(new Message.Claim(Tree.CASH, attempt, CHILDS_SECRET));
+    JsonNode receipt = succeed(desk, "instructions", receipt("in", account).build());
+    HashLock hash = Ticket.parse(receipt.path("ticket").stringValue()).hash();
+    fromChild(new Message.Lock(new Attempt(hash, attempt.cutoff()), terms(), Tag.NONE));
+  }
+
+  private Terms terms() {
+    Ticket any = ticket(CHILDS_SECRET.hash());
+    return new Terms(Kind.TRANSFER, Scope.NETWORK, any.cash(), any.deadline());
+  }
+
+  private void fromChild(Message message) {
+    synchronized (rig.reserve) {
+      long position = rig.reserve.links().get(CHILD).received() + 1;
+      rig.reserve.apply(
+          System.currentTimeMillis(), new Command.Deliver(CHILD, position, List.of(message), 0));
+    }
   }
 
   Ticket ticket(HashLock hash) {

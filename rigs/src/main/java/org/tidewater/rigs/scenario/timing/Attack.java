@@ -10,6 +10,8 @@ enum Attack {
   WATCH("parent watches", Verdict.MUST_FAIL),
   /** Credits arrive in a central account, and a program moves each to its desk at once. */
   SWEPT("...credits swept to desks", Verdict.MUST_FAIL),
+  /** Each desk is a fund with a ledger of its own, which is short as a whole. */
+  FUNDS("...desks are funds", Verdict.MUST_FAIL),
   TINY("...sends tiny credits", Verdict.MUST_FAIL),
   /** One credit in ten is kept back for 30 s, with all that follows it on the link. */
   DELAY("...delays one credit", Verdict.MUST_FAIL),

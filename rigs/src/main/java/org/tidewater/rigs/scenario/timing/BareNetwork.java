@@ -3,6 +3,7 @@ package org.tidewater.rigs.scenario.timing;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,15 +32,14 @@ final class BareNetwork {
   static final LedgerName FIRM = new LedgerName("firm");
   static final LedgerName MARKET = new LedgerName("market");
 
-  private static final Topology TOPOLOGY =
-      new Topology(
-          List.of(
-              new Member(DEPOSITORY, LedgerKind.DEPOSITORY, null, null),
-              new Member(CENTRAL_BANK, LedgerKind.CENTRAL_BANK, null, null),
-              new Member(CUSTODIAN, LedgerKind.CUSTODIAN, DEPOSITORY, null),
-              new Member(BANK, LedgerKind.BANK, null, CENTRAL_BANK),
-              new Member(FIRM, LedgerKind.INSTITUTION, CUSTODIAN, BANK),
-              new Member(MARKET, LedgerKind.INSTITUTION, CUSTODIAN, BANK)));
+  private static final List<Member> MEMBERS =
+      List.of(
+          new Member(DEPOSITORY, LedgerKind.DEPOSITORY, null, null),
+          new Member(CENTRAL_BANK, LedgerKind.CENTRAL_BANK, null, null),
+          new Member(CUSTODIAN, LedgerKind.CUSTODIAN, DEPOSITORY, null),
+          new Member(BANK, LedgerKind.BANK, null, CENTRAL_BANK),
+          new Member(FIRM, LedgerKind.INSTITUTION, CUSTODIAN, BANK),
+          new Member(MARKET, LedgerKind.INSTITUTION, CUSTODIAN, BANK));
 
   private static final int LEAST_HOP_MILLIS = 2;
   private static final int MOST_HOP_MILLIS = 12;
@@ -64,11 +64,15 @@ final class BareNetwork {
   private long nowMillis = 1_800_000_000_000L;
   private long scheduled;
 
-  BareNetwork(RandomGenerator random, Tap tap) {
+  /** {@code funds} are the firm's. */
+  BareNetwork(RandomGenerator random, Tap tap, List<LedgerName> funds) {
     this.random = random;
     this.tap = tap;
-    LedgerConfigs configs = new LedgerConfigs(TOPOLOGY);
-    TOPOLOGY.names().forEach(name -> nodes.put(name, new Node(new Ledger(configs.of(name)))));
+    List<Member> members = new ArrayList<>(MEMBERS);
+    funds.forEach(fund -> members.add(new Member(fund, LedgerKind.INSTITUTION, FIRM, FIRM)));
+    Topology topology = new Topology(members);
+    LedgerConfigs configs = new LedgerConfigs(topology);
+    topology.names().forEach(name -> nodes.put(name, new Node(new Ledger(configs.of(name)))));
   }
 
   long nowMillis() {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
@@ -66,7 +67,19 @@ final class Round {
     asset = tree == Tree.CASH ? EURO : SHARE;
     random = new SplittableRandom(seed);
     linkObserver = new LinkObserver(attack, tree, this::nowMillis);
-    network = new BareNetwork(random, linkObserver);
+    List<LedgerName> funds =
+        IntStream.range(0, attack == Attack.FUNDS ? DESKS : 0)
+            .mapToObj(desk -> ledgerOf(desk(desk)))
+            .toList();
+    network = new BareNetwork(random, linkObserver, funds);
+  }
+
+  private static AccountPath desk(int number) {
+    return new AccountPath("desk-" + number);
+  }
+
+  private LedgerName ledgerOf(AccountPath account) {
+    return attack == Attack.FUNDS && !account.equals(MAIN) ? new LedgerName(account.value()) : FIRM;
   }
 
   private long nowMillis() {
@@ -81,9 +94,9 @@ final class Round {
 
   private List<Sighting> playRefunds() {
     for (int desk = 0; desk < DESKS; desk++) {
-      AccountPath account = new AccountPath("desk-" + desk);
+      AccountPath account = desk(desk);
       long units = size();
-      network.apply(FIRM, new Command.Open(account));
+      network.apply(ledgerOf(account), new Command.Open(account));
       move(account, units);
       Deal deal = deal(account, true, units, nowMillis() + 1_000);
       boolean isShort = random.nextBoolean();
@@ -109,8 +122,8 @@ final class Round {
     long untilMillis = creditMillis.get(MARGIN_CREDITS + DESKS);
     for (int place = 0; place < creditMillis.size(); place++) {
       int desk = place - MARGIN_CREDITS;
-      AccountPath account = desk < 0 || desk >= DESKS ? MAIN : new AccountPath("desk-" + desk);
-      network.apply(FIRM, new Command.Open(account));
+      AccountPath account = desk < 0 || desk >= DESKS ? MAIN : desk(desk);
+      network.apply(ledgerOf(account), new Command.Open(account));
       if (!account.equals(MAIN) && desk % 2 == 0) {
         planShort(account, creditMillis.get(place));
         continue;
@@ -127,18 +140,26 @@ final class Round {
 
   private void open() {
     for (Asset each : List.of(SHARE, EURO)) {
-      LedgerName root = each.equals(EURO) ? BareNetwork.CENTRAL_BANK : BareNetwork.DEPOSITORY;
-      network.apply(root, new Command.Open(MAIN));
+      network.apply(rootOf(each), new Command.Open(MAIN));
       for (LedgerName client : List.of(FIRM, MARKET)) {
-        network.apply(client, new Command.Open(MAIN));
-        Split split = Split.of(each, new Amount(PLENTY), MAIN);
-        Deadline deadline = new Deadline(nowMillis() + CREDIT_TERM_MILLIS);
-        instruct(root, new Order.Issue(MAIN, split.leg()));
-        Ticket ticket = instruct(client, order(Side.RECEIVE, split, null, deadline)).ticket();
-        instruct(root, order(Side.DELIVER, split, null, deadline).withTicket(ticket));
+        endow(client, MAIN, each, PLENTY);
       }
     }
     network.runUntil(nowMillis() + 10_000);
+  }
+
+  private static LedgerName rootOf(Asset issued) {
+    return issued.equals(EURO) ? BareNetwork.CENTRAL_BANK : BareNetwork.DEPOSITORY;
+  }
+
+  private void endow(LedgerName ledger, AccountPath account, Asset issued, long units) {
+    network.apply(ledger, new Command.Open(account));
+    Split from = Split.of(issued, new Amount(units), MAIN);
+    Split to = Split.of(issued, new Amount(units), account);
+    Deadline deadline = new Deadline(nowMillis() + CREDIT_TERM_MILLIS);
+    instruct(rootOf(issued), new Order.Issue(MAIN, from.leg()));
+    Ticket ticket = instruct(ledger, order(Side.RECEIVE, to, null, deadline)).ticket();
+    instruct(rootOf(issued), order(Side.DELIVER, from, null, deadline).withTicket(ticket));
   }
 
   private void planShort(AccountPath desk, long creditMillis) {
@@ -196,7 +217,16 @@ final class Round {
   }
 
   private void move(AccountPath desk, long units) {
-    instruct(FIRM, new Order.Move(MAIN, desk, new Leg(asset, new Amount(units))));
+    if (attack == Attack.FUNDS) {
+      endow(ledgerOf(desk), desk, asset, units);
+      endow(ledgerOf(desk), MAIN, priceAsset(), PLENTY);
+    } else {
+      instruct(FIRM, new Order.Move(MAIN, desk, new Leg(asset, new Amount(units))));
+    }
+  }
+
+  private Asset priceAsset() {
+    return asset.equals(SHARE) ? EURO : SHARE;
   }
 
   private HashLock credit(AccountPath account, long units) {
@@ -208,16 +238,17 @@ final class Round {
     boolean sells = pays == asset.equals(SHARE);
     Deadline deadline =
         new Deadline(nowMillis() + (pays ? attack.termMillis() : CREDIT_TERM_MILLIS));
-    Split price = Split.of(asset.equals(SHARE) ? EURO : SHARE, new Amount(1), MAIN);
+    Split price = Split.of(priceAsset(), new Amount(1), MAIN);
     Split ours = Split.of(asset, new Amount(units), account);
     Split theirs = Split.of(asset, new Amount(units), MAIN);
     Instruction sale =
         instruct(
-            sells ? FIRM : MARKET, order(Side.DELIVER, sells ? ours : theirs, price, deadline));
+            sells ? ledgerOf(account) : MARKET,
+            order(Side.DELIVER, sells ? ours : theirs, price, deadline));
     Order purchase =
         order(Side.RECEIVE, sells ? theirs : ours, price, deadline).withTicket(sale.ticket());
     Reference buyers = nextReference();
-    network.at(buyerAtMillis, () -> instruct(sells ? MARKET : FIRM, buyers, purchase));
+    network.at(buyerAtMillis, () -> instruct(sells ? MARKET : ledgerOf(account), buyers, purchase));
     return new Deal(requireNonNull(sale.hash()), sells ? sale.reference() : buyers);
   }
 

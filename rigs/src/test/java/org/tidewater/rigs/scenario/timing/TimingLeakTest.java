@@ -21,7 +21,13 @@ class TimingLeakTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"WATCH, SECURITIES", "WATCH, CASH", "TINY, SECURITIES", "DELAY, CASH"})
+  @CsvSource({
+    "WATCH, SECURITIES",
+    "WATCH, CASH",
+    "TINY, SECURITIES",
+    "DELAY, CASH",
+    "FUNDS, SECURITIES"
+  })
   void withItNoTestTellsShortDesksFromFundedOnes(Attack attack, Tree tree) {
     assertThat(play(attack, tree).best()).isLessThanOrEqualTo(0.25);
   }

@@ -1,0 +1,25 @@
+# A custodian saw which credit funded a fund's trade
+
+## Found by
+
+The tester of access and privacy.
+
+## How it showed
+
+In the custodian's statement of an institution that held 20,000 shares, each of its fund's deliveries of about 100 came 21 to 66 ms after the credit that funded it.
+
+## Cause
+
+A ledger that was short as a whole skipped the pause, because its parent knew that already. A fund's parent does, but it relays the fund's messages at once to a custodian that sees only the institution.
+
+## Fix
+
+A fund never skips the pause.
+
+## Test
+
+`PauseTest.aFundPausesEvenIfItWasShortAsAWhole`, and the `FUNDS` attack of `TimingLeakTest` and `scenario timing-leak`.
+
+## Cost
+
+Every short trade of a fund now pauses, so a chain of them takes longer.

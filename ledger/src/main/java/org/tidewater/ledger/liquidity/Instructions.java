@@ -1,0 +1,26 @@
+package org.tidewater.ledger.liquidity;
+
+import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Leg;
+
+/**
+ * What the waiting room may ask of an instruction, by its number. Nothing here decodes an order.
+ */
+public interface Instructions {
+  /** The whole leg that it pays. */
+  Leg leg(long number);
+
+  /** The same, by account. */
+  ResolvedLeg stake(long number);
+
+  Deadline deadline(long number);
+
+  int priority(long number);
+
+  /** How many plain instructions' work it is to look at all its accounts. */
+  int weight(long number);
+
+  /** Tells it that it has something to do. */
+  void wake(long number);
+}

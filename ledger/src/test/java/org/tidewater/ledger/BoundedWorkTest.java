@@ -1,0 +1,68 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.MAIN;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+import static org.tidewater.ledger.command.Status.PENDING;
+import static org.tidewater.ledger.command.Status.SHORT;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Standing;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Leg;
+
+/** What one entry does is bounded by weight, so blocks cannot hold a ledger's loop. */
+class BoundedWorkTest {
+  private static final int ALLOCATIONS = 1_000;
+
+  private final TestNetwork net = TestNetwork.standard();
+  private final List<AccountPath> accounts = Orders.open(net, "alpha", "f/%d", ALLOCATIONS);
+  private final Deadline deadline = net.in(600_000);
+
+  @Test
+  void creditsBehindAPauseDecodeNoBlock() {
+    net.fund("alpha", SHARE, 1_000);
+    AccountPath first = accounts.getFirst();
+    Handle paused =
+        net.instruct("alpha", Orders.sale(Split.of(SHARE, new Amount(1_000), first), deadline, 0));
+    Split block = Orders.spread(SHARE, accounts, 1_000);
+    Orders.fund(net, "alpha", block);
+    Stream.generate(() -> net.instruct("alpha", Orders.sale(block, deadline, 0)))
+        .limit(64)
+        .forEach(rival -> assertThat(rival.status()).isEqualTo(SHORT));
+    assertThat(paused.now().standing().cause()).isEqualTo(Standing.Cause.PAUSE);
+
+    long before = allocatedBytes();
+    for (int move = 0; move < 100; move++) {
+      net.instruct("alpha", new Order.Move(MAIN, first, new Leg(SHARE, new Amount(1))));
+    }
+
+    assertThat(allocatedBytes() - before).isLessThan(50 << 20);
+  }
+
+  @Test
+  void oneCreditFundsBlocksAFewAtATime() {
+    Order sale = Orders.sale(Orders.spread(SHARE, accounts, 1), deadline, 5);
+    List<Handle> sales = Stream.generate(() -> net.instruct("alpha", sale)).limit(40).toList();
+    Orders.fund(net, "alpha", Orders.spread(SHARE, accounts, 40));
+    assertThat(net.health("alpha").expects()).isBetween(1, 11);
+
+    net.restoreTwin("alpha");
+    net.pass(500);
+    assertThat(sales).extracting(Handle::status).containsOnly(PENDING);
+    assertThat(net.health("alpha").expects()).isEqualTo(40);
+  }
+
+  private static long allocatedBytes() {
+    return ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getCurrentThreadAllocatedBytes();
+  }
+}

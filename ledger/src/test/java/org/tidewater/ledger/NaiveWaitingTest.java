@@ -1,0 +1,182 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.MAIN;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+import static org.tidewater.ledger.TestNetwork.split;
+import static org.tidewater.ledger.command.Status.PENDING;
+import static org.tidewater.ledger.command.Status.SETTLED;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Standing;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
+
+/**
+ * Seeded purchases, payments, blocks, dates, debits and stalls on three thin accounts. The model
+ * has no lines and no liens: after each step it adds up what look-ups and balances say.
+ */
+class NaiveWaitingTest {
+  private static final long TERM_MILLIS = 40_000;
+
+  private record Payer(Handle handle, Split cash, int priority, boolean isAwaited) {
+    long need(AccountPath account) {
+      return cash.allocations().stream()
+          .filter(share -> share.account().equals(account))
+          .mapToLong(share -> share.amount().units())
+          .sum();
+    }
+  }
+
+  private final TestNetwork net = TestNetwork.standard();
+  private final List<AccountPath> desks = Orders.open(net, "alpha", "desk/%d", 3);
+  private final List<Payer> payers = new ArrayList<>();
+  private Random random;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void reservationsAreCoveredAndKeptAndEveryCoveredTradeSettles(long seed) {
+    random = new Random(seed);
+    net.bids = seed % 2 == 0;
+    net.fund("alpha", EURO, 1_000_000);
+    net.fund("beta", SHARE, 1_000_000);
+    Deadline deadline = net.in(TERM_MILLIS);
+    for (int step = 0; step < 600; step++) {
+      Map<Payer, Instruction> before = lookUpAll();
+      Map<AccountPath, Long> balances = new LinkedHashMap<>();
+      desks.forEach(desk -> balances.put(desk, balance(desk)));
+      act(deadline, balances);
+      Map<Payer, Instruction> after = lookUpAll();
+      assertNoLowerTookReservedFunds(before, after, balances);
+      assertReservationsAreCovered(after);
+    }
+    stall(false);
+    net.pass(TERM_MILLIS);
+
+    assertThat(payers).anyMatch(payer -> payer.handle().status() == SETTLED);
+    assertThat(payers)
+        .filteredOn(payer -> payer.isAwaited() && payer.handle().status() != SETTLED)
+        .noneMatch(this::isCovered);
+    net.assertEverythingEnds();
+  }
+
+  /** Adds what it credits to {@code balances}. */
+  private void act(Deadline deadline, Map<AccountPath, Long> balances) {
+    AccountPath desk = desks.get(random.nextInt(desks.size()));
+    Leg leg = new Leg(EURO, new Amount(random.nextLong(1, 30)));
+    int dice = random.nextInt(100);
+    if (dice < 15) {
+      instruct(deadline);
+    } else if (dice < 33) {
+      net.instruct("alpha", new Order.Move(MAIN, desk, leg));
+      balances.merge(desk, leg.amount().units(), Long::sum);
+    } else if (dice < 39) {
+      net.submit("alpha", new Order.Move(desk, MAIN, leg));
+    } else if (dice < 43) {
+      stall(random.nextBoolean());
+    } else if (dice < 48) {
+      net.restoreTwin("alpha");
+    } else {
+      net.pass(random.nextInt(80));
+    }
+  }
+
+  private void instruct(Deadline deadline) {
+    List<AccountPath> shuffled = new ArrayList<>(desks);
+    Collections.shuffle(shuffled, random);
+    Split cash =
+        Orders.spread(EURO, shuffled.subList(0, random.nextInt(1, 4)), random.nextLong(1, 25));
+    Split whole = split(EURO, cash.leg().amount().units());
+    int priority = random.nextInt(10);
+    boolean isAwaited = random.nextInt(5) > 0;
+    // A payment with no receiver keeps its funds from lower priorities until it expires.
+    boolean isPayment = random.nextInt(3) == 0 && (isAwaited || priority == 0);
+    Order.Settle theirs =
+        isPayment
+            ? Orders.receipt(whole, deadline)
+            : new Order.Settle(
+                Side.DELIVER, split(SHARE, 1), whole, deadline, Scope.NETWORK, 0, null);
+    Handle other = net.instruct("beta", theirs.deferred(0, !isAwaited));
+    Order.Settle ours =
+        isPayment ? Orders.payment(cash, other, priority) : Orders.purchase(cash, other, priority);
+    long dateMillis = random.nextInt(4) == 0 ? (net.nowMillis / 2_000 + 1) * 2_000 : 0;
+    Handle handle = net.instruct("alpha", ours.deferred(dateMillis, false));
+    payers.add(new Payer(handle, cash, priority, isAwaited));
+  }
+
+  private void assertNoLowerTookReservedFunds(
+      Map<Payer, Instruction> before,
+      Map<Payer, Instruction> after,
+      Map<AccountPath, Long> balances) {
+    List<Payer> reserving =
+        before.keySet().stream()
+            .filter(payer -> reserves(before.get(payer)) && reserves(after.get(payer)))
+            .filter(payer -> attempts(before.get(payer)) == attempts(after.get(payer)))
+            .toList();
+    for (Payer payer : payers) {
+      if (attempts(after.get(payer)) > attempts(before.get(payer))) {
+        for (Allocation share : payer.cash().allocations()) {
+          long kept =
+              reserving.stream()
+                  .filter(other -> other.priority() > payer.priority())
+                  .mapToLong(other -> other.need(share.account()))
+                  .sum();
+          assertThat(share.amount().units())
+              .isLessThanOrEqualTo(balances.get(share.account()) - kept);
+        }
+      }
+    }
+  }
+
+  private void assertReservationsAreCovered(Map<Payer, Instruction> states) {
+    assertThat(payers)
+        .filteredOn(payer -> reserves(states.get(payer)) && payer.priority() > 0)
+        .allMatch(this::isCovered);
+  }
+
+  private static boolean reserves(Instruction state) {
+    return state.status() == PENDING && state.standing().cause() != Standing.Cause.OTHER_SIDE;
+  }
+
+  /** A buyer counts an attempt when it locks. */
+  private static int attempts(Instruction state) {
+    return state == null ? 0 : state.timeline().attempts();
+  }
+
+  private boolean isCovered(Payer payer) {
+    return desks.stream().allMatch(desk -> payer.need(desk) <= balance(desk));
+  }
+
+  private Map<Payer, Instruction> lookUpAll() {
+    Map<Payer, Instruction> states = new LinkedHashMap<>();
+    payers.forEach(payer -> states.put(payer, payer.handle().now()));
+    return states;
+  }
+
+  private long balance(AccountPath desk) {
+    return net.holding("alpha", desk, EURO).balance().units();
+  }
+
+  private void stall(boolean stalled) {
+    net.apply("alpha", new Command.LinkState(new LedgerName("cust1"), stalled));
+  }
+}
