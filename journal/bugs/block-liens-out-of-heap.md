@@ -14,12 +14,12 @@ A lien opened a whole waiting line, of over 1 KB, for each allocation. Nothing o
 
 ## Fix
 
-Liens are [kept apart from the lines](../reservations.md), in under 300 bytes an account. An instruction is charged for its lien when it is accepted with a priority, or given one, and either can be refused.
+Liens are [kept apart from the lines](../reservations.md), in about 150 bytes an account. An instruction is charged for its lien when it is accepted with a priority, or given one, and either can be refused.
 
 ## Test
 
-`MeasuredHeapTest.blocksWithLiensOnAccountsOfTheirOwn` and `MemoryLimitTest.aPriorityIsRefusedIfThereIsNoRoomForItsLien`.
+`MeasuredHeapTest.blocksWithLiens` and `MemoryLimitTest.aPriorityIsRefusedIfThereIsNoRoomForItsLien`.
 
 ## Cost
 
-A block with a priority counts about three times as much. A ledger at its limit answers 429 to raising a priority from 0.
+A block with a priority counts nearly twice as much. A ledger at its limit answers 429 to raising a priority from 0.

@@ -5,10 +5,10 @@ import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.split;
 
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
@@ -58,14 +58,14 @@ class MeasuredHeapTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void blocksWithLiensOnAccountsOfTheirOwn(boolean raisedLater) {
+  @CsvSource({"1, false", "1, true", "2, false"})
+  void blocksWithLiens(int sharing, boolean raisedLater) {
     List<AccountPath> accounts = Orders.open(net, "alpha", "f/%d", ALLOCATIONS);
-    for (int security = 0; security < 50; security++) {
-      Split shares = Orders.spread(Orders.isin(security), accounts, 1);
+    for (int block = 0; block < 50; block++) {
+      Split shares = Orders.spread(Orders.isin(block / sharing), accounts, 1);
+      Orders.fund(net, "alpha", split(shares.asset(), ALLOCATIONS));
       Handle sale = net.instruct("alpha", Orders.sale(shares, deadline, raisedLater ? 0 : 5));
       net.apply("alpha", new Control.Prioritise(CLIENT, sale.first.reference(), 5, Revision.FIRST));
-      Orders.fund(net, "alpha", split(shares.asset(), ALLOCATIONS));
       Orders.fund(net, "alpha", shares);
       net.idle("alpha", 10);
       assertThat(sale.now().standing().cause()).isEqualTo(Standing.Cause.PAUSE);
@@ -82,7 +82,7 @@ class MeasuredHeapTest {
     long before = heapBytes();
     Ledger copy = Ledger.restore(alpha.config(), snapshot, alpha.shelf(), new Salt(1));
     long measured = heapBytes() - before;
-    Reference.reachabilityFence(snapshot);
+    assertThat(copy.snapshot()).containsExactlyElementsOf(snapshot);
 
     assertThat(measured).isBetween(copy.usedBytes() / 4, copy.usedBytes() * 5 / 4);
   }

@@ -39,12 +39,9 @@ final class Liens {
   static final Comparator<Lien> BY_LAPSE =
       comparingLong(Lien::lapseMillis).thenComparingLong(Lien::number);
 
-  /** The liens on one asset in one account. */
-  private record Kept(NavigableSet<Waiter> holders, NeedsByPriority needs) {}
-
   private final WaitingFacts register;
   private final PairMap<Lien> byNumber;
-  private final PairMap<Kept> byAccount;
+  private final PairMap<Holders> byAccount;
   private final NavigableSet<Lien> byLapse = new TreeSet<>(BY_LAPSE);
 
   Liens(WaitingFacts register, Salt salt) {
@@ -61,14 +58,11 @@ final class Liens {
     }
     Lien lien = note(number, priority, stake, Agenda.NEVER);
     for (int share = 0; share < stake.shares(); share++) {
-      Kept kept = find(stake.account(share), stake.asset());
-      if (kept == null) {
-        kept = new Kept(new TreeSet<>(), new NeedsByPriority());
-        byAccount.add(stake.account(share).id(), stake.asset().packed(), kept);
-      }
       Waiter holder = lien.on(share);
-      kept.holders().add(holder);
-      kept.needs().add(holder);
+      byAccount.change(
+          stake.account(share).id(),
+          stake.asset().packed(),
+          holders -> holders == null ? new Holders.One(holder) : holders.with(holder));
     }
   }
 
@@ -88,13 +82,11 @@ final class Liens {
     }
     ResolvedLeg stake = lien.stake();
     for (int share = 0; share < stake.shares(); share++) {
-      Kept kept = requireNonNull(find(stake.account(share), stake.asset()));
       Waiter holder = lien.on(share);
-      kept.holders().remove(holder);
-      kept.needs().remove(holder);
-      if (kept.holders().isEmpty()) {
-        byAccount.remove(stake.account(share).id(), stake.asset().packed());
-      }
+      byAccount.change(
+          stake.account(share).id(),
+          stake.asset().packed(),
+          holders -> requireNonNull(holders).without(holder));
     }
     return stake;
   }
@@ -124,17 +116,17 @@ final class Liens {
   }
 
   long above(int priority, Account account, Asset asset) {
-    Kept kept = find(account, asset);
-    return kept == null ? 0 : kept.needs().above(priority);
+    Holders holders = find(account, asset);
+    return holders == null ? 0 : holders.above(priority);
   }
 
   /** The first holder whose need the balance no longer covers. */
   @Nullable Waiter uncovered(Account account, Asset asset) {
-    Kept kept = find(account, asset);
-    return kept == null ? null : Waiter.firstAbove(account.balance(asset), kept.holders());
+    Holders holders = find(account, asset);
+    return holders == null ? null : holders.firstAbove(account.balance(asset));
   }
 
-  private @Nullable Kept find(Account account, Asset asset) {
+  private @Nullable Holders find(Account account, Asset asset) {
     return byAccount.get(account.id(), asset.packed());
   }
 

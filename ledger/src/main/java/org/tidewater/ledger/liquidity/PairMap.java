@@ -1,5 +1,6 @@
 package org.tidewater.ledger.liquidity;
 
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Rows;
@@ -31,6 +32,19 @@ final class PairMap<V> {
     int slot = entries.add();
     entries.attach(slot, new Entry<>(first, second, value));
     index.add(salt.of(first, second), slot);
+  }
+
+  /** Null stands for no value, both before and after. */
+  @SuppressWarnings("ReferenceEquality") // It asks whether the value has been replaced.
+  void change(long first, long second, Function<@Nullable V, @Nullable V> change) {
+    V before = get(first, second);
+    V after = change.apply(before);
+    if (after != before) {
+      remove(first, second);
+      if (after != null) {
+        add(first, second, after);
+      }
+    }
   }
 
   @Nullable V remove(long first, long second) {

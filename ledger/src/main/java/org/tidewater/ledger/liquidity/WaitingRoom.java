@@ -35,9 +35,9 @@ public final class WaitingRoom implements WaitReasons {
     this.lines = new Lines(room);
   }
 
-  /** The most heap that a lien on so many accounts takes. */
+  /** The heap that a lien on so many accounts takes. */
   public static int lienBytes(int accounts) {
-    return 250 + 300 * accounts;
+    return 300 + 150 * accounts;
   }
 
   /** Takes random bits that no outsider will ever see, from which pauses are drawn. */
