@@ -54,4 +54,4 @@ The cost is that a file cannot add the no-break twin of a held reference: it get
 
 The ledger keeps a deadline, and not the `10m` that gave it. Storing the term would change the order's encoding for one command's sake,
 so the command compares its term with the time from arrival to deadline. That needs a tolerance, and a client whose clock is out by more gets a
-conflict that names the deadline to give. A wider tolerance would trade that error for silence.
+conflict that names the deadline to give. A late arrival is allowed the whole timeout, since the command itself tries for that long.

@@ -3,14 +3,13 @@ package org.tidewater.api.client;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -18,24 +17,11 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.Wire;
 import tools.jackson.databind.ObjectReader;
 
 /** One request, sent again until it is answered or out of time. Every write is idempotent. */
 final class Call<T> implements Exchange {
-  /** Refusals that say nothing of an earlier copy of the write, which may have fared better. */
-  private static final Set<ErrorCode> PASSING =
-      EnumSet.of(
-          ErrorCode.INSUFFICIENT_BALANCE,
-          ErrorCode.UNKNOWN_ACCOUNT,
-          ErrorCode.UNKNOWN_REFERENCE,
-          ErrorCode.UNKNOWN_CREDENTIAL,
-          ErrorCode.NOT_A_CHILD,
-          ErrorCode.TOO_MANY_CREDENTIALS,
-          ErrorCode.AMOUNT_TOO_LARGE,
-          ErrorCode.TICKET_IN_USE,
-          ErrorCode.DEADLINE_TOO_FAR,
-          ErrorCode.UNAUTHENTICATED);
-
   private final Session session;
   private final Session.Lane lane;
   private final String path;
@@ -45,6 +31,7 @@ final class Call<T> implements Exchange {
   private @Nullable ScheduledFuture<?> timer;
   private @Nullable ReplyBuffer reply;
   private @Nullable ApiError lastError;
+  private long reachedNanos = System.nanoTime();
   private int replica;
   private int failedAttempts;
   private boolean inFlight;
@@ -93,16 +80,7 @@ final class Call<T> implements Exchange {
 
   /** Turns a refusal into "unknown" if an unanswered copy of this write might yet succeed. */
   ApiError qualified(ApiError error) {
-    if (inDoubt
-        && error.code() != ErrorCode.UNKNOWN_OUTCOME
-        && (error.retry() || PASSING.contains(error.code()))) {
-      return ApiError.of(
-          ErrorCode.UNKNOWN_OUTCOME,
-          error.field(),
-          error.message()
-              + "; an unanswered attempt may still take effect, and sending again is safe");
-    }
-    return error;
+    return inDoubt ? error.afterDoubt() : error;
   }
 
   @Override
@@ -119,8 +97,9 @@ final class Call<T> implements Exchange {
   public void onEnd() {
     ReplyBuffer answer = requireNonNull(reply);
     inFlight = false;
+    reachedNanos = System.nanoTime();
     try {
-      if (answer.isSuccess()) {
+      if (answer.isSuccess() || answersForEachRow(answer)) {
         T value = reader.apply(answer.bytes());
         session.answered(replica, answer.headers());
         stopTimer();
@@ -133,6 +112,11 @@ final class Call<T> implements Exchange {
     }
   }
 
+  /** A file with rows in doubt gets 504, and yet the tickets of its other rows. */
+  private static boolean answersForEachRow(ReplyBuffer answer) {
+    return answer.headers().contains(Wire.IN_DOUBT_HEADER);
+  }
+
   @Override
   public void onLost(Throwable cause, boolean sent) {
     inFlight = false;
@@ -142,6 +126,13 @@ final class Call<T> implements Exchange {
             + ": "
             + Objects.requireNonNullElse(cause.getMessage(), cause);
     failOver(ApiError.of(ErrorCode.UNAVAILABLE, null, reason));
+    // An allowance is for the work of a replica, and not for finding one.
+    if (sent) {
+      reachedNanos = System.nanoTime();
+    } else if (!result.isDone()
+        && System.nanoTime() - reachedNanos > session.options().timeout().toNanos()) {
+      timeOut(session.options().timeout());
+    }
   }
 
   private void send() {
@@ -154,7 +145,12 @@ final class Call<T> implements Exchange {
     }
     replica = session.current();
     inFlight = true;
-    session.connection(lane).send(session.request(path, body), this);
+    FullHttpRequest request = session.request(path, body);
+    // Only the replica can word a file's rows, in whichever format was asked for.
+    if (inDoubt && lane == Session.Lane.FILES) {
+      request.headers().add(Wire.RESENT_HEADER, "true");
+    }
+    session.connection(lane).send(request, this);
   }
 
   private void refused(ApiError error, long retryAfterMillis) {

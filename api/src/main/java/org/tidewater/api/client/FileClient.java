@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.FileReport;
 import org.tidewater.api.json.Wire;
 
 /** A ledger's files: instructions in as CSV or sese.023, and ISO 20022 messages out. */
@@ -39,14 +42,29 @@ public final class FileClient {
       return headers.getInt(Wire.ACCEPTED_HEADER, 0);
     }
 
-    /** How many of an upload's instructions have an error. */
+    /** How many of those had been cancelled, or had otherwise ended without settling. */
+    public int ended() {
+      return headers.getInt(Wire.ENDED_HEADER, 0);
+    }
+
+    /** How many of an upload's instructions the ledger did not take. */
     public int refused() {
       return headers.getInt(Wire.REFUSED_HEADER, 0);
+    }
+
+    /** How many may or may not take effect. Sending the file again is safe. */
+    public int inDoubt() {
+      return headers.getInt(Wire.IN_DOUBT_HEADER, 0);
     }
 
     /** Where to go on from: the last event in advices. */
     public @Nullable String next() {
       return headers.get(Wire.NEXT_HEADER);
+    }
+
+    /** Whether advices end at the newest event. A page may end before both that and its limit. */
+    public boolean isLast() {
+      return Objects.equals(next(), headers.get(Wire.NEWEST_HEADER));
     }
   }
 
@@ -56,8 +74,22 @@ public final class FileClient {
     this.session = session;
   }
 
-  /** {@code options} are the endpoint's parameters, such as {@code dry_run} and {@code format}. */
+  /**
+   * {@code options} are the endpoint's parameters, such as {@code dry_run} and {@code format}. It
+   * fails with {@code unknown_outcome} if any row is in doubt.
+   */
   public CompletableFuture<Answer> upload(byte[] file, Map<String, String> options) {
+    return offer(file, options)
+        .thenApply(answer -> {
+          if (answer.inDoubt() > 0) {
+            throw new ApiException(FileReport.doubt(answer.inDoubt()));
+          }
+          return answer;
+        });
+  }
+
+  /** As {@link #upload}, but gives the answer even if some rows are in doubt. */
+  public CompletableFuture<Answer> offer(byte[] file, Map<String, String> options) {
     return call(path("files", options), file, UPLOAD_ALLOWANCE);
   }
 

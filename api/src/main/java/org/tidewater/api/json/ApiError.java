@@ -1,5 +1,6 @@
 package org.tidewater.api.json;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,22 @@ public record ApiError(ErrorCode code, @Nullable String field, String message, b
 
   public static ApiError of(ErrorCode code, @Nullable String field, String message) {
     return new ApiError(code, field, message, code.isWorthRetrying());
+  }
+
+  /** What this error comes to, if an earlier copy of the write went unanswered. */
+  public ApiError afterDoubt() {
+    return code.isLasting() || isInDoubt()
+        ? this
+        : of(
+            ErrorCode.UNKNOWN_OUTCOME,
+            field,
+            message + "; an unanswered attempt may still take effect, and sending again is safe");
+  }
+
+  /** Whether the write may have acted, or may yet, so that it must not be called refused. */
+  @JsonIgnore
+  public boolean isInDoubt() {
+    return code == ErrorCode.UNKNOWN_OUTCOME;
   }
 
   @Override

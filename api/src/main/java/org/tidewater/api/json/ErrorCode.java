@@ -75,6 +75,42 @@ public enum ErrorCode {
     return httpStatus;
   }
 
+  /**
+   * Whether every copy of a write must be refused, if one is refused with this. Any other code says
+   * nothing of a copy that went unanswered, which may have met other books, or may yet.
+   */
+  public boolean isLasting() {
+    return switch (this) {
+      case MALFORMED_REQUEST,
+          UNKNOWN_FIELD,
+          MISSING_FIELD,
+          INVALID_VALUE,
+          NOT_FOUND,
+          METHOD_NOT_ALLOWED,
+          REQUEST_TOO_LARGE,
+          REFERENCE_CONFLICT,
+          NOT_A_LEAF,
+          UNDER_A_LEAF,
+          OMNIBUS_ACCOUNT,
+          SAME_ACCOUNT,
+          ASSET_NOT_HELD_HERE,
+          NOT_A_ROOT,
+          DEADLINE_TOO_NEAR,
+          TICKET_REQUIRED,
+          TICKET_UNEXPECTED,
+          TICKET_MISMATCH,
+          OWN_TICKET,
+          NAME_TAKEN,
+          LADDER_DIFFERS,
+          TOO_DEEP,
+          WRONG_PARENT,
+          NOT_INTERNAL,
+          CREDENTIAL_CONFLICT ->
+          true;
+      default -> false;
+    };
+  }
+
   public boolean isWorthRetrying() {
     return httpStatus == 429 || httpStatus > 500;
   }

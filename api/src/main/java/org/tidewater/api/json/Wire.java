@@ -35,11 +35,23 @@ public final class Wire {
   /** In the answer to a file, whatever its format: how many instructions the ledger holds. */
   public static final String ACCEPTED_HEADER = "tidewater-accepted";
 
-  /** Likewise, how many have an error. */
+  /** Likewise, how many of those had ended without settling before the file came. */
+  public static final String ENDED_HEADER = "tidewater-ended";
+
+  /** Likewise, how many it did not take. */
   public static final String REFUSED_HEADER = "tidewater-refused";
+
+  /** Likewise, how many may or may not take effect. */
+  public static final String IN_DOUBT_HEADER = "tidewater-in-doubt";
+
+  /** In a write: an earlier copy went unanswered, so only a lasting refusal is to be called one. */
+  public static final String RESENT_HEADER = "tidewater-resent";
 
   /** With a page of advices: what to send as {@code after} for the next. */
   public static final String NEXT_HEADER = "tidewater-next";
+
+  /** Likewise, the newest event. A page that ends there is the last for now. */
+  public static final String NEWEST_HEADER = "tidewater-newest";
 
   private Wire() {}
 }

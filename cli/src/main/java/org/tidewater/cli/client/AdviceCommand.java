@@ -1,9 +1,14 @@
 package org.tidewater.cli.client;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.FileClient;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Wire;
+import org.tidewater.files.iso.Writer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -50,12 +55,29 @@ public final class AdviceCommand extends LedgerCommand {
                   .join()
                   .text());
     } else if (after != null && reference == null && !confirmation) {
-      FileClient.Answer page = files.advices(after, Wire.MAX_PAGE_SIZE).join();
-      out().print(page.text());
-      note("For later outcomes, give --after " + page.next());
+      printOutcomes(files, after);
     } else {
       throw misuse("give either a REFERENCE, or --after (0 for all outcomes)");
     }
     return true;
+  }
+
+  /** A page of large blocks ends early, so it may take several. */
+  private void printOutcomes(FileClient files, long start) {
+    List<String> whole = new ArrayList<>();
+    long last = start;
+    boolean more = true;
+    while (more && last - start < Wire.MAX_PAGE_SIZE) {
+      FileClient.Answer page =
+          files.advices(last, (int) (Wire.MAX_PAGE_SIZE - (last - start))).join();
+      whole.addAll(Writer.messagesOf(page.text()));
+      last = Long.parseLong(requireNonNull(page.next()));
+      more = !page.isLast();
+    }
+    out().print(Writer.many(whole));
+    note(
+        (more ? "More are waiting. " : "That is all so far. ")
+            + "For later outcomes, give --after "
+            + last);
   }
 }

@@ -18,7 +18,12 @@ public final class AliasCommand extends Subcommand {
 
   @Override
   public Integer call() {
-    accounts.forEach(account -> out().println(Aliases.of(new AccountPath(account).value())));
+    try {
+      List<AccountPath> paths = accounts.stream().map(AccountPath::new).toList();
+      paths.forEach(path -> out().println(Aliases.of(path.value())));
+    } catch (IllegalArgumentException e) {
+      throw misuse(String.valueOf(e.getMessage()));
+    }
     return 0;
   }
 }

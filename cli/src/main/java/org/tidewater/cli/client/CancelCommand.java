@@ -1,24 +1,22 @@
 package org.tidewater.cli.client;
 
+import java.util.Set;
 import org.tidewater.api.client.DeskClient;
-import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
 import picocli.CommandLine.Command;
 
 @Command(
     name = "cancel",
     description =
-        "Ends an instruction now if it holds no lock, and otherwise if its attempt fails.")
+        "Ends an instruction. If an attempt holds a lock, waits to see whether that settles.")
 public final class CancelCommand extends ReferenceCommand {
 
   @Override
   boolean run(DeskClient desk) {
-    InstructionState state = desk.cancel(reference).join();
-    print(state, DocumentText.headline(state));
-    boolean tooLate = state.status() == InstructionStatus.SETTLED;
-    if (tooLate) {
-      note("It had settled already, so it was not cancelled.");
-    }
-    return !tooLate;
+    return stop(
+        desk,
+        desk.cancel(reference).join(),
+        Set.of(InstructionStatus.CANCELLED, InstructionStatus.EXPIRED),
+        "it was not cancelled");
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.FileReport;
 import org.tidewater.api.json.InstructionState;
@@ -19,6 +20,9 @@ import tools.jackson.databind.JsonNode;
 public final class DocumentText {
   private static final Set<String> IN_HEADLINE =
       Set.of("reference", "status", "cancel_requested", "waiting", "consistency");
+
+  /** The terms keep these as they were sent, whatever a control has made of them since. */
+  private static final Set<String> CHANGEABLE_TERMS = Set.of("hold", "priority");
 
   private DocumentText() {}
 
@@ -35,10 +39,15 @@ public final class DocumentText {
     if (line.status() != null) {
       return of(new Receipt(line.reference(), line.status(), line.created(), line.ticket(), null));
     }
+    ApiError error = line.error();
     return line.reference()
-        + (line.error() == null
+        + (error == null
             ? "  would be accepted"
-            : "  refused: row " + line.row() + ", " + line.error());
+            : "  " + verdict(error) + ": row " + line.row() + ", " + error);
+  }
+
+  static String verdict(ApiError error) {
+    return error.isInDoubt() ? "in doubt" : error.retry() ? "not taken, send again" : "refused";
   }
 
   static String of(Outcome outcome) {
@@ -62,7 +71,7 @@ public final class DocumentText {
   /** The headline, and under it every other field. */
   static String of(InstructionState state) {
     StringBuilder text = new StringBuilder(headline(state));
-    addFields(text, Json.MAPPER.valueToTree(state));
+    addFields(text, Json.MAPPER.valueToTree(state), Set.of());
     if (state.consistency() == Consistency.AS_IT_STANDS) {
       addField(text, "consistency", Json.name(state.consistency()));
     }
@@ -93,7 +102,7 @@ public final class DocumentText {
     return String.join("\n", lines);
   }
 
-  private static void addFields(StringBuilder text, JsonNode object) {
+  private static void addFields(StringBuilder text, JsonNode object, Set<String> firstTerms) {
     object.forEachEntry((name, value) -> {
       if (IN_HEADLINE.contains(name) || (value.isBoolean() && !value.asBoolean())) {
         return;
@@ -102,7 +111,7 @@ public final class DocumentText {
         if (!name.equals("timeline")) {
           addField(text, "kind", name);
         }
-        addFields(text, value);
+        addFields(text, value, CHANGEABLE_TERMS);
       } else if (value.isArray()) {
         value.forEach(share ->
             addField(
@@ -110,7 +119,8 @@ public final class DocumentText {
                 name,
                 share.path("account").asString() + " " + share.path("amount").asString()));
       } else {
-        addField(text, name, value.asString());
+        addField(
+            text, firstTerms.contains(name) ? name + "_as_instructed" : name, value.asString());
       }
     });
   }

@@ -81,13 +81,13 @@ final class FileOptions {
       description = "Columns of FILE that have no bearing on settlement.")
   private List<String> ignored = new ArrayList<>();
 
+  Conventions conventions() {
+    return new Conventions(decimalMark, dateOrder, zone, ignored);
+  }
+
   List<InstructionRow> read(Path file, byte[] bytes) {
     return InstructionFile.read(
-        file.toString(),
-        bytes,
-        new Conventions(decimalMark, dateOrder, zone, ignored),
-        new FileRules(),
-        InstructionFile.MAX_ROWS);
+        file.toString(), bytes, conventions(), new FileRules(), InstructionFile.MAX_ROWS);
   }
 
   /** The same choices, as the API takes them. */

@@ -1,15 +1,18 @@
 package org.tidewater.cli.client;
 
+import java.util.Set;
 import org.tidewater.api.client.DeskClient;
+import org.tidewater.api.json.InstructionStatus;
 import picocli.CommandLine.Command;
 
 @Command(
     name = "hold",
     description =
-        "Puts an instruction on hold. An attempt that already holds a lock runs to its end.")
+        "Puts an instruction on hold. If an attempt holds a lock, waits to see whether that settles.")
 public final class HoldCommand extends ReferenceCommand {
   @Override
   boolean run(DeskClient desk) {
-    return reportChange(desk.hold(reference));
+    return stop(
+        desk, desk.hold(reference).join(), Set.of(InstructionStatus.HELD), "nothing changed");
   }
 }

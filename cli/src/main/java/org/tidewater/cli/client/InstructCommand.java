@@ -23,6 +23,7 @@ import org.tidewater.api.json.Json;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.files.instruct.Words;
+import org.tidewater.server.translate.Fields;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -99,7 +100,7 @@ public final class InstructCommand extends SettlingCommand {
     }
     checkOptions();
     Path path = requireNonNull(file);
-    for (InstructionRow row : options.read(path, InstructionFile.load(path))) {
+    for (InstructionRow row : options.read(path, load(path))) {
       out().append(Json.MAPPER.writeValueAsString(row.columns())).append('\n');
     }
     out().flush();
@@ -141,7 +142,7 @@ public final class InstructCommand extends SettlingCommand {
     if (side == null) {
       throw misuse("give a FILE, or --side and the terms");
     }
-    InstructionRequest.Side way = Words.side(side);
+    InstructionRequest.Side way = Fields.required("side", side, Words::side);
     return settle(
         client,
         deadline ->
@@ -164,9 +165,17 @@ public final class InstructCommand extends SettlingCommand {
                 hold ? true : null));
   }
 
+  private byte[] load(Path path) throws IOException {
+    byte[] bytes = InstructionFile.load(path);
+    if (InstructionFile.isXml(bytes)) {
+      options.conventions().onlyForCsv().forEach(name -> refuseIdle("on a sese.023", "--" + name));
+    }
+    return bytes;
+  }
+
   private boolean upload(LedgerClient client, Path path) throws IOException {
     Path answerFile = options.out;
-    byte[] bytes = InstructionFile.load(path);
+    byte[] bytes = load(path);
     if (answerFile != null && Files.exists(answerFile) && Files.isSameFile(path, answerFile)) {
       throw misuse("--out would overwrite FILE");
     }
@@ -174,6 +183,15 @@ public final class InstructCommand extends SettlingCommand {
       throw new IOException("cannot write " + answerFile + ", so nothing was sent");
     }
     Answer answer = send(client, path, bytes);
+    try {
+      show(answer, answerFile);
+    } finally {
+      note(summary(answer) + (answerFile == null ? "" : "; see " + answerFile));
+    }
+    return answer.refused() + answer.inDoubt() + answer.ended() == 0;
+  }
+
+  private void show(Answer answer, @Nullable Path answerFile) throws IOException {
     if (answerFile == null) {
       for (FileReport.Line line : Json.MAPPER.readValue(answer.bytes(), FileReport.class).rows()) {
         print(line, DocumentText.of(line));
@@ -182,24 +200,30 @@ public final class InstructCommand extends SettlingCommand {
       // Private, since whoever holds a ticket can take the other side of it.
       WholeFile.save(answerFile, out -> out.write(answer.bytes()));
     }
-    note(
-        answer.accepted()
-            + (options.dryRun ? " would be accepted, " : " accepted, ")
-            + answer.refused()
-            + " refused"
-            + (answerFile == null ? "" : "; see " + answerFile));
-    return answer.refused() == 0;
+  }
+
+  private String summary(Answer answer) {
+    return (answer.accepted() - answer.ended())
+        + (options.dryRun ? " would be accepted, " : " accepted, ")
+        + (answer.ended() == 0 ? "" : answer.ended() + " sent before and ended unsettled, ")
+        + answer.refused()
+        + " refused"
+        + (answer.inDoubt() == 0
+            ? ""
+            : ", " + answer.inDoubt() + " in doubt: send the same file again");
   }
 
   /** Asked first, because an error after the upload would read as if no row had been accepted. */
   private static boolean canBeWritten(Path answerFile) {
     Path folder = answerFile.toAbsolutePath().resolveSibling(".");
-    return !Files.isDirectory(answerFile) && Files.isDirectory(folder) && Files.isWritable(folder);
+    return (!Files.exists(answerFile) || Files.isRegularFile(answerFile))
+        && Files.isDirectory(folder)
+        && Files.isWritable(folder);
   }
 
   private Answer send(LedgerClient client, Path path, byte[] bytes) {
     try {
-      return client.files().upload(bytes, options.parameters()).join();
+      return client.files().offer(bytes, options.parameters()).join();
     } catch (CompletionException e) {
       ApiError error = ApiException.errorOf(e);
       if (error != null && error.code() == ErrorCode.MALFORMED_REQUEST) {

@@ -5,21 +5,31 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
 import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Json;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.server.translate.Fields;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
 /** What the client commands share: finding the ledger, and printing for a person or a program. */
 public abstract class LedgerCommand extends Subcommand {
   private static final int LATE_OPTIONS = 100;
+
+  /** Every field of a request is from the command line, and these would be refused at any time. */
+  private static final Set<ErrorCode> MISCALLS =
+      Set.of(ErrorCode.INVALID_VALUE, ErrorCode.MISSING_FIELD);
 
   @Option(
       names = "--ledger",
@@ -74,13 +84,22 @@ public abstract class LedgerCommand extends Subcommand {
       refuseIdle("with --profile", "--dir");
     }
     checkOptions();
-    ClientOptions options = ClientOptions.DEFAULT.withTimeout(timeout());
+    requireWithin("--timeout", timeoutSeconds, 1, Integer.MAX_VALUE);
     try (Connector connector = new Connector(1)) {
-      boolean done =
-          run(
-              connector.client(
-                  readProfile(), replica == null ? options : options.pinnedTo(replica)));
+      ClientProfile found = readProfile();
+      ClientOptions options = ClientOptions.DEFAULT.withTimeout(timeout());
+      if (replica != null) {
+        requireWithin("--replica", replica, 0, found.addresses().size() - 1);
+        options = options.pinnedTo(replica);
+      }
+      boolean done = run(connector.client(found, options));
       return done ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
+    } catch (ApiException | CompletionException e) {
+      ApiError error = ApiException.errorOf(e);
+      if (error != null && error.field() != null && MISCALLS.contains(error.code())) {
+        throw misuse(error.toString());
+      }
+      throw e;
     } finally {
       out().flush();
     }
@@ -121,7 +140,7 @@ public abstract class LedgerCommand extends Subcommand {
       return ClientProfile.read(profile);
     }
     if (ledger != null && profile == null) {
-      return localProfile(new LedgerName(ledger));
+      return localProfile(Fields.required("--ledger", ledger, LedgerName::new));
     }
     throw misuse("name the ledger with either --ledger or --profile");
   }

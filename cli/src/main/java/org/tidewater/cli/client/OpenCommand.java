@@ -23,7 +23,10 @@ public final class OpenCommand extends LedgerCommand {
     for (int i = 0; i < results.size(); i++) {
       ApiError error = results.get(i).error();
       print(
-          results.get(i), accounts.get(i) + "  " + (error == null ? "open" : "refused: " + error));
+          results.get(i),
+          accounts.get(i)
+              + "  "
+              + (error == null ? "open" : DocumentText.verdict(error) + ": " + error));
     }
     return results.stream().allMatch(result -> result.error() == null);
   }

@@ -13,7 +13,12 @@ public final class PrioritiseCommand extends ReferenceCommand {
   private int priority;
 
   @Override
+  protected void checkOptions() {
+    requireWithin("a priority", priority, 0, 9);
+  }
+
+  @Override
   boolean run(DeskClient desk) {
-    return reportChange(desk.prioritise(reference, priority));
+    return further(desk, () -> desk.prioritise(reference, priority));
   }
 }

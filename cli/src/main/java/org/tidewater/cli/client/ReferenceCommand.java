@@ -1,10 +1,16 @@
 package org.tidewater.cli.client;
 
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.DeskClient;
 import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionState;
+import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.cli.local.Polling;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -26,13 +32,70 @@ abstract class ReferenceCommand extends LedgerCommand {
     return run(client.desk().of(owner));
   }
 
-  /** Prints the state after a change, which is in vain once the instruction has its outcome. */
-  final boolean reportChange(CompletableFuture<InstructionState> sent) {
-    InstructionState state = sent.join();
+  /**
+   * Sends a control that helps the instruction to settle. It may then do so at once, so only an
+   * outcome that it had before makes the control vain.
+   */
+  final boolean further(DeskClient desk, Supplier<CompletableFuture<InstructionState>> control) {
+    InstructionState before = asItStands(desk);
+    InstructionState state = before.status().isFinal() ? before : control.get().join();
     print(state, DocumentText.headline(state));
-    if (state.status().isFinal()) {
-      note("It had its outcome already, so nothing changed.");
+    if (before.status().isFinal()) {
+      return failure("It had its outcome already, so nothing changed.");
+    } else if (isDecided(before)) {
+      return failure("The trade was decided already, so this has no effect on it.");
     }
-    return !state.status().isFinal();
+    return !state.status().isFinal()
+        || state.status() == InstructionStatus.SETTLED
+        || failure("It has ended without settling.");
+  }
+
+  /**
+   * Prints where a control that is to stop the instruction has left it. An attempt that holds a
+   * lock runs on, so its end is waited for.
+   *
+   * @param aim the statuses in which the control has done its work
+   * @param vain what to say if it came too late
+   */
+  final boolean stop(
+      DeskClient desk, InstructionState answer, Set<InstructionStatus> aim, String vain) {
+    Predicate<InstructionState> known =
+        now -> aim.contains(now.status()) || now.status().isFinal() || isDecided(now);
+    InstructionState state =
+        known.test(answer)
+            ? answer
+            : new Polling(timeout()).poll(() -> lastKnown(desk, answer), known);
+    print(state, DocumentText.headline(state));
+    if (aim.contains(state.status())) {
+      return true;
+    }
+    return failure(
+        switch (state.status()) {
+          case SETTLED -> "It had settled already, so " + vain + ".";
+          case EXPIRED, CANCELLED, IRREGULAR -> "It had its outcome already, so " + vain + ".";
+          case LOCKED, OVERDUE ->
+              isDecided(state)
+                  ? "The trade is decided, and will settle, so " + vain + "."
+                  : "An attempt is under way, and may still settle. It stops only if that fails.";
+          case HELD, SCHEDULED, SHORT, PENDING -> "It has not stopped.";
+        });
+  }
+
+  private InstructionState asItStands(DeskClient desk) {
+    return desk.lookUp(reference, Consistency.AS_IT_STANDS).join();
+  }
+
+  /** The control is in the books, so a look-up that fails must not read as its refusal. */
+  private InstructionState lastKnown(DeskClient desk, InstructionState known) {
+    return desk.lookUp(reference, Consistency.AS_IT_STANDS).exceptionally(_ -> known).join();
+  }
+
+  private boolean failure(String why) {
+    note(why);
+    return false;
+  }
+
+  private static boolean isDecided(InstructionState state) {
+    return state.waiting() != null && state.waiting().legToCome() != null;
   }
 }

@@ -7,6 +7,6 @@ import picocli.CommandLine.Command;
 public final class ReleaseCommand extends ReferenceCommand {
   @Override
   boolean run(DeskClient desk) {
-    return reportChange(desk.release(reference));
+    return further(desk, () -> desk.release(reference));
   }
 }

@@ -19,6 +19,7 @@ import org.tidewater.api.text.SettlementDay;
 import org.tidewater.api.text.Times;
 import org.tidewater.cli.local.Polling;
 import org.tidewater.protocol.value.Ticket;
+import org.tidewater.server.translate.Fields;
 import picocli.CommandLine.Option;
 
 /** A command that starts one side of a trade or a transfer. */
@@ -72,7 +73,7 @@ abstract class SettlingCommand extends InstructingCommand {
 
   /** Sends the instruction that has the given deadline. */
   final boolean settle(LedgerClient client, Function<String, InstructionRequest> withDeadline) {
-    Receipt receipt = report(client.instruct(withDeadline.apply(deadline(client))));
+    Receipt receipt = send(client, withDeadline);
     if (!waits || receipt.status().isFinal()) {
       return !receipt.status().isFinal() || receipt.status() == InstructionStatus.SETTLED;
     }
@@ -83,6 +84,22 @@ abstract class SettlingCommand extends InstructingCommand {
     return state.status() == InstructionStatus.SETTLED;
   }
 
+  /** An earlier run's copy may arrive just after the look-up that was to find its deadline. */
+  private Receipt send(LedgerClient client, Function<String, InstructionRequest> withDeadline) {
+    String first = deadline(client);
+    try {
+      return report(client.instruct(withDeadline.apply(first)));
+    } catch (CompletionException e) {
+      ApiError error = ApiException.errorOf(e);
+      String stored =
+          error != null && error.code() == ErrorCode.REFERENCE_CONFLICT ? deadline(client) : first;
+      if (stored.equals(first)) {
+        throw e;
+      }
+      return report(client.instruct(withDeadline.apply(stored)));
+    }
+  }
+
   /** Only terms and outcomes are wanted, which never change, so a cut-off parent is no error. */
   private InstructionState lookUp(LedgerClient client) {
     return client.desk().lookUp(reference(), Consistency.AS_IT_STANDS).join();
@@ -90,12 +107,12 @@ abstract class SettlingCommand extends InstructingCommand {
 
   private String deadline(LedgerClient client) {
     if (deadline == null && ticket == null && settlementDate != null) {
-      return SettlementDay.cutOffOf(settlementDate).toString();
+      return Fields.required("settlement_date", settlementDate, SettlementDay::cutOffOf).toString();
     }
     if (deadline == null) {
       return ticket == null
           ? fromNow(client, RelativeDeadline.DEFAULT)
-          : Times.format(Ticket.parse(ticket).deadline());
+          : Times.format(Fields.required("ticket", ticket, Ticket::parse).deadline());
     }
     RelativeDeadline term = RelativeDeadline.parse(deadline);
     return term == null ? deadline : fromNow(client, term);

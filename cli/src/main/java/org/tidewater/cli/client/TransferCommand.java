@@ -44,7 +44,9 @@ public final class TransferCommand extends SettlingCommand {
     return settle(
         client,
         deadline -> {
-          Instant by = Instant.ofEpochMilli(Times.parse(deadline).epochMillis());
+          Instant by =
+              Instant.ofEpochMilli(
+                  Fields.required("deadline", deadline, Times::parse).epochMillis());
           return (to == null
                   ? InstructionRequest.deliver(reference(), by)
                   : InstructionRequest.receive(reference(), by))

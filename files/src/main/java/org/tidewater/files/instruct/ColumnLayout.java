@@ -42,6 +42,7 @@ final class ColumnLayout {
 
   private static final Set<Column> TIMES = EnumSet.of(Column.DEADLINE, Column.SETTLEMENT_DATE);
   private static final Set<Column> NUMBERS = EnumSet.of(Column.QUANTITY, Column.AMOUNT);
+  private static final Pattern DIGIT = Pattern.compile("\\d");
   private static final Pattern WHOLE = Pattern.compile("\\d+");
 
   private enum Use {
@@ -148,6 +149,18 @@ final class ColumnLayout {
       }
     }
     return true;
+  }
+
+  /** For a file with no rows. If it has lost its line breaks, they have all become titles. */
+  void checkLoneHeader() {
+    if (IntStream.range(0, header.width())
+        .anyMatch(
+            at -> uses.get(at) == Use.UNKNOWN && DIGIT.matcher(header.titles().get(at)).find())) {
+      throw problems.stop(
+          header.line(),
+          "the header holds values, and no row follows it, so the file may have lost its line breaks;"
+              + " with curl, use --data-binary");
+    }
   }
 
   /** Whether a column that is read lies beyond the row's last cell, or is that cell. */

@@ -3,6 +3,7 @@ package org.tidewater.files.instruct;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.files.Problems;
 
@@ -23,16 +24,20 @@ public record Conventions(
     ignoredColumns = List.copyOf(ignoredColumns);
   }
 
-  /** Whoever gives one of these with a sese.023 expects a reading that it would not get. */
-  void refuseForXml(Problems problems) {
-    refuse(decimalMark == DecimalMark.COMMA, "decimal-mark", problems);
-    refuse(dateOrder != null, "date-order", problems);
-    refuse(!zone.normalized().equals(ZoneOffset.UTC), "zone", problems);
-    refuse(!ignoredColumns.isEmpty(), "ignore-columns", problems);
+  /** The options that were given, and that promise a reading which a sese.023 would not get. */
+  public List<String> onlyForCsv() {
+    return Stream.of(
+            decimalMark == DecimalMark.COMMA ? "decimal-mark" : "",
+            dateOrder != null ? "date-order" : "",
+            zone.normalized().equals(ZoneOffset.UTC) ? "" : "zone",
+            ignoredColumns.isEmpty() ? "" : "ignore-columns")
+        .filter(option -> !option.isEmpty())
+        .toList();
   }
 
-  private static void refuse(boolean given, String option, Problems problems) {
-    if (given) {
+  void refuseForXml(Problems problems) {
+    if (!onlyForCsv().isEmpty()) {
+      String option = onlyForCsv().getFirst();
       throw problems.stop(
           0,
           "--%s (%s in the API) is for CSV, and has no effect on a sese.023"

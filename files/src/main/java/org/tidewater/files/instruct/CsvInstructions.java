@@ -60,6 +60,7 @@ final class CsvInstructions {
               problems,
               header -> {
                 ColumnLayout layout = new ColumnLayout(header, ignored, problems);
+                ending.start(layout);
                 RowAction action = reader.apply(layout);
                 return (row, quoted) -> {
                   ending.note(layout, row, quoted);

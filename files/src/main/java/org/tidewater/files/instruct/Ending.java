@@ -17,11 +17,19 @@ final class Ending {
   private static final String ADVICE =
       ", so the file may have been cut off; if it is whole, end it with a line break";
 
+  /** The file's layout, until it has a row. */
+  private @Nullable ColumnLayout rowless;
+
   private long rows;
   private int fewestDecimals = Integer.MAX_VALUE;
   private @Nullable Problem doubt;
 
+  void start(ColumnLayout layout) {
+    rowless = layout;
+  }
+
   void note(ColumnLayout layout, CsvRecord row, BitSet quoted) {
+    rowless = null;
     long number = row.getStartingLineNumber();
     int last = row.getFieldCount() - 1;
     doubt = null;
@@ -45,6 +53,9 @@ final class Ending {
   }
 
   void check(byte[] bytes, Problems problems) {
+    if (rowless != null) {
+      rowless.checkLoneHeader();
+    }
     int last = bytes.length - 1;
     while (last > 0 && BLANKS.indexOf(bytes[last]) >= 0) {
       last--;

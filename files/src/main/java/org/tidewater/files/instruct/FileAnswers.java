@@ -5,18 +5,21 @@ import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.List;
+import java.util.function.Predicate;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.FileReport;
 import org.tidewater.api.json.FileReport.Line;
 import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Json;
 import org.tidewater.files.csv.Cells;
 import org.tidewater.files.iso.Sese024;
 import org.tidewater.files.iso.Writer;
 
 /** One verdict for each instruction of a file, in the file's order. */
-public record FileAnswers(boolean dryRun, List<RowVerdict> all) {
+public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
   /** The terms are those that the other party must repeat. No account is among them. */
   private static final List<String> CSV_COLUMNS =
       List.of(
@@ -34,12 +37,28 @@ public record FileAnswers(boolean dryRun, List<RowVerdict> all) {
           "error_field",
           "error_message");
 
-  public int refused() {
-    return (int) all.stream().filter(RowVerdict.Refused.class::isInstance).count();
+  public int accepted() {
+    return all.size() - count(RowVerdict.Refused.class::isInstance);
   }
 
-  public int accepted() {
-    return all.size() - refused();
+  /** How many of the accepted rows are repeats of an instruction that will never settle. */
+  public int ended() {
+    return count(verdict ->
+        verdict instanceof RowVerdict.Accepted accepted
+            && accepted.state().status().isFinal()
+            && accepted.state().status() != InstructionStatus.SETTLED);
+  }
+
+  public int refused() {
+    return all.size() - accepted() - inDoubt();
+  }
+
+  public int inDoubt() {
+    return count(verdict -> verdict instanceof RowVerdict.Refused row && row.error().isInDoubt());
+  }
+
+  private int count(Predicate<RowVerdict> which) {
+    return (int) all.stream().filter(which).count();
   }
 
   public void write(FileReport.Format format, OutputStream bytes) {
@@ -48,7 +67,12 @@ public record FileAnswers(boolean dryRun, List<RowVerdict> all) {
           Json.MAPPER.writeValue(
               bytes,
               new FileReport(
-                  dryRun, accepted(), refused(), all.stream().map(FileAnswers::line).toList()));
+                  dryRun,
+                  accepted(),
+                  refused(),
+                  inDoubt(),
+                  inDoubt() == 0 ? null : FileReport.doubt(inDoubt()),
+                  all.stream().map(FileAnswers::line).toList()));
       case CSV -> writeCsv(bytes);
       case SESE024 -> Writer.many(bytes, out -> all.forEach(verdict -> advise(out, verdict)));
     }
@@ -100,10 +124,10 @@ public record FileAnswers(boolean dryRun, List<RowVerdict> all) {
     };
   }
 
-  private static void advise(Writer out, RowVerdict verdict) {
+  private void advise(Writer out, RowVerdict verdict) {
     String reference = verdict.row().instruction().reference();
     switch (verdict) {
-      case RowVerdict.Accepted accepted -> Sese024.write(out, accepted.state());
+      case RowVerdict.Accepted accepted -> Sese024.write(out, accepted.state(), now);
       case RowVerdict.Acceptable _ -> Sese024.writeChecked(out, reference);
       case RowVerdict.Refused refused -> Sese024.writeRefused(out, reference, refused.error());
     }

@@ -78,12 +78,11 @@ public final class InstructionFile {
       String source, byte[] bytes, Conventions conventions, ApiRules rules, int maxRows) {
     InstructionFile file = new InstructionFile(source, rules, maxRows);
     Problems problems = file.problems;
-    String start = new String(bytes, 0, Math.min(bytes.length, TELLING_BYTES), ISO_8859_1);
     if (bytes.length == 0) {
       throw problems.stop(0, "the file is empty");
-    } else if (WORKBOOK.matcher(start).lookingAt()) {
+    } else if (WORKBOOK.matcher(start(bytes)).lookingAt()) {
       throw problems.stop(0, "this is a workbook or an archive; save the sheet as \"CSV UTF-8\"");
-    } else if (XML.matcher(start).lookingAt()) {
+    } else if (isXml(bytes)) {
       conventions.refuseForXml(problems);
       Sese023.read(bytes, problems, file::check);
     } else {
@@ -91,6 +90,15 @@ public final class InstructionFile {
           .read(bytes, problems, draft -> file.check(COLUMNS, () -> draft));
     }
     return file.finish();
+  }
+
+  /** Whether it would be read as a sese.023. */
+  public static boolean isXml(byte[] bytes) {
+    return XML.matcher(start(bytes)).lookingAt();
+  }
+
+  private static String start(byte[] bytes) {
+    return new String(bytes, 0, Math.min(bytes.length, TELLING_BYTES), ISO_8859_1);
   }
 
   private void check(int fields, Supplier<InstructionDraft> drafting) {

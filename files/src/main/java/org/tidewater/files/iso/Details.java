@@ -2,6 +2,7 @@ package org.tidewater.files.iso;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.time.Instant;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Side;
@@ -32,11 +33,20 @@ record Details(InstructionRequest instruction, Instant instructedAt) {
     out.proprietary("SttlmParams/SctiesTxTp/Prtry", "UNKN");
   }
 
-  /** With none stated, it was due from the day on which it was instructed. */
   void writeSettlementDate(Writer out, String path) {
-    String stated = instruction.settlementDate();
-    String date = stated == null ? SettlementDay.of(instructedAt).toString() : stated;
+    String date = settlementDate();
     out.put(path + (date.contains(":") ? "/Dt/DtTm" : "/Dt/Dt"), date);
+  }
+
+  /** A settlement time is stored without its zone, so its day is taken to start with it. */
+  boolean isPastItsDate(Instant now) {
+    return !now.isBefore(SettlementDay.parse(settlementDate()).plus(Duration.ofDays(1)));
+  }
+
+  /** With none stated, it was due from the day on which it was instructed. */
+  private String settlementDate() {
+    String stated = instruction.settlementDate();
+    return stated == null ? SettlementDay.of(instructedAt).toString() : stated;
   }
 
   void writeCash(Writer out, String path) {

@@ -2,6 +2,7 @@ package org.tidewater.files.iso;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
@@ -25,7 +26,7 @@ public final class Sese024 {
   private Sese024() {}
 
   /** Only for a trade or a transfer. */
-  public static void write(Writer out, InstructionState state) {
+  public static void write(Writer out, InstructionState state, Instant now) {
     InstructionRequest instruction = requireNonNull(state.instruction());
     String ticket = state.ticket() == null ? null : "TICKET/" + state.ticket();
     advice(
@@ -35,7 +36,7 @@ public final class Sese024 {
           // A cash payment has no TxDtls in which its ticket could travel.
           processing(out, state, instruction.isin() == null ? ticket : null);
           matching(out, state, instruction);
-          settlement(out, state);
+          settlement(out, state, now);
           if (instruction.isin() != null) {
             out.group("TxDtls", () -> details(out, new Details(state), ticket));
           }
@@ -98,7 +99,7 @@ public final class Sese024 {
     }
   }
 
-  private static void settlement(Writer out, InstructionState state) {
+  private static void settlement(Writer out, InstructionState state, Instant now) {
     Waiting waiting = state.waiting();
     if (state.status() == InstructionStatus.IRREGULAR) {
       status(out, "SttlmSts/Flng", OTHER, "only one leg was booked");
@@ -112,7 +113,9 @@ public final class Sese024 {
             case OTHER_SIDE, NETWORK -> OTHER;
           };
       String mark = state.consistency() == Consistency.AS_IT_STANDS ? "As it stands: " : "";
-      status(out, "SttlmSts/Pdg", code, mark + waiting.text());
+      boolean failing =
+          waiting.cause() != Waiting.Cause.SETTLEMENT_DATE && new Details(state).isPastItsDate(now);
+      status(out, failing ? "SttlmSts/Flng" : "SttlmSts/Pdg", code, mark + waiting.text());
     }
   }
 

@@ -1,6 +1,7 @@
 package org.tidewater.files.iso;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.ctc.wstx.stax.WstxOutputFactory;
 import java.io.ByteArrayOutputStream;
@@ -56,6 +57,19 @@ public final class Writer {
               out.xml.writeEndElement();
               out.xml.writeCharacters("\n");
             }));
+  }
+
+  /** The messages of what {@link #many(OutputStream, Consumer)} wrote, which has one to a line. */
+  public static List<String> messagesOf(String file) {
+    return file.lines().filter(line -> line.startsWith("<Document")).toList();
+  }
+
+  /** One file of messages that are written already. */
+  public static String many(List<String> messages) {
+    ByteArrayOutputStream empty = new ByteArrayOutputStream();
+    many(empty, _ -> {});
+    String lines = messages.stream().map(message -> message + "\n").collect(joining());
+    return empty.toString(UTF_8).replace("</Messages>", lines + "</Messages>");
   }
 
   private static void file(OutputStream bytes, Consumer<Writer> content) {

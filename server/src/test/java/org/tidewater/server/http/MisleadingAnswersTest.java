@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.client.BalanceRequest;
 import org.tidewater.api.json.Consistency;
@@ -101,6 +102,21 @@ class MisleadingAnswersTest extends WithClient {
     assertThat(client.lookUp("in").join().status()).isEqualTo(InstructionStatus.PENDING);
     assertThat(client.desk().hold("out").join().held()).isTrue();
     assertThat(client.lookUp("out").join().consistency()).isEqualTo(Consistency.FRESH);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, <Pdg>", "25, <Flng>"})
+  void anAdviceSaysFailingOnceTheSettlementDateHasPassed(long hoursAgo, String status) {
+    Instant now = Instant.now();
+    client
+        .instruct(
+            InstructionRequest.receive("in", now.plusSeconds(600))
+                .leg(SHARES, 1, "a")
+                .settlementDate(now.minusSeconds(3_600 * hoursAgo).toString())
+                .build())
+        .join();
+
+    assertThat(client.files().advice("in").join().text()).contains("<SttlmSts>" + status);
   }
 
   private void expect(String reference, long quantity) {

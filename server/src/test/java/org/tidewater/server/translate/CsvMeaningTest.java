@@ -106,6 +106,12 @@ class CsvMeaningTest {
   }
 
   @Test
+  void aFileThatHasLostItsLineBreaksIsNotTakenForAnEmptyOne() {
+    refused("lost its line breaks", HEADER + ",ticket" + A + "," + B + ",");
+    assertThat(read(HEADER + ",Status")).isEmpty();
+  }
+
+  @Test
   void joinedFilesLoseNoRow() {
     refused("row 3: is a second header", HEADER, A, HEADER + ",hold", B + ",Y");
     refused("row 3: is a second header", HEADER, A, "\uFEFF" + HEADER, B);

@@ -55,6 +55,7 @@ public final class Reply {
   private final boolean modern;
   private final boolean keepsAlive;
   private final boolean wantsHeartbeats;
+  private final boolean resent;
   private final int headBytes;
   private Expectation expectation;
   private @Nullable Caller caller;
@@ -74,6 +75,7 @@ public final class Reply {
         modern
             && head.headers().containsValue(HttpHeaderNames.CONNECTION, Wire.HEARTBEAT_HEADER, true)
             && head.headers().contains(Wire.HEARTBEAT_HEADER);
+    resent = head.headers().contains(Wire.RESENT_HEADER, "true", true);
     headBytes = BoundedDecoder.heapBytes(head);
     expectation = HttpUtil.is100ContinueExpected(head) ? Expectation.UNDECIDED : Expectation.NONE;
   }
@@ -138,6 +140,11 @@ public final class Reply {
 
   private boolean isRevoked() {
     return caller != null && caller.isRevoked();
+  }
+
+  /** Whether the client says that an earlier copy of this write went unanswered. */
+  public boolean isResent() {
+    return resent;
   }
 
   public void ok(Object document) {

@@ -1,6 +1,7 @@
 package org.tidewater.server.http.read;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -10,6 +11,7 @@ import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.view.Events;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.route.Request;
@@ -38,6 +40,21 @@ final class EventPage {
 
   void read(Consumer<Events> next) {
     ReadEndpoints.fresh(caller, this::readOn, reply, run -> take(run, next));
+  }
+
+  /**
+   * The same, but a page that ends at the newest event lacks no outcome that the other party was
+   * told of. Earlier pages ask no parent, and so can be read while one is cut off.
+   */
+  void readFresh(Consumer<Events> next) {
+    read(page -> {
+      if (cursor() == page.last()) {
+        ReadEndpoints.fresh(
+            caller, EnumSet.allOf(Tree.class), this::readOn, reply, more -> take(more, next));
+      } else {
+        next.accept(page);
+      }
+    });
   }
 
   private long cursor() {

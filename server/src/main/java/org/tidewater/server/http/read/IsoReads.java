@@ -42,7 +42,8 @@ public final class IsoReads {
           if (state.instruction() == null) {
             throw noMessage("only a trade or a transfer has a status advice");
           }
-          send(reply, Writer.one(out -> Sese024.write(out, state)));
+          Instant now = Instant.ofEpochMilli(request.caller().replica().agreedMillis());
+          send(reply, Writer.one(out -> Sese024.write(out, state, now)));
         });
   }
 
@@ -60,11 +61,12 @@ public final class IsoReads {
     long after = request.number("after", 0, Long.MAX_VALUE, 0);
     ClientId client = request.client();
     new EventPage(request, "after", after, request.pageSize(), reply)
-        .read(events -> {
+        .readFresh(events -> {
           List<Instruction> outcomes = events.outcomes();
           reply
               .headers()
-              .set(Wire.NEXT_HEADER, outcomes.isEmpty() ? after : outcomes.getLast().event());
+              .set(Wire.NEXT_HEADER, outcomes.isEmpty() ? after : outcomes.getLast().event())
+              .set(Wire.NEWEST_HEADER, events.last());
           sendLong(request, reply, () -> advise(client, outcomes));
         });
   }
@@ -111,7 +113,7 @@ public final class IsoReads {
     if (Sese025.confirms(state)) {
       Sese025.write(out, state);
     } else if (state.instruction() != null) {
-      Sese024.write(out, state);
+      Sese024.write(out, state, Instant.ofEpochMilli(outcome.finishedMillis()));
     }
   }
 

@@ -5,13 +5,19 @@ import static java.util.stream.Collectors.toSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.files.Problem;
+import org.tidewater.files.Problems;
 import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.files.instruct.NamedAccounts;
 import org.tidewater.files.iso.Aliases;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.server.http.side.SideJob;
+import org.tidewater.server.translate.Orders;
 
 /**
  * Finds the accounts that a file's aliases stand for. It looks only where the caller may, so
@@ -46,11 +52,30 @@ final class AliasSearch {
       }
       last = page.getLast();
     }
-    return paths.isEmpty() ? rows : rows.stream().map(row -> renamed(row, paths)).toList();
+    if (paths.isEmpty()) {
+      return rows;
+    }
+    Problems problems = new Problems("file");
+    List<InstructionRow> resolved =
+        rows.stream().map(row -> renamed(row, paths, problems)).toList();
+    problems.throwIfAny();
+    return resolved;
   }
 
-  private static InstructionRow renamed(InstructionRow row, Map<String, String> paths) {
-    return new InstructionRow(
-        row.number(), NamedAccounts.renamed(row.instruction(), id -> paths.getOrDefault(id, id)));
+  /** Checked again, as a block may name one account both by its path and by its alias. */
+  private static InstructionRow renamed(
+      InstructionRow row, Map<String, String> paths, Problems problems) {
+    InstructionRequest terms =
+        NamedAccounts.renamed(row.instruction(), id -> paths.getOrDefault(id, id));
+    try {
+      var _ = Orders.settle(terms);
+    } catch (ApiException e) {
+      problems.add(
+          new Problem(
+              row.number(),
+              Objects.requireNonNullElse(e.error().field(), ""),
+              e.error().message()));
+    }
+    return new InstructionRow(row.number(), terms);
   }
 }

@@ -1,7 +1,11 @@
 package org.tidewater.server.http.upload;
 
+import static java.util.Objects.requireNonNull;
+
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -14,7 +18,9 @@ import java.util.stream.IntStream;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.Wire;
+import org.tidewater.files.instruct.FileAnswers;
 import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.files.instruct.NamedAccounts;
 import org.tidewater.files.instruct.RowVerdict;
@@ -51,6 +57,12 @@ final class FileSubmission {
   private final Function<InstructionRequest, Command.Request> commands;
   private final List<RowVerdict> verdicts = new ArrayList<>();
 
+  /** The rows of which some copy went unanswered, and may yet arrive. */
+  private final BitSet unanswered = new BitSet();
+
+  /** The ledger's time when the first batch left. */
+  private volatile long startMillis = Long.MAX_VALUE;
+
   /** The ledger's time at its latest answer. Only the loop may ask for it. */
   private volatile long nowMillis;
 
@@ -66,22 +78,28 @@ final class FileSubmission {
     rows.forEach(row -> verdicts.add(new RowVerdict.Refused(row, NOT_SENT)));
   }
 
-  /** Sends again for a while what met overload or a change of leader. */
-  List<RowVerdict> carryOut() {
+  /**
+   * Sends again for a while what met overload or a change of leader.
+   *
+   * @param resent whether an earlier copy of the whole file went unanswered
+   */
+  FileAnswers carryOut(boolean resent) {
+    unanswered.set(0, rows.size(), resent);
     long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(Wire.FILE_RETRY_SECONDS);
     List<Integer> left = all();
     while (true) {
       send(left);
       left = left.stream().filter(this::isWorthResending).toList();
       if (left.isEmpty() || System.nanoTime() - endNanos > 0) {
-        return verdicts;
+        unanswered.stream().forEach(this::doubt);
+        return new FileAnswers(false, Instant.ofEpochMilli(nowMillis), verdicts);
       }
       SideJob.pause(TimeUnit.SECONDS.toMillis(Wire.RETRY_AFTER_SECONDS));
     }
   }
 
   /** Says what {@link #carryOut} would, but for overload, and changes nothing. */
-  List<RowVerdict> rehearse() {
+  FileAnswers rehearse() {
     Set<String> tickets = new HashSet<>();
     for (List<Integer> batch : batches(all())) {
       List<Command.Request> requests = requests(batch);
@@ -96,7 +114,7 @@ final class FileSubmission {
             taken ? new Result.Refused(Refusal.TICKET_IN_USE, Field.TICKET) : results.get(i));
       }
     }
-    return verdicts;
+    return new FileAnswers(true, Instant.ofEpochMilli(nowMillis), verdicts);
   }
 
   /** Stops at a batch that fails as a whole, as those after it would only do the same. */
@@ -113,6 +131,7 @@ final class FileSubmission {
   }
 
   private void submit(List<Command.Request> requests, Consumer<Answer<List<Result>>> done) {
+    startMillis = Math.min(startMillis, noteTime());
     caller.submit(
         requests,
         answer -> {
@@ -144,24 +163,33 @@ final class FileSubmission {
   private void note(int place, Result result) {
     InstructionRow row = rows.get(place);
     switch (result) {
-      case Result.Accepted(var instruction, var created) ->
-          verdicts.set(
-              place,
-              new RowVerdict.Accepted(
-                  row, InstructionViews.state(caller.client(), instruction, nowMillis), created));
+      case Result.Accepted(var instruction, var created) -> {
+        InstructionState state = InstructionViews.state(caller.client(), instruction, nowMillis);
+        verdicts.set(
+            place, new RowVerdict.Accepted(row, state, created || isOwnCopy(place, state)));
+      }
       case Result.Refused refused -> refuse(place, Refusals.of(refused));
       case Result.Done _ -> verdicts.set(place, new RowVerdict.Acceptable(row));
     }
   }
 
-  /** A row stays in doubt until the ledger judges it, for its first copy may yet arrive. */
+  /** Whether the row is there already only because its unanswered copy arrived. */
+  private boolean isOwnCopy(int place, InstructionState state) {
+    return unanswered.get(place)
+        && requireNonNull(state.timeline()).instructedAt().toEpochMilli() >= startMillis;
+  }
+
   private void refuse(int place, ApiError error) {
-    boolean inDoubt =
-        verdicts.get(place) instanceof RowVerdict.Refused(_, var earlier)
-            && earlier.code() == ErrorCode.UNKNOWN_OUTCOME;
-    boolean judged = !error.retry() && error.code() != ErrorCode.UNAUTHENTICATED;
-    if (!inDoubt || judged) {
-      verdicts.set(place, new RowVerdict.Refused(rows.get(place), error));
+    verdicts.set(place, new RowVerdict.Refused(rows.get(place), error));
+    if (error.isInDoubt()) {
+      unanswered.set(place);
+    }
+  }
+
+  /** Only at the end, or a row would be sent again for a refusal that is not about to lift. */
+  private void doubt(int place) {
+    if (verdicts.get(place) instanceof RowVerdict.Refused(var row, var error)) {
+      verdicts.set(place, new RowVerdict.Refused(row, error.afterDoubt()));
     }
   }
 

@@ -16,10 +16,12 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.FileReport.Format;
 import org.tidewater.api.json.InstructionRequest;
@@ -144,7 +146,15 @@ public final class Upload implements Body {
     byte[] body = answer.take();
     return () -> {
       reply.headers().add(counts);
-      reply.bytes(HttpResponseStatus.OK, contentType(), body);
+      // A program that only checks for 200 and no refusal must not take doubt for success.
+      boolean inDoubt = counts.getInt(Wire.IN_DOUBT_HEADER, 0) > 0;
+      if (inDoubt) {
+        reply.headers().setInt(HttpHeaderNames.RETRY_AFTER, Wire.RETRY_AFTER_SECONDS);
+      }
+      reply.bytes(
+          inDoubt ? HttpResponseStatus.GATEWAY_TIMEOUT : HttpResponseStatus.OK,
+          contentType(),
+          body);
     };
   }
 
@@ -157,12 +167,27 @@ public final class Upload implements Body {
     FileSubmission submission =
         new FileSubmission(
             caller, sideJob, SpacedReferences.resolve(rows, caller, sideJob), commands);
-    FileAnswers answers =
-        new FileAnswers(dryRun, dryRun ? submission.rehearse() : submission.carryOut());
+    FileAnswers answers = dryRun ? submission.rehearse() : carryOut(submission);
     answers.write(format, out);
     return new DefaultHttpHeaders()
         .setInt(Wire.ACCEPTED_HEADER, answers.accepted())
-        .setInt(Wire.REFUSED_HEADER, answers.refused());
+        .setInt(Wire.REFUSED_HEADER, answers.refused())
+        .setInt(Wire.ENDED_HEADER, answers.ended())
+        .setInt(Wire.IN_DOUBT_HEADER, answers.inDoubt());
+  }
+
+  /** Once a row may have gone, no error may say that nothing was done. */
+  private FileAnswers carryOut(FileSubmission submission) {
+    try {
+      return submission.carryOut(reply.isResent());
+    } catch (ApiException | CompletionException e) {
+      ApiError error = ApiException.errorOf(e);
+      if (error == null) {
+        throw e;
+      }
+      throw new ApiException(
+          ErrorCode.UNKNOWN_OUTCOME, null, error.message() + "; some rows may have been accepted");
+    }
   }
 
   private CharSequence contentType() {

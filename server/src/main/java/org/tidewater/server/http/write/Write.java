@@ -102,7 +102,7 @@ public final class Write<T> {
   }
 
   private static void answer(Caller caller, Command.Request command, Result result, Reply reply) {
-    Object document = describe(caller, command, result).orThrow();
+    Object document = describe(caller, command, result, reply).orThrow();
     boolean created = document instanceof Receipt receipt && receipt.created();
     reply.json(created ? HttpResponseStatus.CREATED : HttpResponseStatus.OK, document);
   }
@@ -148,7 +148,8 @@ public final class Write<T> {
         invalid.put(i, e.error());
       }
     }
-    Consumer<List<Result>> answer = results -> reply.ok(merge(caller, commands, results, invalid));
+    Consumer<List<Result>> answer =
+        results -> reply.ok(merge(caller, commands, results, invalid, reply));
     if (commands.isEmpty()) {
       return () -> answer.accept(List.of());
     }
@@ -160,20 +161,24 @@ public final class Write<T> {
       Caller caller,
       List<Command.Request> commands,
       List<Result> results,
-      Map<Integer, ApiError> invalid) {
+      Map<Integer, ApiError> invalid,
+      Reply reply) {
     List<ItemResult<Object>> merged = new ArrayList<>(commands.size() + invalid.size());
     for (int i = 0; i < commands.size(); i++) {
-      merged.add(describe(caller, commands.get(i), results.get(i)));
+      merged.add(describe(caller, commands.get(i), results.get(i), reply));
     }
     invalid.forEach((place, error) -> merged.add(place, ItemResult.failed(error)));
     return new Batch.Reply<>(merged);
   }
 
   private static ItemResult<Object> describe(
-      Caller caller, Command.Request command, Result result) {
+      Caller caller, Command.Request command, Result result, Reply reply) {
     long nowMillis = caller.replica().agreedMillis();
     return switch (result) {
-      case Result.Refused refused -> ItemResult.failed(Refusals.of(refused));
+      case Result.Refused refused -> {
+        ApiError error = Refusals.of(refused);
+        yield ItemResult.failed(reply.isResent() ? error.afterDoubt() : error);
+      }
       case Result.Accepted accepted ->
           ItemResult.of(
               command instanceof Control control

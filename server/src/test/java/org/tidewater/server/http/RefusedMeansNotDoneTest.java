@@ -1,0 +1,199 @@
+package org.tidewater.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.server.http.ApiRig.OPERATOR;
+import static org.tidewater.server.http.ApiRig.code;
+
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.tidewater.api.client.ClientOptions;
+import org.tidewater.api.client.FileClient;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.FileReport;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.json.MoveRequest;
+import org.tidewater.api.json.SupplyRequest;
+import org.tidewater.files.iso.Aliases;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.server.loop.EventLoop;
+
+/** Nothing that is called refused has acted, or still can. */
+class RefusedMeansNotDoneTest extends WithClient {
+  private static final String HEADER =
+      "reference,side,isin,quantity,amount,currency,deadline,securities_account,block\n";
+  private static final String MOVE =
+      Json.MAPPER.writeValueAsString(MoveRequest.of("m", "a", "b", SHARES, 1));
+
+  private final Instant deadline = Instant.now().plusSeconds(600);
+
+  @Test
+  void aRowIsInDoubtWhileACopyOfItsFileLiesAtAnotherReplica() {
+    rig.replicas.getFirst().connected = false;
+    byte[] file = (HEADER + row("good", "a", "") + row("early", "not-yet", "")).getBytes(UTF_8);
+
+    FileClient.Answer answer = client.files().offer(file, Map.of("format", "csv")).join();
+
+    assertThat(answer.text())
+        .containsSubsequence("good,accepted", "early,send_again", "unknown_outcome");
+    assertThat(List.of(answer.accepted(), answer.refused(), answer.inDoubt()))
+        .containsExactly(1, 0, 1);
+  }
+
+  @Test
+  void aRowIsInDoubtWhileItsFirstBatchMayStillArrive() throws Exception {
+    rig.replicas.getFirst().failures.add(Failure.UNKNOWN_OUTCOME);
+
+    HttpResponse<String> answer =
+        upload(row("good", "a", "") + row("early", "not-yet", "") + row("never", "a/under", ""));
+
+    FileReport report = Json.MAPPER.readValue(answer.body(), FileReport.class);
+    assertThat(answer.statusCode()).isEqualTo(504);
+    assertThat(report.rows().getFirst().created()).as("new, though sent twice").isTrue();
+    assertThat(report.rows().get(1).error().code()).isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
+    assertThat(report.error().code()).isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
+    assertThat(report.accepted() + report.refused() + report.inDoubt()).isEqualTo(3);
+  }
+
+  @Test
+  void aPlainUploadDoesNotSucceedWithARowInDoubt() {
+    rig.replicas.getFirst().failures.add(Failure.UNKNOWN_OUTCOME);
+    byte[] file = (HEADER + row("early", "not-yet", "")).getBytes(UTF_8);
+
+    assertThat(code(client.files().upload(file, Map.of()))).isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
+    assertThat(client.files().upload(file, Map.of()).join().refused()).isOne();
+  }
+
+  @Test
+  void aFileIsJudgedWholeAfterItsAliasesAreResolved() throws Exception {
+    String rows = IntStream.range(0, 600).mapToObj(n -> row("r" + n, "a", "")).collect(joining());
+
+    HttpResponse<String> answer =
+        upload(rows + row("block", "a", "yes") + row("block", Aliases.of("a"), "yes"));
+
+    assertThat(code(client.lookUp("r0"))).isEqualTo(ErrorCode.UNKNOWN_REFERENCE);
+    assertThat(answer.statusCode()).isEqualTo(400);
+    assertThat(answer.body()).contains("row 602");
+  }
+
+  @Test
+  void aReleaseThatActedIsNotCalledAConflict() {
+    client
+        .instruct(InstructionRequest.receive("in", deadline).leg(SHARES, 1, "a").hold(true).build())
+        .join();
+    ScriptedReplica first = rig.replicas.getFirst();
+    first.failures.add(Failure.UNKNOWN_OUTCOME);
+    rig.replicas
+        .get(1)
+        .missed
+        .add(
+            new Control.Hold(new ClientId("operator"), new Reference("in"), true, new Revision(2)));
+
+    assertThat(code(client.desk().release("in", 1))).isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
+  }
+
+  @Test
+  void anyClientCanSayThatItsWriteIsACopy() throws IOException {
+    assertThat(resend("moves", MOVE)).contains(" 504 ", "unknown_outcome");
+    assertThat(resend("moves/batch", "{\"items\": [" + MOVE + "]}")).contains("unknown_outcome");
+    assertThat(resend("moves", MOVE.replace("\"b\"", "\"a\""))).contains(" 422 ", "same_account");
+  }
+
+  @Test
+  @ExpectedToFail("unless told, a ledger cannot tell a late copy from a new try after the refusal")
+  void aCopyThatComesAfterItsRefusalIsRefusedToo() throws Exception {
+    ScriptedReplica first = rig.replicas.getFirst();
+    first.delaying = true;
+    assertThat(rig.send(OPERATOR, "POST", "moves", MOVE).statusCode()).isEqualTo(504);
+    first.delaying = false;
+    assertThat(rig.send(OPERATOR, "POST", "moves", MOVE).body()).contains("insufficient_balance");
+    client.issue(SupplyRequest.of("i", "a", SHARES, 1)).join();
+
+    first.deliverDelayed();
+
+    assertThat(rig.send(OPERATOR, "GET", "instructions/m", "").statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  @ExpectedToFail("a refusal leaves no trace, so the second copy of a batch is judged afresh")
+  void aBatchThatIsSentAgainKeepsItsOrder() {
+    client.open("c").join();
+    client.issue(SupplyRequest.of("i", "a", SHARES, 1)).join();
+    rig.replicas.getFirst().failures.add(Failure.UNKNOWN_OUTCOME);
+
+    List<MoveRequest> moves =
+        List.of(MoveRequest.of("1", "b", "c", SHARES, 1), MoveRequest.of("2", "a", "b", SHARES, 1));
+
+    assertThat(client.move(moves).join().getFirst().ok()).isNull();
+  }
+
+  @Test
+  void anUploadGivesUpOnALedgerThatIsDownWithinTheTimeout() {
+    rig.loops.forEach(EventLoop::close);
+    CompletableFuture<FileClient.Answer> upload =
+        client(ClientOptions.DEFAULT.withTimeout(Duration.ofMillis(500)))
+            .files()
+            .upload(HEADER.getBytes(UTF_8), Map.of());
+
+    assertThat(upload.handle((_, failure) -> failure)).succeedsWithin(Duration.ofSeconds(40));
+    assertThat(code(upload)).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void advicesThatReachTheNewestEventAreFresh() throws Exception {
+    for (String reference : List.of("x", "y")) {
+      client
+          .instruct(InstructionRequest.receive(reference, deadline).leg(SHARES, 1, "a").build())
+          .join();
+      client.cancel(reference).join();
+    }
+    assertThat(client.files().advices(0, 1).join().isLast()).isFalse();
+    assertThat(client.files().advices(0, 2).join().isLast()).isTrue();
+    rig.replicas.forEach(replica -> replica.cutOffAbove = true);
+
+    assertThat(rig.send(OPERATOR, "GET", "advices", "").body()).contains("not_fresh");
+    assertThat(rig.send(OPERATOR, "GET", "advices?after=2", "").body()).contains("not_fresh");
+    assertThat(rig.send(OPERATOR, "GET", "advices?limit=1", "").body()).contains(">x<");
+  }
+
+  private String row(String reference, String account, String block) {
+    return "%s,receive,%s,1,,,%s,%s,%s\n"
+        .formatted(reference, ApiRig.ISIN, deadline, account, block);
+  }
+
+  private HttpResponse<String> upload(String rows) throws IOException, InterruptedException {
+    return rig.send(OPERATOR, "POST", "files", HEADER + rows);
+  }
+
+  private String resend(String path, String body) throws IOException {
+    String request =
+        """
+        POST /v1/ledgers/csd/%s HTTP/1.1\r
+        Authorization: Bearer %s\r
+        Tidewater-Resent: true\r
+        Connection: close\r
+        Content-Length: %d\r
+        \r
+        %s\
+        """
+            .formatted(path, OPERATOR, body.length(), body);
+    try (SSLSocket socket = rig.open(request)) {
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+}
