@@ -3,10 +3,9 @@ package org.tidewater.ledger.access;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ClientId;
@@ -31,9 +30,8 @@ public final class Credentials {
    *
    * @param issuedMillis later than that of any earlier credential of its name
    * @param revokedMillis 0 while it is valid
-   * @param byRestore whether it was revoked only because the ledger was restored
    */
-  public record Issued(Grant grant, long issuedMillis, long revokedMillis, boolean byRestore) {
+  public record Issued(Grant grant, long issuedMillis, long revokedMillis) {
     public boolean isRevoked() {
       return revokedMillis != 0;
     }
@@ -44,6 +42,9 @@ public final class Credentials {
   private final Map<CredentialName, Issued> byName = new TreeMap<>();
   private final Map<String, CredentialName> byToken = new TreeMap<>();
   private final SpentTokens spent = new SpentTokens();
+
+  /** For each client that has not traded again since a restore, the trader that it revoked. */
+  private final Map<ClientId, Grant> unreplaced = new TreeMap<>();
 
   /** A client keeps its sub-tree for good, or a new desk would inherit another's events. */
   private final Map<ClientId, Subtree> subtrees = new TreeMap<>();
@@ -78,7 +79,10 @@ public final class Credentials {
     confine(grant.client(), grant.subtree());
     long issuedMillis =
         Math.max(context.nowMillis(), earlier == null ? 0 : earlier.issuedMillis() + 1);
-    put(new Issued(grant, issuedMillis, 0, false));
+    put(new Issued(grant, issuedMillis, 0));
+    if (mayTrade(grant)) {
+      unreplaced.remove(grant.client());
+    }
     return Result.DONE;
   }
 
@@ -119,42 +123,57 @@ public final class Credentials {
         && request.issuedMillis() != issued.issuedMillis()) {
       return new Result.Refused(Refusal.REVISION_CONFLICT, Field.ISSUED_AT);
     }
-    revoke(issued, false);
+    revoke(issued);
     return Result.DONE;
   }
 
   /** A revocation that came after the backup is lost, and nobody can tell whose it was. */
   public void revokeAllAfterRestore() {
-    all().forEach(issued -> revoke(issued, true));
+    for (Issued issued : all()) {
+      if (!issued.isRevoked()) {
+        revoke(issued);
+        awaitReplacement(issued.grant());
+      }
+    }
   }
 
-  private void revoke(Issued issued, boolean byRestore) {
+  private void awaitReplacement(Grant grant) {
+    if (mayTrade(grant)) {
+      unreplaced.putIfAbsent(grant.client(), grant);
+    }
+  }
+
+  private static boolean mayTrade(Grant grant) {
+    return grant.rights().include(Rights.TRADER);
+  }
+
+  private void revoke(Issued issued) {
     if (!issued.isRevoked()) {
       long revokedMillis = Math.max(1, context.nowMillis());
-      put(new Issued(issued.grant(), issued.issuedMillis(), revokedMillis, byRestore));
+      put(new Issued(issued.grant(), issued.issuedMillis(), revokedMillis));
     }
   }
 
   /**
-   * A credential that a restore revoked, whose client has yet to get another, and whose requests
-   * the bearer of this grant could send again as new ones. Null if there is none.
+   * A credential that a restore revoked, whose client has yet to get another that trades, and whose
+   * requests the bearer of this grant could send again as new ones. Null if there is none.
    */
   public @Nullable Grant awaitingReplacement(Grant grant) {
-    if (!grant.rights().include(Rights.TRADER) || subtrees.containsKey(grant.client())) {
+    if (!mayTrade(grant)
+        || unreplaced.containsKey(grant.client())
+        || tradersOf(grant.client()).findAny().isPresent()) {
       return null;
     }
-    Set<ClientId> served = new TreeSet<>();
-    byName.values().stream()
-        .filter(issued -> !issued.isRevoked())
-        .forEach(issued -> served.add(issued.grant().client()));
-    return byName.values().stream()
-        .filter(Issued::byRestore)
-        .map(Issued::grant)
-        .filter(old -> old.rights().include(Rights.TRADER) && !served.contains(old.client()))
+    return unreplaced.values().stream()
         .filter(
             old -> old.subtree().covers(grant.subtree()) || grant.subtree().covers(old.subtree()))
         .findFirst()
         .orElse(null);
+  }
+
+  private Stream<Issued> tradersOf(ClientId client) {
+    return byName.values().stream()
+        .filter(issued -> issued.grant().client().equals(client) && mayTrade(issued.grant()));
   }
 
   private void put(Issued issued) {
@@ -211,9 +230,9 @@ public final class Credentials {
           issued
               .grant()
               .write(to.writeLong(issued.issuedMillis()).writeLong(issued.revokedMillis()));
-          to.writeBoolean(issued.byRestore());
         });
     spent.write(out);
+    out.writeList(unreplaced.values(), Grant::write);
   }
 
   public void restore(ByteReader in) {
@@ -223,12 +242,20 @@ public final class Credentials {
     for (int left = in.readCount(); left > 0; left--) {
       long issuedMillis = in.readLong();
       long revokedMillis = in.readLong();
-      put(
-          new Issued(
-              Grant.read(in), issuedMillis, revokedMillis, !in.isBefore(2) && in.readBoolean()));
+      Grant grant = Grant.read(in);
+      put(new Issued(grant, issuedMillis, revokedMillis));
+      // Version 2 said of each credential whether a restore had revoked it.
+      if (!in.isBefore(2) && in.isBefore(3) && in.readBoolean()) {
+        awaitReplacement(grant);
+      }
     }
     if (!in.isBefore(2)) {
       spent.restore(in);
+    }
+    if (in.isBefore(3)) {
+      unreplaced.keySet().removeIf(client -> tradersOf(client).anyMatch(one -> !one.isRevoked()));
+    } else {
+      in.readList(Grant::read).forEach(this::awaitReplacement);
     }
   }
 }
