@@ -80,7 +80,7 @@ public class RootLoad {
             }
             unacknowledged.stream().filter(m -> end(m) > r.held()).forEach(this::send);
           }
-          case LinkFrame.Enquiry e -> send(new LinkFrame.Positions(e.nonce(), received, 0));
+          case LinkFrame.Enquiry e -> send(new LinkFrame.Positions(e.nonce(), received, 0, true));
           case LinkFrame.Messages m -> {
             acknowledged = Math.max(acknowledged, m.acknowledged());
             while (!unacknowledged.isEmpty() && end(unacknowledged.peek()) <= acknowledged) {

@@ -51,7 +51,7 @@ final class Parts {
     parties = new Parties(context, book, archive, trees::relay, lag::millis, this::hasDesks);
     roster =
         new Roster(config, links, (tree, child) -> trees.relay(tree).addChild(links.get(child)));
-    recovery = new Recovery(context, links, trees, this::confirmed);
+    recovery = new Recovery(context, links, trees, roster, this::confirmed);
     Restrictions restrictions = new Restrictions(context, links, recovery, trees::withdrawExpects);
     reception = new Reception(context, restrictions, book, parties, archive, roster);
     context.memory().measureBy(this::usedBytes);

@@ -7,13 +7,23 @@ import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.access.Credentials;
+import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CredentialName;
+import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
@@ -100,6 +110,77 @@ class RecoveryTest {
     assertThat(recovery("alpha").awaits(empty)).isTrue();
     assertThat(recovery("alpha").whyNotExcusable(empty)).isNull();
     assertThat(recovery("alpha").whyNotExcusable(FUND)).isEqualTo(Refusal.CHILD_NEEDED);
+  }
+
+  @Test
+  void aDisputeThatIsInTheBackupIsNoNewGap() {
+    net.fund("gamma", SHARE, 1);
+    net.apply("cust1", new Command.Compared(GAMMA, 1, 1));
+
+    restore("cust1", GAMMA);
+
+    assertThat(recovery("cust1").isServing()).isTrue();
+    assertThat(net.health("cust1").alarms()).containsOnlyKeys(Alarm.RESTORED, Alarm.CHILD_AHEAD);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, SERVING", "2, BEHIND"})
+  void aFundThatWasInDisputeMayHaveTradedSinceSoItIsAskedAgain(long gap, Recovery.Stage end) {
+    net.fund("fund1", EURO, 1);
+    net.apply("alpha", new Command.Compared(FUND, 1, 1));
+    restore("alpha", FUND);
+    net.restoreTwin("alpha");
+    assertThat(recovery("alpha").stage()).isEqualTo(Recovery.Stage.CONFIRMING);
+    assertThat(recovery("alpha").whyNotExcusable(FUND)).isNull();
+
+    net.apply("alpha", new Command.Compared(FUND, gap, 1));
+
+    assertThat(recovery("alpha").stage()).isEqualTo(end);
+    assertThat(recovery("alpha").isWitnessTo(FUND)).isFalse();
+  }
+
+  @Test
+  void aCustodianIsItsOwnWitnessBesideAFrozenChildUnlessThatHasWorkOpen() {
+    LedgerName alpha = new LedgerName("alpha");
+    net.expect("gamma", SHARE, 1);
+    net.run();
+    net.apply("cust1", new Command.Restored());
+
+    net.apply("cust1", new Command.Unwitnessed(alpha));
+    net.apply("cust1", new Command.Unwitnessed(GAMMA));
+    net.apply("cust1", new Command.Unwitnessed(new LedgerName("M")));
+
+    assertThat(recovery("cust1").awaits(alpha)).isFalse();
+    assertThat(recovery("cust1").isUnwitnessed(GAMMA)).isTrue();
+    assertThat(recovery("cust1").whyNotExcusable(GAMMA)).isNull();
+    assertThat(recovery("cust1").isWitnessTo(alpha)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"screen", "desk", "desk-2"})
+  void noReaderLiftsTheGuardOnARevokedTradersAccounts(String reader) {
+    Grant trader = grant("desk", "desk", Rights.TRADER, "a");
+    net.apply("beta", new Access.Issue(trader));
+    restore("beta", GAMMA);
+    String client = reader.equals("desk-2") ? reader : "desk";
+
+    net.apply("beta", new Access.Issue(grant(reader, client, Rights.READER, "b")));
+    net.restoreTwin("beta");
+
+    Grant renamed = grant("desk-2", "desk-2", Rights.TRADER, "c");
+    Credentials credentials = net.ledgers.get("beta").credentials();
+    assertThat(credentials.awaitingReplacement(renamed)).isEqualTo(trader);
+    net.apply("beta", new Access.Issue(grant("successor", "desk", Rights.TRADER, "d")));
+    assertThat(credentials.awaitingReplacement(renamed)).isNull();
+  }
+
+  private static Grant grant(String name, String client, Rights rights, String digit) {
+    return new Grant(
+        new CredentialName(name),
+        new ClientId(client),
+        rights,
+        new Subtree(MAIN),
+        digit.repeat(64));
   }
 
   @Test

@@ -143,7 +143,7 @@ class RestoreTest {
                 .findFirst()
                 .orElseThrow()
                 .content();
-    say(liar, root, new LinkFrame.Positions(enquiry.nonce(), 9_999, 0));
+    say(liar, root, new LinkFrame.Positions(enquiry.nonce(), 9_999, 0, true));
     rig.run(100);
 
     rig.commit(root, new Command.ClearAlarms(Revision.ANY));
@@ -169,8 +169,8 @@ class RestoreTest {
       assertThatThrownBy(() -> read(flipped).verify()).isInstanceOf(IOException.class);
       assertThatThrownBy(() -> read(shortened).verify()).hasMessageContaining("cut short");
     }
-    backup[Integer.BYTES] = 3;
-    assertThatThrownBy(() -> read(backup)).hasMessageContaining("version 3");
+    backup[Integer.BYTES] = 4;
+    assertThatThrownBy(() -> read(backup)).hasMessageContaining("version 4");
   }
 
   @Test

@@ -51,6 +51,8 @@ public record Condition(
    * @param gap absent until the neighbour has answered a ledger that is not serving, or a child has
    *     claimed to be ahead of one that is
    * @param excused true if a restored ledger does not wait for this child, and otherwise absent
+   * @param unwitnessed true if a restored ledger has had an answer that proves nothing, since the
+   *     neighbour is restored or frozen too, and otherwise absent
    */
   public record LinkCondition(
       String neighbour,
@@ -61,7 +63,8 @@ public record Condition(
       @Nullable Long suspensionRevision,
       @Nullable Integer openRecords,
       @Nullable Gap gap,
-      @Nullable Boolean excused) {}
+      @Nullable Boolean excused,
+      @Nullable Boolean unwitnessed) {}
 
   /** At least how many messages this ledger has forgotten that it sent, and that it received. */
   public record Gap(long sent, long received) {

@@ -1,8 +1,10 @@
 package org.tidewater.api.operator;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * All that has changed about an operator since its {@link Contact}, signed by its authority.
@@ -34,6 +36,43 @@ public record Card(int version, String operator, List<Edition> editions) {
 
   public Optional<Edition> latest() {
     return editions.isEmpty() ? Optional.empty() : Optional.of(editions.getLast());
+  }
+
+  /**
+   * Whether putting this card in that one's place would undo a move or a change of authority. That
+   * happens when it was signed in a folder that had missed one.
+   */
+  public boolean undoesChangeIn(Card held) {
+    if (held.editions.isEmpty()) {
+      return false;
+    } else if (editions.isEmpty()) {
+      return held.editions.stream()
+          .anyMatch(edition -> edition.authorities().size() > 1 || !edition.moves().isEmpty());
+    }
+    Edition own = editions.getLast();
+    Edition other = held.editions.getLast();
+    Set<String> past = new HashSet<>();
+    held.editions.forEach(edition -> past.addAll(edition.authorities()));
+    boolean revives =
+        own.authorities().stream()
+            .anyMatch(each -> past.contains(each) && !other.authorities().contains(each));
+    boolean lacksNewest =
+        editions.stream()
+            .noneMatch(edition -> edition.authorities().contains(other.authorities().getLast()));
+    return revives || lacksNewest || !other.moves().stream().allMatch(own::keeps);
+  }
+
+  /** The serials that that card revokes and this one does not, unless it retires an authority. */
+  public List<String> forgetsRevoked(Card held) {
+    if (held.editions.isEmpty()) {
+      return List.of();
+    }
+    Edition other = held.editions.getLast();
+    if (latest().filter(own -> !own.authorities().containsAll(other.authorities())).isPresent()) {
+      return List.of();
+    }
+    List<String> revoked = latest().map(Edition::revoked).orElse(List.of());
+    return other.revoked().stream().filter(serial -> !revoked.contains(serial)).toList();
   }
 
   /** Adds an edition, and drops the one before it unless that one changed the authorities. */

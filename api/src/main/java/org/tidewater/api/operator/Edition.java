@@ -49,6 +49,13 @@ public record Edition(
     return moves.stream().filter(move -> move.host().equals(host)).findFirst();
   }
 
+  /** Whether it has that move, or a later one of the same host. */
+  boolean keeps(Move move) {
+    return moveOf(move.host)
+        .filter(own -> own.equals(move) || own.edition > move.edition)
+        .isPresent();
+  }
+
   /**
    * Starts with a label, so that no other thing that an authority signs can pass for an edition.
    */

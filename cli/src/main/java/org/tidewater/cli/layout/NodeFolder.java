@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.config.ConfigFiles;
@@ -22,6 +23,7 @@ import org.tidewater.server.disk.PrivateFiles;
 import org.tidewater.server.http.caller.Credential;
 import org.tidewater.server.pki.Identity;
 import org.tidewater.server.trust.Cards;
+import org.tidewater.server.trust.Known;
 
 /** All that one process needs, and nothing else. */
 public record NodeFolder(Path path) {
@@ -79,6 +81,13 @@ public record NodeFolder(Path path) {
                 NetworkFolder.JVM_OPTIONS,
                 Cards.GIVEN));
     config.operators().values().forEach(operator -> names.add(operator.authority()));
+    if (Files.isDirectory(path.resolve(Known.FOLDER))) {
+      try (Stream<Path> files = Files.walk(path.resolve(Known.FOLDER))) {
+        files
+            .filter(Files::isRegularFile)
+            .forEach(file -> names.add(path.relativize(file).toString()));
+      }
+    }
     for (String name : names) {
       if (Files.exists(path.resolve(name))) {
         Files.copy(path.resolve(name), place(target, name), StandardCopyOption.COPY_ATTRIBUTES);

@@ -1,13 +1,18 @@
 package org.tidewater.cli.membership;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Done;
 import org.tidewater.api.operator.JoinRequest;
 import org.tidewater.api.operator.PublicFiles;
 import org.tidewater.cli.client.LedgerCommand;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.layout.ProcessPlan;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.trust.Certificates;
+import org.tidewater.server.trust.Known;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -25,6 +30,7 @@ public final class AdmitCommand extends LedgerCommand {
   protected boolean run(LedgerClient client) throws IOException {
     JoinRequest request = PublicFiles.read(file, JoinRequest.class, "a request to join");
     Done done = client.membership().admit(request).join();
+    record(request);
     print(
         done,
         "%s is a child of %s; authority SHA-256 %s"
@@ -33,5 +39,24 @@ public final class AdmitCommand extends LedgerCommand {
                 client.ledger(),
                 Certificates.fingerprint(request.contact().authority())));
     return true;
+  }
+
+  /**
+   * If the machines are lost, the ledger is restored from the operator's copies of their folders.
+   */
+  private void record(JoinRequest admitted) throws IOException {
+    NetworkFolder folder = localFolder().map(NetworkFolder::new).orElse(null);
+    if (folder == null || !Files.exists(folder.planFile())) {
+      return;
+    }
+    for (ProcessPlan process : folder.readPlan().processes()) {
+      Path home = folder.node(process);
+      // A process that runs in that very folder keeps its own record.
+      if (process.ledgers().contains(new LedgerName(admitted.parent()))
+          && Files.isDirectory(home)
+          && !Files.exists(home.resolve(NetworkFolder.DATA))) {
+        new Known(home).keep(admitted);
+      }
+    }
   }
 }

@@ -94,7 +94,16 @@ public final class CertificateCommand {
       if (days < 1 || days > MAX_DAYS) {
         throw misuse("--days is from 1 to " + MAX_DAYS);
       }
-      for (ProcessPlan process : replica == null ? processes() : List.of(process(replica))) {
+      List<ProcessPlan> chosen = replica == null ? processes() : List.of(process(replica));
+      consult(keyring, List.of());
+      for (ProcessPlan process : chosen) {
+        if (keyring.isReplaced(process)) {
+          throw new IOException(
+              "a new certificate would let %s back in, whose 'tidewater replace' was cut short; run that again"
+                  .formatted(process.name()));
+        }
+      }
+      for (ProcessPlan process : chosen) {
         String old = Certificates.serial(keyring.current(process));
         String serial = Certificates.serial(keyring.issue(process, Duration.ofDays(days)));
         say(process.name() + ": " + serial + " supersedes " + old);
@@ -149,6 +158,7 @@ public final class CertificateCommand {
       if (serials.isEmpty()) {
         throw misuse(superseded ? "nothing has been superseded" : "give a serial, or --superseded");
       }
+      consult(keyring, bearersOf(serials, keyring));
       keyring.revoke(serials);
       serials.forEach(serial -> say("revoked " + serial));
       if (!given.isEmpty()) {
@@ -156,6 +166,16 @@ public final class CertificateCommand {
             "API clients do not hear of this. If the key was stolen, also change the authority and their tokens; see docs/runbooks/certificates.md.");
       }
       return publish(keyring, null);
+    }
+
+    private List<ProcessPlan> bearersOf(Set<String> serials, Keyring keyring) throws IOException {
+      List<ProcessPlan> bearers = new ArrayList<>();
+      for (ProcessPlan process : processes()) {
+        if (serials.contains(Certificates.serial(keyring.current(process)))) {
+          bearers.add(process);
+        }
+      }
+      return bearers;
     }
 
     private void checkNotInUse(ProcessPlan process, List<String> earlier) throws IOException {
@@ -179,8 +199,21 @@ public final class CertificateCommand {
       name = "new-authority",
       description = "Draws a new authority, which counts beside the old.")
   static final class NewAuthority extends OperatorCommand {
+    @Option(
+        names = "--end-oldest-file",
+        description =
+            "Even if clients that still have the authority of ten changes ago are shut out.")
+    private boolean endOldest;
+
     @Override
     boolean run(Keyring keyring) throws IOException {
+      consult(keyring, List.of());
+      Optional<Instant> atRisk = keyring.oldestFileAtRisk();
+      if (atRisk.isPresent() && !endOldest) {
+        throw misuse(
+            "a handshake has no room for another endorsement, so this would end the clients' CA file that is good until %s. Once they have a later one, add --end-oldest-file"
+                .formatted(atRisk.get()));
+      }
       keyring.changeAuthority();
       say(
           "authority SHA-256 "
@@ -202,6 +235,10 @@ public final class CertificateCommand {
       if (keyring.edition().authorities().size() == 1) {
         throw misuse("there is only one authority; 'certificate new-authority' comes first");
       }
+      if (keyring.lacksNewestKey()) {
+        throw misuse("'certificate new-authority' was cut short; run it again first");
+      }
+      consult(keyring, List.of());
       for (ProcessPlan process : now ? List.<ProcessPlan>of() : processes()) {
         X509Certificate current = keyring.current(process);
         if (!Certificates.isIssuedBy(keyring.authority(), current)
@@ -221,6 +258,7 @@ public final class CertificateCommand {
   static final class Publish extends OperatorCommand {
     @Override
     boolean run(Keyring keyring) throws IOException {
+      consult(keyring, List.of());
       return publish(keyring, null);
     }
   }

@@ -6,11 +6,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.tidewater.api.disk.Sync;
@@ -31,8 +33,8 @@ import org.tidewater.server.trust.Certificates;
 
 /** One operator's authority, card and issued certificates, as its own folder holds them. */
 final class Keyring {
-  /** A TLS handshake carries only a few certificates. */
-  private static final int MAX_LINKS = 4;
+  /** A Java client takes ten certificates in a handshake, and one is the process's own. */
+  private static final int MAX_LINKS = 9;
 
   private final NetworkFolder folder;
   private final String operator;
@@ -63,6 +65,63 @@ final class Keyring {
     return card.latest()
         .orElseGet(() ->
             new Edition(0, List.of(Certificates.encode(authority())), List.of(), List.of(), ""));
+  }
+
+  /**
+   * Takes up the revocations in a process's card that this folder has missed, and returns whether
+   * the card here changed. Any other missed change has also changed keys or addresses, which only
+   * the folder that made it has.
+   */
+  boolean catchUp(Card held, ProcessPlan holder) throws IOException {
+    if (held.latest().isEmpty() || held.latest().equals(card.latest())) {
+      return false;
+    }
+    if (card.undoesChangeIn(held)) {
+      throw new IOException(
+          "%s holds an edition %d with a replacement or a change of authority that this folder has missed; nothing was changed. Use the operator's latest folder"
+              .formatted(holder.name(), held.number()));
+    }
+    List<String> missed = card.forgetsRevoked(held);
+    if (missed.isEmpty() && card.number() > held.number()) {
+      return false;
+    }
+    Edition theirs = held.latest().orElseThrow();
+    checkSigned(theirs, holder);
+    if (held.number() > card.number()
+        && !held.undoesChangeIn(card)
+        && held.forgetsRevoked(card).isEmpty()) {
+      adopt(theirs);
+    } else {
+      int number = Math.max(card.number(), held.number()) + 1;
+      Edition own = edition();
+      adopt(
+          authority.sign(
+              new Edition(number, own.authorities(), own.moves(), revokedWith(missed), "")));
+    }
+    return true;
+  }
+
+  private void checkSigned(Edition edition, ProcessPlan holder) throws IOException {
+    byte[] signed = edition.signedBytes(operator);
+    if (Stream.concat(card.editions().stream(), Stream.of(edition()))
+        .flatMap(each -> each.authorities().stream())
+        .map(Certificates::decode)
+        .noneMatch(signer -> Certificates.verifies(signer, signed, edition.signature()))) {
+      throw new IOException(holder.name() + " shows a card that this operator did not sign");
+    }
+  }
+
+  /** Whether the certificate in a process's folder is revoked. */
+  boolean isShutOut(ProcessPlan process) throws IOException {
+    return edition().revoked().contains(Certificates.serial(current(process)));
+  }
+
+  /** Whether a {@code replace} was cut short after it had given this process's place away. */
+  boolean isReplaced(ProcessPlan process) throws IOException {
+    int issuedAt = Certificates.edition(current(process));
+    return process.loops().stream()
+        .flatMap(loop -> edition().moveOf(loop.host().value()).stream())
+        .anyMatch(move -> move.edition() > issuedAt);
   }
 
   /** Gives a process a new key and certificate, and keeps a copy of the one that it had. */
@@ -134,6 +193,28 @@ final class Keyring {
     return Stream.concat(edition().revoked().stream(), serials.stream()).distinct().toList();
   }
 
+  /** When the client's file that one more change would end runs out, if that is still to come. */
+  Optional<Instant> oldestFileAtRisk() throws IOException {
+    List<X509Certificate> all =
+        card.editions().stream()
+            .flatMap(edition -> edition.authorities().stream())
+            .distinct()
+            .map(Certificates::decode)
+            .toList();
+    List<X509Certificate> links = links();
+    return links.size() < MAX_LINKS
+        ? Optional.empty()
+        : all.stream()
+            .filter(signer -> Certificates.isIssuedBy(signer, links.getLast()))
+            .map(signer -> signer.getNotAfter().toInstant())
+            .findAny();
+  }
+
+  /** Whether a change of authority was cut short before its key was saved. */
+  boolean lacksNewestKey() {
+    return !edition().authorities().getLast().equals(Certificates.encode(authority()));
+  }
+
   /** Draws a new authority, which counts beside the old one and signs from now on. */
   void changeAuthority() throws IOException {
     Authority successor = new Authority(operator);
@@ -141,6 +222,8 @@ final class Keyring {
     List<String> authorities = new ArrayList<>(edition().authorities());
     authorities.add(Certificates.encode(identity.certificate()));
     List<X509Certificate> links = new ArrayList<>(links());
+    // A run that was cut short may have left a link to a key that is lost.
+    links.removeIf(link -> Certificates.isIssuedBy(authority(), link));
     links.addFirst(authority.endorse(successor));
     // The old key goes last. Until then, a run that was cut short can simply be repeated.
     amend(authorities, edition().moves(), edition().revoked());
@@ -185,10 +268,13 @@ final class Keyring {
 
   private void amend(List<String> authorities, List<Edition.Move> moves, List<String> revoked)
       throws IOException {
-    card =
-        card.with(authority.sign(new Edition(card.number() + 1, authorities, moves, revoked, "")));
+    adopt(authority.sign(new Edition(card.number() + 1, authorities, moves, revoked, "")));
+  }
+
+  private void adopt(Edition next) throws IOException {
+    card = card.with(next);
     WholeFile.save(file(".card.json"), PublicFiles.toJson(card));
-    String pem = Identity.pem(authorities.stream().map(Certificates::decode).toList());
+    String pem = Identity.pem(next.authorities().stream().map(Certificates::decode).toList());
     WholeFile.save(folder.clientAuthority(operator), pem);
   }
 

@@ -18,6 +18,7 @@ import org.tidewater.api.client.Connector;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.api.operator.Card;
+import org.tidewater.api.operator.Introduction;
 import org.tidewater.api.operator.Peers;
 import org.tidewater.cli.command.FolderLock;
 import org.tidewater.cli.command.Subcommand;
@@ -25,7 +26,6 @@ import org.tidewater.cli.layout.LoopPlan;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.server.trust.Certificates;
 import picocli.CommandLine.Option;
 
 /**
@@ -86,6 +86,27 @@ abstract class OperatorCommand extends Subcommand {
   }
 
   /**
+   * Compares the card with each running process's, before anything is signed or issued. An edition
+   * replaces the last one whole, so one from a folder that had missed a change would undo it. A
+   * silent process stops nothing, or nobody could revoke during an outage.
+   *
+   * @param shunned are not called, for whoever answers there would be sent the operator's token
+   */
+  final void consult(Keyring keyring, List<ProcessPlan> shunned) throws IOException {
+    for (ProcessPlan process : processes()) {
+      if (shunned.contains(process) || keyring.isShutOut(process)) {
+        continue;
+      }
+      Optional<Card> held =
+          ask(process, process.ledgers().getFirst(), client -> client.membership().introduction())
+              .map(Introduction::card);
+      if (held.isPresent() && keyring.catchUp(held.get(), process)) {
+        say("This folder had missed revocations, and has taken them from " + process.name() + ".");
+      }
+    }
+  }
+
+  /**
    * Puts the card in each process's folder, and gives it to those that answer. They pass it on.
    *
    * @param shunned is not called, for whoever answers there would be sent the operator's token
@@ -98,8 +119,7 @@ abstract class OperatorCommand extends Subcommand {
       keyring.hand(process);
     }
     for (ProcessPlan process : processes()) {
-      String serial = Certificates.serial(keyring.current(process));
-      if (!process.equals(shunned) && !keyring.edition().revoked().contains(serial)) {
+      if (!process.equals(shunned) && !keyring.isShutOut(process)) {
         taken |= give(card, process);
       }
     }
@@ -111,7 +131,8 @@ abstract class OperatorCommand extends Subcommand {
 
   private boolean give(Card card, ProcessPlan process) throws IOException {
     for (LoopPlan loop : process.loops()) {
-      Optional<Card> held = ask(process, loop, client -> client.membership().publish(card));
+      Optional<Card> held =
+          ask(process, loop.ledgers().getFirst(), client -> client.membership().publish(card));
       if (held.isEmpty()) {
         return false;
       }
@@ -127,13 +148,16 @@ abstract class OperatorCommand extends Subcommand {
 
   /** The serial number of the certificate that a running process presents. */
   final Optional<String> presented(ProcessPlan process) throws IOException {
-    return ask(process, process.loops().getFirst(), client -> client.membership().peers())
-        .map(Peers::certificate);
+    return peers(process, process.ledgers().getFirst()).map(Peers::certificate);
+  }
+
+  final Optional<Peers> peers(ProcessPlan process, LedgerName at) throws IOException {
+    return ask(process, at, client -> client.membership().peers());
   }
 
   final boolean isCaughtUp(ProcessPlan process) throws IOException {
     for (LoopPlan loop : process.loops()) {
-      if (ask(process, loop, client -> client.status(false))
+      if (ask(process, loop.ledgers().getFirst(), client -> client.status(false))
           .filter(LedgerStatus::isCaughtUp)
           .isEmpty()) {
         return false;
@@ -144,9 +168,9 @@ abstract class OperatorCommand extends Subcommand {
 
   /** Empty, with a line that says why, if the process did not do it. */
   private <T> Optional<T> ask(
-      ProcessPlan process, LoopPlan loop, Function<LedgerClient, CompletableFuture<T>> call)
+      ProcessPlan process, LedgerName at, Function<LedgerClient, CompletableFuture<T>> call)
       throws IOException {
-    ClientProfile profile = folder().readProfile(loop.ledgers().getFirst());
+    ClientProfile profile = folder().readProfile(at);
     try (Connector connector = new Connector(1)) {
       LedgerClient client = connector.client(profile, BRIEFLY.pinnedTo(process.replica()));
       return Optional.of(call.apply(client).join());

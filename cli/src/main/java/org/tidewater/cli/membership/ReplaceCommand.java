@@ -1,12 +1,16 @@
 package org.tidewater.cli.membership;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.disk.Sync;
 import org.tidewater.api.disk.WholeFile;
+import org.tidewater.api.operator.Peers;
 import org.tidewater.cli.layout.LoopPlan;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.NodeFolder;
@@ -16,6 +20,7 @@ import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.pki.Authority;
@@ -60,12 +65,14 @@ public final class ReplaceCommand extends OperatorCommand {
 
   private void replace(Keyring keyring) throws IOException {
     ProcessPlan old = process(replica);
+    consult(keyring, List.of(old));
     ProcessPlan successor = successorOf(old, keyring.card().number() + 1);
     List<ProcessPlan> all = new ArrayList<>(folder().readPlan().processes());
     all.set(all.indexOf(old), successor);
     Placement.checkApart(all);
     NodeConfig config = configure(old, successor);
     checkOthers(old);
+    checkCredentials(keyring, old, folder().node(old).resolve(config.credentials()));
 
     List<String> serials = new ArrayList<>(List.of(Certificates.serial(keyring.current(old))));
     keyring.superseded(old).forEach(earlier -> serials.add(Certificates.serial(earlier)));
@@ -121,6 +128,28 @@ public final class ReplaceCommand extends OperatorCommand {
                   .formatted(whole, own.size() / 2 + 1)
               + " are not intact, replacing this one can lose settled trades."
               + " If they are, add --others-hold-the-data");
+    }
+  }
+
+  /** Tokens are changed on the machines, so the copy here may hold one that was withdrawn. */
+  private void checkCredentials(Keyring keyring, ProcessPlan old, Path file) throws IOException {
+    CredentialList here = CredentialList.read(file);
+    for (LedgerName ledger : old.ledgers()) {
+      Set<String> running = new HashSet<>();
+      for (ProcessPlan other : processes()) {
+        if (!other.equals(old) && other.ledgers().contains(ledger) && !keyring.isShutOut(other)) {
+          peers(other, ledger).map(Peers::credentialsSha256).ifPresent(running::add);
+        }
+      }
+      // If they are silent, or are half-way through a change, the profile shows which token counts.
+      boolean current =
+          (running.isEmpty() || running.contains(here.digestFor(ledger)))
+              && (running.size() == 1 || here.admits(ledger, folder().readProfile(ledger).token()));
+      if (!current) {
+        throw new IOException(
+            "the successor would start with %s, which is not what the replicas of %s use now; nothing was changed. Copy their credentials file over it, and run this again"
+                .formatted(file, ledger));
+      }
     }
   }
 

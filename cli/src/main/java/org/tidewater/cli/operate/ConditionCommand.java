@@ -73,6 +73,9 @@ public final class ConditionCommand extends LedgerCommand {
           : "MISSING " + gap.sent() + " sent and " + gap.received() + " received";
     }
     if (now.stage() != Condition.Stage.SERVING) {
+      if (link.unwitnessed() != null) {
+        return "restored or frozen too";
+      }
       return link.excused() == null ? "no answer yet" : "excused";
     }
     return Boolean.TRUE.equals(link.suspended()) ? "suspended" : "open";
@@ -85,11 +88,18 @@ public final class ConditionCommand extends LedgerCommand {
               (now.draining() ? " is draining, with " : " is serving, with ") + openWork(now);
           case UNCONFIRMED ->
               " has books from %s, and serves nothing until these have confirmed their links: %s"
-                  .formatted(now.booksAt(), silent(now));
+                      .formatted(now.booksAt(), silent(now))
+                  + unwitnessed(now);
           case BEHIND ->
               " is frozen: its books are from %s, and it has lost messages since. Only a later disk or backup can bring it back; see docs/runbooks/restore.md"
                   .formatted(now.booksAt());
         };
+  }
+
+  private static String unwitnessed(Condition now) {
+    return now.links().stream().anyMatch(link -> link.unwitnessed() != null)
+        ? ". A neighbour that is restored or frozen too may lack the same messages; if the wait does not end, see 'Neighbours that both went back' in docs/runbooks/restore.md"
+        : "";
   }
 
   private static String alarms(Condition now) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.disk.WholeFile;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.server.node.Restore;
@@ -69,7 +70,9 @@ public final class RestoreCommand extends Subcommand {
         export(config, backup, export);
         out().println("wrote " + export + ", an audit export of " + what);
       } else if (accepted) {
-        Restore.into(config, backup);
+        for (LedgerName child : Restore.into(config, backup)) {
+          out().println(child + " was admitted after the backup, and must confirm its link too");
+        }
         out()
             .println(
                 "restored " + what + "; start the replicas, then run 'tidewater condition --wait'");

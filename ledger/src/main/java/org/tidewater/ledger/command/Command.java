@@ -91,8 +91,19 @@ public sealed interface Command {
   /** The only commands that a ledger applies while it may have gone back in time. */
   sealed interface Recovering extends Command {}
 
-  /** The leader was read from a backup, so the ledger must wait for its neighbours. */
-  record Restored() implements Recovering {}
+  /**
+   * The leader was read from a backup, so the ledger must wait for its neighbours.
+   *
+   * @param forgotten the children that were admitted after the backup, which must answer too
+   */
+  record Restored(List<Newcomer> forgotten) implements Recovering {
+    public Restored() {
+      this(List.of());
+    }
+  }
+
+  /** A neighbour shows no gap, but is no witness: it may have gone back in time as well. */
+  record Unwitnessed(LedgerName neighbour) implements Recovering {}
 
   /** After a start of the whole group, a parent or the other root has not answered in time. */
   record Unheard(LedgerName neighbour) implements Recovering {}

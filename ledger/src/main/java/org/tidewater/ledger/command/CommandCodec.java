@@ -55,7 +55,9 @@ public final class CommandCodec {
         restrict.revision().write(out.writeBoolean(restrict.closed()));
       }
       case Command.Excused excused -> excused.child().write(out.writeByte(34));
-      case Command.Restored _ -> out.writeByte(31);
+      case Command.Restored restored ->
+          out.writeByte(31).writeList(restored.forgotten(), Newcomer::write);
+      case Command.Unwitnessed answer -> answer.neighbour().write(out.writeByte(35));
       case Command.Unheard unheard -> unheard.neighbour().write(out.writeByte(33));
       case Command.Compared comparison -> comparison.write(out.writeByte(32));
     }
@@ -96,7 +98,8 @@ public final class CommandCodec {
       case 30 ->
           new Command.Restrict(
               in.readNullable(LedgerName::read), in.readBoolean(), Revision.read(in));
-      case 31 -> new Command.Restored();
+      case 31 -> new Command.Restored(in.readList(Newcomer::read));
+      case 35 -> new Command.Unwitnessed(LedgerName.read(in));
       case 32 -> Command.Compared.read(in);
       case 34 -> new Command.Excused(LedgerName.read(in));
       case 33 -> new Command.Unheard(LedgerName.read(in));

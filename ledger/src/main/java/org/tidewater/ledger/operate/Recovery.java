@@ -1,13 +1,17 @@
 package org.tidewater.ledger.operate;
 
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
@@ -42,6 +46,7 @@ public final class Recovery {
   private final Context context;
   private final Links links;
   private final Children children;
+  private final Roster roster;
   private final Runnable onConfirmed;
   private final Map<LedgerName, Command.Compared> compared = new TreeMap<>();
 
@@ -51,9 +56,20 @@ public final class Recovery {
   /** The children that an operator has said a restored ledger need not wait for. */
   private final Set<LedgerName> excused = new TreeSet<>();
 
+  /** Neighbours whose positions agree with a restored ledger's, but may be just as old. */
+  private final Set<LedgerName> unwitnessed = new TreeSet<>();
+
+  /** The children that were ahead already in the backup, and have not answered since. */
+  private final Set<LedgerName> disputed = new TreeSet<>();
+
+  /** Admitted after the backup. Like {@link Stage#FROM_BACKUP}, this is not replicated. */
+  private List<Newcomer> forgotten = List.of();
+
   private Stage stage = Stage.SERVING;
 
-  public Recovery(Context context, Links links, Children children, Runnable onConfirmed) {
+  public Recovery(
+      Context context, Links links, Children children, Roster roster, Runnable onConfirmed) {
+    this.roster = roster;
     this.children = children;
     this.context = context;
     this.links = links;
@@ -78,7 +94,42 @@ public final class Recovery {
 
   /** Whether a restored ledger still needs this neighbour's answer. */
   public boolean awaits(LedgerName neighbour) {
-    return !compared.containsKey(neighbour) && !isExcused(neighbour);
+    return (!compared.containsKey(neighbour) || disputed.contains(neighbour))
+        && !isExcused(neighbour);
+  }
+
+  /** Whether a restored ledger still waits for this neighbour, whose answer proved nothing. */
+  public boolean isUnwitnessed(LedgerName neighbour) {
+    return unwitnessed.contains(neighbour) && awaits(neighbour);
+  }
+
+  /**
+   * Whether this end of a link is known to lack nothing that moved value. Two ends that both went
+   * back would agree however old they are, so only a witness can confirm the other.
+   */
+  public boolean isWitnessTo(LedgerName neighbour) {
+    Command.Compared known = compared.get(neighbour);
+    if (known != null && known.isGap()) {
+      return false;
+    }
+    return switch (stage) {
+      case SERVING -> true;
+      case FROM_BACKUP, BEHIND -> false;
+      case CONFIRMING -> {
+        LedgerConfig config = context.config();
+        if (neighbour.equals(config.otherRoot())) {
+          // Whatever is traded across the roots' link moves a child's link as well.
+          yield neighbours().filter(this::awaits).allMatch(neighbour::equals);
+        }
+        yield isWitnessedAbove()
+            && !config.trusts(neighbour)
+            && neighbours().filter(config::trusts).noneMatch(this::awaits);
+      }
+    };
+  }
+
+  private Stream<LedgerName> neighbours() {
+    return links.all().stream().map(Link::neighbour);
   }
 
   /**
@@ -89,9 +140,13 @@ public final class Recovery {
     return excused.contains(neighbour)
         || (stage == Stage.CONFIRMING
             && isWitnessedAbove()
-            && context.closures().isSuspended(neighbour)
-            && !children.hasOpenRecords(neighbour)
-            && !children.holdsAnything(neighbour));
+            && (disputed.contains(neighbour) || hasLeft(neighbour)));
+  }
+
+  private boolean hasLeft(LedgerName child) {
+    return context.closures().isSuspended(child)
+        && !children.hasOpenRecords(child)
+        && !children.holdsAnything(child);
   }
 
   /** A custodian or a bank decides nothing, so its parent has seen every change to an omnibus. */
@@ -106,6 +161,9 @@ public final class Recovery {
       return Refusal.NOT_A_CHILD;
     } else if (stage != Stage.CONFIRMING) {
       return Refusal.NOT_WAITING;
+    } else if (unwitnessed.contains(child) || disputed.contains(child)) {
+      // No wait would bring a better answer.
+      return null;
     }
     // An open record would bring it new messages, and those could hide a gap.
     return children.hasOpenRecords(child) || (children.holdsAnything(child) && !isWitnessedAbove())
@@ -148,8 +206,15 @@ public final class Recovery {
     };
   }
 
-  public void markFromBackup() {
+  /** {@code admitted} is every child that is known to have joined, before the backup or after. */
+  public void markFromBackup(List<Newcomer> admitted) {
     stage = Stage.FROM_BACKUP;
+    forgotten = admitted.stream().filter(child -> links.find(child.name()) == null).toList();
+  }
+
+  /** The children that a leader read from a backup is to log with {@link Command.Restored}. */
+  public List<Newcomer> forgotten() {
+    return forgotten;
   }
 
   /**
@@ -160,20 +225,21 @@ public final class Recovery {
   public boolean admits(Command command) {
     if (stage == Stage.FROM_BACKUP) {
       stage = Stage.SERVING;
+      forgotten = List.of();
     }
     return isServing() || command instanceof Command.Recovering;
   }
 
   public void apply(Command.Recovering command) {
     switch (command) {
-      case Command.Restored _ -> {
-        if (stage != Stage.BEHIND) {
+      case Command.Restored(List<Newcomer> admitted) -> {
+        if (isServing()) {
           stage = Stage.CONFIRMING;
-          if (hasGap()) {
-            stage = Stage.BEHIND;
-          }
+          disputed.addAll(compared.keySet());
+          admitted.forEach(roster::admit);
         }
       }
+      case Command.Unwitnessed(LedgerName neighbour) -> noteUnwitnessed(neighbour);
       case Command.Unheard(LedgerName neighbour) -> {
         if (isServing() && context.config().trusts(neighbour)) {
           unheard.putIfAbsent(neighbour, links.get(neighbour).sent());
@@ -196,29 +262,43 @@ public final class Recovery {
     if (links.find(neighbour) == null || (isServing() && !comparison.isGap())) {
       return;
     }
-    compared.merge(neighbour, comparison, Command.Compared::widest);
+    Command.Compared before = compared.get(neighbour);
+    Command.Compared widest = compared.merge(neighbour, comparison, Command.Compared::widest);
+    boolean isNewGap = comparison.isGap() && !widest.equals(before);
     // A child's word alone must not stop a ledger, or any institution could stop a root.
-    if (comparison.isGap()
-        && (isServing() ? context.config().trusts(neighbour) : !isExcused(neighbour))) {
+    if (isNewGap && (isServing() ? context.config().trusts(neighbour) : !isExcused(neighbour))) {
       stage = Stage.BEHIND;
+    }
+    if (!isExcused(neighbour)) {
+      disputed.remove(neighbour);
     }
     serveIfConfirmed();
   }
 
-  private void serveIfConfirmed() {
-    if (stage == Stage.CONFIRMING
-        && links.all().stream().map(Link::neighbour).noneMatch(this::awaits)) {
-      stage = Stage.SERVING;
-      compared.values().removeIf(comparison -> !comparison.isGap());
-      excused.clear();
-      context.raise(Alarm.RESTORED);
-      onConfirmed.run();
+  private void noteUnwitnessed(LedgerName neighbour) {
+    if (stage != Stage.CONFIRMING || links.find(neighbour) == null) {
+      return;
+    }
+    if (isWitnessedAbove()
+        && !context.config().trusts(neighbour)
+        && !children.hasOpenRecords(neighbour)) {
+      // This end will be the witness, since it does not serve until its parent has confirmed it.
+      note(new Command.Compared(neighbour, 0, 0));
+    } else {
+      unwitnessed.add(neighbour);
     }
   }
 
-  private boolean hasGap() {
-    return compared.values().stream()
-        .anyMatch(link -> link.isGap() && !isExcused(link.neighbour()));
+  private void serveIfConfirmed() {
+    if (stage == Stage.CONFIRMING && neighbours().noneMatch(this::awaits)) {
+      stage = Stage.SERVING;
+      compared.values().removeIf(comparison -> !comparison.isGap());
+      excused.clear();
+      unwitnessed.clear();
+      disputed.clear();
+      context.raise(Alarm.RESTORED);
+      onConfirmed.run();
+    }
   }
 
   void endDispute(LedgerName child) {
@@ -230,6 +310,8 @@ public final class Recovery {
     out.writeList(
         unheard.entrySet(), (entry, to) -> entry.getKey().write(to.writeLong(entry.getValue())));
     out.writeList(excused, LedgerName::write);
+    out.writeList(unwitnessed, LedgerName::write).writeList(disputed, LedgerName::write);
+    out.writeList(forgotten, Newcomer::write);
   }
 
   public void restore(ByteReader in) {
@@ -241,6 +323,11 @@ public final class Recovery {
     }
     if (!in.isBefore(2)) {
       excused.addAll(in.readList(LedgerName::read));
+    }
+    if (!in.isBefore(3)) {
+      unwitnessed.addAll(in.readList(LedgerName::read));
+      disputed.addAll(in.readList(LedgerName::read));
+      forgotten = in.readList(Newcomer::read);
     }
     context.setAwaitingParent(awaitsParent());
   }

@@ -1,7 +1,11 @@
 package org.tidewater.replica.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.Snapshot;
 import org.tidewater.ledger.tape.Extent;
@@ -15,7 +19,7 @@ import org.tidewater.replica.log.Position;
  * A ledger frozen at one position. Any thread may write it out, while the ledger goes on: history
  * is sealed, and is read from the shelf a page at a time.
  */
-public record Backup(Heading heading, Snapshot state, Shelf shelf) {
+public record Backup(Heading heading, Enclosures enclosures, Snapshot state, Shelf shelf) {
   /**
    * What a backup is of.
    *
@@ -34,16 +38,48 @@ public record Backup(Heading heading, Snapshot state, Shelf shelf) {
     }
   }
 
+  /**
+   * What the process knew beside the books. The replica only carries it.
+   *
+   * @param owner tells this ledger from another network's of the same name; empty if not known
+   * @param cards the operator's own and its neighbours'
+   */
+  public record Enclosures(String owner, List<String> cards) {
+    public static final Enclosures NONE = new Enclosures("", List.of());
+
+    void writeTo(Blocks.Writer blocks) throws IOException {
+      blocks.write(new ByteWriter().writeString(owner).writeInt(cards.size()).toArray());
+      for (String card : cards) {
+        blocks.write(card.getBytes(UTF_8));
+      }
+    }
+
+    static Enclosures read(Blocks.Reader blocks) throws IOException {
+      ByteReader first = new ByteReader(blocks.read());
+      String owner = first.readString();
+      List<String> cards = new ArrayList<>();
+      for (int left = first.readInt(); left > 0; left--) {
+        cards.add(new String(blocks.read(), UTF_8));
+      }
+      return new Enclosures(owner, cards);
+    }
+  }
+
   /** Call it on the ledger's loop. */
   public static Backup of(Ledger ledger, Position applied) {
     Heading heading = new Heading(ledger.config().name(), applied, ledger.nowMillis());
-    return new Backup(heading, ledger.freeze(), ledger.shelf());
+    return new Backup(heading, Enclosures.NONE, ledger.freeze(), ledger.shelf());
   }
 
-  /** The heading, the state, an empty block, and the pages. Call it once. */
+  public Backup with(Enclosures enclosed) {
+    return new Backup(heading, enclosed, state, shelf);
+  }
+
+  /** The heading, the enclosures, the state, an empty block, and the pages. Call it once. */
   public void writeTo(OutputStream out) throws IOException {
     Blocks.Writer blocks = new Blocks.Writer(out);
     blocks.write(heading.toBytes());
+    enclosures.writeTo(blocks);
     state.writeTo(blocks::write);
     blocks.write(new byte[0]);
     for (Extent extent : state.extents()) {

@@ -11,6 +11,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
@@ -30,6 +31,7 @@ public final class BackupReader {
 
   private final Blocks.Reader blocks;
   private final Backup.Heading heading;
+  private final Backup.Enclosures enclosures;
 
   /** Version 1 counted the state's chunks, and had no empty block after them. */
   private int chunksLeft;
@@ -38,7 +40,12 @@ public final class BackupReader {
     blocks = new Blocks.Reader(in);
     ByteReader first = new ByteReader(blocks.read());
     heading = Backup.Heading.read(first);
-    chunksLeft = blocks.isVersionOne() ? first.readInt() : Integer.MAX_VALUE;
+    chunksLeft = blocks.isBefore(2) ? first.readInt() : Integer.MAX_VALUE;
+    enclosures = blocks.isBefore(3) ? Backup.Enclosures.NONE : Backup.Enclosures.read(blocks);
+  }
+
+  public Backup.Enclosures enclosures() {
+    return enclosures;
   }
 
   public Backup.Heading heading() {
@@ -60,7 +67,13 @@ public final class BackupReader {
    * empty.
    */
   public Ledger restore(LedgerConfig config, Disk disk) throws IOException {
-    return seed(config, disk, ledger -> ledger.recovery().markFromBackup());
+    return restore(config, disk, List.of());
+  }
+
+  /** The same, and it waits for each of these children too, though they joined after the backup. */
+  public Ledger restore(LedgerConfig config, Disk disk, List<Newcomer> admitted)
+      throws IOException {
+    return seed(config, disk, ledger -> ledger.recovery().markFromBackup(admitted));
   }
 
   /**

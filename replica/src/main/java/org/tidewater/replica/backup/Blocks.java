@@ -14,7 +14,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 final class Blocks {
   private static final int MAGIC = 0x5457424b; // "TWBK"
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int MAX_BLOCK_BYTES = 16 << 20;
 
   private Blocks() {}
@@ -27,6 +27,7 @@ final class Blocks {
       out = new DataOutputStream(stream);
       out.writeInt(MAGIC);
       out.writeByte(VERSION);
+      crc.update(VERSION);
     }
 
     void write(byte[] block) throws IOException {
@@ -53,10 +54,14 @@ final class Blocks {
         throw new IOException(
             "the backup has version " + version + ", and this release reads 1 to " + VERSION);
       }
+      // Or one flipped bit would have it read as an earlier version.
+      if (!isBefore(3)) {
+        crc.update(version);
+      }
     }
 
-    boolean isVersionOne() {
-      return version == 1;
+    boolean isBefore(int later) {
+      return version < later;
     }
 
     byte[] read() throws IOException {

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.tidewater.ledger.Ledger;
-import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.consensus.RaftGroup;
@@ -21,6 +21,7 @@ final class Enquiries {
 
   private final Ledger ledger;
   private final RaftGroup raft;
+  private final Predicate<LedgerName> isWitnessTo;
 
   /** Only each neighbour's latest, so that none can fill it. */
   private final Map<LedgerName, Asker> arrived = new LinkedHashMap<>();
@@ -28,7 +29,8 @@ final class Enquiries {
   private final List<Asker> confirming = new ArrayList<>();
   private boolean confirmed;
 
-  Enquiries(Ledger ledger, RaftGroup raft) {
+  Enquiries(Ledger ledger, RaftGroup raft, Predicate<LedgerName> isWitnessTo) {
+    this.isWitnessTo = isWitnessTo;
     this.ledger = ledger;
     this.raft = raft;
   }
@@ -51,26 +53,12 @@ final class Enquiries {
   }
 
   private void answer(Asker asker) {
-    LinkEnd end = asker.end();
-    if (canSpeakTo(end.link().neighbour())) {
+    if (ledger.recovery().stage() != Recovery.Stage.FROM_BACKUP) {
+      LinkEnd end = asker.end();
+      boolean witness = isWitnessTo.test(end.link().neighbour());
       end.reply(
-          asker.replica(), new LinkFrame.Positions(asker.nonce(), end.held(), end.acknowledged()));
+          asker.replica(),
+          new LinkFrame.Positions(asker.nonce(), end.held(), end.acknowledged(), witness));
     }
-  }
-
-  /**
-   * Two neighbours that were both restored would agree on their link however old it is. So each
-   * answers the other only once all its other links are confirmed.
-   */
-  private boolean canSpeakTo(LedgerName asker) {
-    Recovery recovery = ledger.recovery();
-    return switch (recovery.stage()) {
-      case SERVING -> true;
-      case CONFIRMING ->
-          ledger.links().all().stream()
-              .map(Link::neighbour)
-              .allMatch(other -> other.equals(asker) || !recovery.awaits(other));
-      case FROM_BACKUP, BEHIND -> false;
-    };
   }
 }

@@ -96,6 +96,7 @@ public final class RollbackGuard {
   private final List<Watch> trusted = new ArrayList<>();
   private final Map<LedgerName, Command.Compared> findings = new LinkedHashMap<>();
   private final List<Command.Unheard> silences = new ArrayList<>();
+  private final Set<Command.Unwitnessed> undecided = new LinkedHashSet<>();
   private final Set<Command.Excused> excuses = new LinkedHashSet<>();
   private final boolean mayBeOld;
   private final long waitUntilMillis;
@@ -107,7 +108,7 @@ public final class RollbackGuard {
   public RollbackGuard(Ledger ledger, RaftGroup raft, boolean afterOutage, long nowMillis) {
     this.ledger = ledger;
     this.recovery = ledger.recovery();
-    this.enquiries = new Enquiries(ledger, raft);
+    this.enquiries = new Enquiries(ledger, raft, this::isWitnessTo);
     boolean hasPast = ledger.links().all().stream().anyMatch(link -> link.received() > 0);
     this.mayBeOld = afterOutage && hasPast;
     this.waitUntilMillis = mayBeOld ? nowMillis + OUTAGE_WAIT_MILLIS : nowMillis;
@@ -129,6 +130,12 @@ public final class RollbackGuard {
       }
     }
     return recovery.isServing() && !stopping;
+  }
+
+  /** While it checks its own books it confirms no child's. A parent may be waiting for it. */
+  private boolean isWitnessTo(LedgerName asker) {
+    return recovery.isWitnessTo(asker)
+        && (!recovery.isServing() || isOpen() || (ledger.config().trusts(asker) && !stopping));
   }
 
   /** Sees each frame first, and returns whether the link may go on to act on it. */
@@ -176,12 +183,21 @@ public final class RollbackGuard {
         || recovery.stage() == Recovery.Stage.FROM_BACKUP) {
       return;
     }
-    watch.answered = true;
-    watch.suspect = false;
-    watch.awaited = false;
     long unapplied = Math.max(0, positions.acknowledged() - watch.end.link().received());
     var comparison =
         new Command.Compared(watch.neighbour, watch.excess(positions.held()), unapplied);
+    if (!positions.witness() && !comparison.isGap()) {
+      // Anyone can show a gap. It is asked again, since it may yet become a witness.
+      if (recovery.stage() == Recovery.Stage.CONFIRMING
+          && recovery.awaits(watch.neighbour)
+          && !recovery.isUnwitnessed(watch.neighbour)) {
+        undecided.add(new Command.Unwitnessed(watch.neighbour));
+      }
+      return;
+    }
+    watch.answered = true;
+    watch.suspect = false;
+    watch.awaited = false;
     stopping |= comparison.isGap() && watch.trusted;
     if (comparison.isGap() || !recovery.isServing() || stopping || watch.unheard) {
       findings.merge(watch.neighbour, comparison, Command.Compared::widest);
@@ -253,17 +269,20 @@ public final class RollbackGuard {
     return recovery.stage() == Recovery.Stage.FROM_BACKUP
         || !findings.isEmpty()
         || !silences.isEmpty()
+        || !undecided.isEmpty()
         || !excuses.isEmpty();
   }
 
   public void contribute(EntryBody body) {
     if (recovery.stage() == Recovery.Stage.FROM_BACKUP) {
-      body.add(new Command.Restored());
+      body.add(new Command.Restored(recovery.forgotten()));
     }
     silences.forEach(body::add);
     silences.clear();
     findings.values().forEach(body::add);
     findings.clear();
+    undecided.forEach(body::add);
+    undecided.clear();
     excuses.forEach(body::add);
     excuses.clear();
   }

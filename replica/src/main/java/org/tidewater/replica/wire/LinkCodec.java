@@ -24,7 +24,10 @@ final class LinkCodec {
       case LinkFrame.Synced m -> out.writeByte(6).writeLong(m.nonce()).writeLong(m.position());
       case LinkFrame.Enquiry m -> out.writeByte(20).writeLong(m.nonce());
       case LinkFrame.Positions m ->
-          out.writeByte(21).writeLong(m.nonce()).writeLong(m.held()).writeLong(m.acknowledged());
+          out.writeByte(m.witness() ? 21 : 22)
+              .writeLong(m.nonce())
+              .writeLong(m.held())
+              .writeLong(m.acknowledged());
       case LinkFrame.Probe probe -> out.writeByte(7).writeEnum(probe);
     }
   }
@@ -37,7 +40,7 @@ final class LinkCodec {
       case 6 -> new LinkFrame.Synced(in.readLong(), position(in));
       case 7 -> in.readEnum(LinkFrame.Probe.values());
       case 20 -> new LinkFrame.Enquiry(in.readLong());
-      case 21 -> new LinkFrame.Positions(in.readLong(), position(in), position(in));
+      case 21, 22 -> new LinkFrame.Positions(in.readLong(), position(in), position(in), tag == 21);
       default -> throw new MalformedException("no such frame: " + tag);
     };
   }

@@ -33,8 +33,11 @@ public sealed interface LinkFrame extends Frame {
    *
    * @param held how many of the receiver's messages the sender has, committed or not
    * @param acknowledged how many of the sender's messages the receiver has said that it has
+   * @param witness whether the sender knows its end to be current. It gives no reason, which could
+   *     tell a custodian of a fund
    */
-  record Positions(long nonce, long held, long acknowledged) implements LinkFrame {}
+  record Positions(long nonce, long held, long acknowledged, boolean witness)
+      implements LinkFrame {}
 
   /** The three steps by which two leaders agree on a path between them. */
   enum Probe implements LinkFrame {

@@ -72,7 +72,7 @@ class PacketCodecTest {
             new LinkFrame.Resume(1, 2, true),
             new LinkFrame.Sync(Tree.CASH, 1),
             new LinkFrame.Enquiry(1),
-            new LinkFrame.Positions(1, 2, 3),
+            new LinkFrame.Positions(1, 2, 3, true),
             new LinkFrame.Synced(1, 2));
     return Stream.concat(peers, others)
         .map(frame -> new Envelope(BANK, frame instanceof LinkFrame ? FUND : BANK, 1, frame))

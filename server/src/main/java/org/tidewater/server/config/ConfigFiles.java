@@ -80,7 +80,7 @@ public final class ConfigFiles {
       }
       return JSON.treeToValue(root, type);
     } catch (JacksonException e) {
-      throw new ConfigException(file, describe(e), e);
+      throw new ConfigException(file, describe(e), null);
     }
   }
 
@@ -104,10 +104,9 @@ public final class ConfigFiles {
 
   private static String describe(JacksonException error) {
     if (error instanceof StreamReadException && error.getPath().isEmpty()) {
-      return "not JSON, at line "
-          + error.getLocation().getLineNr()
-          + ": "
-          + error.getOriginalMessage();
+      // The parser's own words would quote the text, which may be a token pasted by mistake.
+      return "not JSON, at line %d, column %d: look for a missing quote or comma, or a setting that is given twice"
+          .formatted(error.getLocation().getLineNr(), error.getLocation().getColumnNr());
     }
     StringBuilder setting = new StringBuilder();
     for (JacksonException.Reference step : error.getPath()) {

@@ -142,7 +142,7 @@ public final class HttpApi {
       case ISSUE_CREDENTIAL -> CredentialEndpoints.issue(caller, body, reply);
       case REVOKE_CREDENTIAL -> CredentialEndpoints.revoke(caller, body, reply);
       case CONDITION -> procedures.condition(request, reply);
-      case BACKUP -> ProcedureEndpoints.backUp(caller, reply);
+      case BACKUP -> membership.backUp(caller, reply);
       case HAND_OVER -> ProcedureEndpoints.handOver(caller, body, reply);
       case SUSPEND -> ProcedureEndpoints.suspend(request, body, reply);
       case DRAIN -> ProcedureEndpoints.drain(request, reply);

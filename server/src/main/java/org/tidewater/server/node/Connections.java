@@ -16,12 +16,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Contact;
+import org.tidewater.api.operator.JoinRequest;
 import org.tidewater.api.operator.Peers;
+import org.tidewater.api.operator.PublicFiles;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Host;
+import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.config.ConfigException;
+import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.FixedSettings;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.disk.DataDirectory;
@@ -31,6 +35,7 @@ import org.tidewater.server.peer.PeerNetwork;
 import org.tidewater.server.trust.Cards;
 import org.tidewater.server.trust.Certificates;
 import org.tidewater.server.trust.Directory;
+import org.tidewater.server.trust.Known;
 import org.tidewater.server.trust.NodeTls;
 import org.tidewater.server.trust.Operator;
 
@@ -43,6 +48,8 @@ final class Connections implements KnownOperators {
   private final HostId self;
   private final Path givenCards;
   private final DataDirectory data;
+  private final Known known;
+  private final CredentialList credentials;
   private final EventLoop loop;
   private final Consumer<Throwable> onHalt;
   private final Directory directory;
@@ -57,23 +64,25 @@ final class Connections implements KnownOperators {
     this.self = config.host();
     this.givenCards = files.folder().resolve(Cards.GIVEN);
     this.data = files.data();
+    this.credentials = files.credentials();
     this.loop = loop;
     this.onHalt = onHalt;
     directory = new Directory(files.config(), config, files.folder(), new Editions());
-    Path learned = data.file(learnedCards());
-    take(learned, Cards.read(learned), directory::restore);
+    known = new Known(files.folder());
+    known.checkWritable();
+    // Either copy may be the one that is left, or the later.
+    for (Path learned : List.of(data.file(Known.cardsName(self)), known.cardsFile(self))) {
+      take(learned, Cards.read(learned), directory::restore);
+    }
+    known.keep(self, directory.cards());
     take(givenCards, Cards.read(givenCards), this::offer);
     tls = new NodeTls(files.config(), self, files.folder(), directory);
     FixedSettings fixed = FixedSettings.of(files.config(), config);
     network = new PeerNetwork(self, directory, fixed::digestFor, loop, tls);
   }
 
-  private String learnedCards() {
-    return self + ".cards.json";
-  }
-
   private void offer(List<Card> cards) {
-    cards.forEach(directory::offer);
+    cards.forEach(directory::publish);
   }
 
   private static void take(Path file, List<Card> cards, Consumer<List<Card>> taker)
@@ -129,7 +138,7 @@ final class Connections implements KnownOperators {
 
   @Override
   public void publish(Card card) {
-    directory.offer(card);
+    directory.publish(card);
   }
 
   @Override
@@ -138,10 +147,18 @@ final class Connections implements KnownOperators {
   }
 
   @Override
+  public Backup.Enclosures enclosures(LedgerName ledger) {
+    return new Backup.Enclosures(
+        Certificates.fingerprint(Certificates.encode(directory.own().founding())),
+        directory.cardsAround(ledger).stream().map(PublicFiles::toJson).toList());
+  }
+
+  @Override
   public Peers peers(LedgerName ledger) {
     List<Peers.Host> all = new ArrayList<>();
     directory.circle(ledger).forEach((name, hosts) -> hosts.forEach(id -> all.add(peer(name, id))));
-    return new Peers(Certificates.serial(tls.certificate()), tls.expiry(), all);
+    return new Peers(
+        Certificates.serial(tls.certificate()), tls.expiry(), credentials.digestFor(ledger), all);
   }
 
   @Override
@@ -160,11 +177,25 @@ final class Connections implements KnownOperators {
     @Override
     public void save(List<Card> cards) {
       try {
-        data.write(learnedCards(), Cards.toJson(cards));
+        data.write(Known.cardsName(self), Cards.toJson(cards));
+        known.keep(self, cards);
       } catch (IOException e) {
-        onHalt.accept(e);
-        throw new UncheckedIOException(e);
+        throw halt(e);
       }
+    }
+
+    @Override
+    public void admitted(JoinRequest request) {
+      try {
+        known.keep(request);
+      } catch (IOException e) {
+        throw halt(e);
+      }
+    }
+
+    private UncheckedIOException halt(IOException cause) {
+      onHalt.accept(cause);
+      return new UncheckedIOException(cause);
     }
 
     @Override

@@ -45,7 +45,7 @@ public final class Node implements AutoCloseable {
     CredentialList credentials = CredentialList.read(folder.resolve(config.credentials()));
     KeyWatch keys = new KeyWatch(config, folder);
     Node node = new Node(DataDirectory.lock(folder.resolve(config.dataDirectory())), keys);
-    NodeFiles files = new NodeFiles(config, folder, node.data);
+    NodeFiles files = new NodeFiles(config, folder, credentials, node.data);
     try {
       for (LoopConfig loop : config.loops()) {
         FixedSettings fixed = FixedSettings.of(config, loop);

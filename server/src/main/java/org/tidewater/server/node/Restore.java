@@ -1,9 +1,17 @@
 package org.tidewater.server.node;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.tidewater.api.operator.Card;
+import org.tidewater.api.operator.PublicFiles;
+import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.config.ReplicaConfig;
@@ -12,17 +20,42 @@ import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.disk.DataDirectory;
+import org.tidewater.server.trust.Admissions;
+import org.tidewater.server.trust.Cards;
+import org.tidewater.server.trust.Certificates;
+import org.tidewater.server.trust.Known;
 
 /** Reads a backup by the configuration of a process that is not running. */
 public final class Restore {
-  private record Place(HostId host, LedgerConfig ledger, Path dataDirectory) {}
+  private record Place(HostId host, LedgerConfig ledger, Path dataDirectory, Path authority) {}
 
   private Restore() {}
 
-  public static void into(Path configFile, BackupReader backup) throws IOException {
+  /** Returns the children that joined after the backup, which the ledger will wait for too. */
+  public static List<LedgerName> into(Path configFile, BackupReader backup) throws IOException {
     Place place = find(configFile, backup.heading().ledger());
+    checkOwner(place, backup.enclosures().owner());
+    Known known = new Known(requireNonNull(configFile.toAbsolutePath().getParent()));
     try (DataDirectory data = DataDirectory.lock(place.dataDirectory())) {
-      backup.restore(place.ledger(), data.disk(place.host()));
+      List<Newcomer> admitted =
+          known.admittedBy(place.ledger().name()).stream().map(Admissions::newcomer).toList();
+      // Before the books, which must never be there without them.
+      Stream<Card> enclosed =
+          backup.enclosures().cards().stream()
+              .map(json -> PublicFiles.readerFor(Card.class).<Card>readValue(json));
+      List<Card> kept = Cards.read(known.cardsFile(place.host()));
+      known.keep(place.host(), Cards.newest(Stream.concat(kept.stream(), enclosed)));
+      Ledger restored = backup.restore(place.ledger(), data.disk(place.host()), admitted);
+      return restored.recovery().forgotten().stream().map(Newcomer::name).toList();
+    }
+  }
+
+  private static void checkOwner(Place place, String owner) throws IOException {
+    String founding = Certificates.encode(Certificates.read(place.authority()).getFirst());
+    if (!owner.isEmpty() && !owner.equals(Certificates.fingerprint(founding))) {
+      throw new IOException(
+          "the backup is of another network's %s: it was not founded with the authority in %s"
+              .formatted(place.ledger().name(), place.authority()));
     }
   }
 
@@ -46,7 +79,9 @@ public final class Restore {
           return new Place(
               loop.host(),
               replica.ledger(),
-              configFile.toAbsolutePath().resolveSibling(config.dataDirectory()));
+              configFile.toAbsolutePath().resolveSibling(config.dataDirectory()),
+              configFile.resolveSibling(
+                  requireNonNull(config.operators().get(config.operator())).authority()));
         }
       }
     }

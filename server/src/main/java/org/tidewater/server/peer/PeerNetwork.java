@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tidewater.api.operator.Card;
-import org.tidewater.api.operator.Contact;
-import org.tidewater.api.operator.PublicFiles;
+import org.tidewater.api.operator.JoinRequest;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.port.HostId;
@@ -27,6 +26,7 @@ import org.tidewater.replica.port.Network;
 import org.tidewater.replica.wire.PacketCodec;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.loop.EventLoop;
+import org.tidewater.server.trust.Admissions;
 import org.tidewater.server.trust.Directory;
 import org.tidewater.server.trust.NodeTls;
 import org.tidewater.server.trust.Operator;
@@ -58,6 +58,7 @@ public final class PeerNetwork implements Network {
   private Consumer<HostId> lost = _ -> {};
   private final Map<String, Long> lastEditionNanos = new HashMap<>();
   private long refusedConnections;
+  private long unsoundCards;
 
   /**
    * Talks to the directory's hosts and to nobody else.
@@ -94,13 +95,13 @@ public final class PeerNetwork implements Network {
   @Override
   public void meet(LedgerName parent, Newcomer child) {
     try {
-      Contact contact = PublicFiles.readerFor(Contact.class).readValue(child.contact());
-      Optional<String> clash = directory.clash(contact);
+      JoinRequest request = Admissions.request(parent, child);
+      Optional<String> clash = directory.clash(request.contact());
       if (clash.isPresent()) {
         LOG.warn("{} cannot reach {}: there is already {}", parent, child.name(), clash.get());
         return;
       }
-      directory.add(parent, child.name(), contact);
+      directory.add(request);
       LOG.info("{}: {} is a child", parent, child.name());
     } catch (JacksonException | IllegalArgumentException e) {
       LOG.warn("{}: the contact or the card of {} is unsound", parent, child.name());
@@ -249,9 +250,9 @@ public final class PeerNetwork implements Network {
     Operator sender = requireNonNull(directory.operatorOf(from));
     boolean itsOwn = card.operator().equals(sender.name());
     if (!sender.name().equals(directory.own().name())) {
-      if (!itsOwn) {
+      if (!itsOwn && !card.operator().equals(directory.own().name())) {
         return from + " showed another operator's card";
-      } else if (card.number() > sender.card().number() && isTooSoon(sender)) {
+      } else if (itsOwn && card.number() > sender.card().number() && isTooSoon(sender)) {
         return from + " changes its card too often";
       }
     }
@@ -262,7 +263,9 @@ public final class PeerNetwork implements Network {
         return from + " showed an unsound card";
       }
       // A neighbour's fault must not part this ledger's replicas.
-      LOG.warn("{} passed on a card of {} that is unsound here", from, card.operator());
+      if (Long.bitCount(++unsoundCards) == 1) {
+        LOG.warn("{} passed on a card of {} that is unsound here", from, card.operator());
+      }
     }
     return null;
   }

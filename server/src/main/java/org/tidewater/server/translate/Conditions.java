@@ -70,12 +70,13 @@ public final class Conditions {
         child && fresh ? ledger.closures().of(neighbour).revision().number() : null,
         child ? ledger.recordsOf(neighbour) : null,
         gap(ledger.recovery(), neighbour),
-        ledger.recovery().isExcused(neighbour) ? true : null);
+        ledger.recovery().isExcused(neighbour) ? true : null,
+        ledger.recovery().isUnwitnessed(neighbour) ? true : null);
   }
 
   private static Condition.@Nullable Gap gap(Recovery recovery, LedgerName neighbour) {
     Command.Compared compared = recovery.comparison(neighbour);
-    if (compared != null) {
+    if (compared != null && !recovery.awaits(neighbour)) {
       return new Condition.Gap(compared.lostSent(), compared.lostReceived());
     }
     boolean othersAwaited =

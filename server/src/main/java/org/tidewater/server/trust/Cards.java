@@ -4,7 +4,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.PublicFiles;
 
@@ -22,6 +27,19 @@ public record Cards(int version, List<Card> cards) {
     return Files.exists(file)
         ? PublicFiles.read(file, Cards.class, "a file of operators' cards").cards()
         : List.of();
+  }
+
+  /** The latest edition of each operator's, in order of name. Nothing is verified. */
+  public static List<Card> newest(Stream<Card> cards) {
+    return List.copyOf(
+        cards
+            .collect(
+                Collectors.toMap(
+                    Card::operator,
+                    card -> card,
+                    BinaryOperator.maxBy(Comparator.comparingInt(Card::number)),
+                    TreeMap::new))
+            .values());
   }
 
   public static String toJson(Collection<Card> cards) {

@@ -15,13 +15,20 @@ import java.security.Signature;
 import java.security.cert.CertificateEncodingException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.tidewater.protocol.wire.Sha256;
 import org.tidewater.server.config.ConfigException;
 
@@ -99,6 +106,18 @@ public final class Certificates {
     return HexFormat.of().formatHex(Sha256.newDigest().digest(Base64.getDecoder().decode(base64)));
   }
 
+  /** The host names and IP addresses by which clients may reach its bearer. */
+  public static Set<String> names(X509Certificate certificate) {
+    try {
+      return Stream.ofNullable(certificate.getSubjectAlternativeNames())
+          .flatMap(Collection::stream)
+          .map(name -> name.get(1).toString().toLowerCase(Locale.ROOT))
+          .collect(Collectors.toCollection(TreeSet::new));
+    } catch (CertificateParsingException e) {
+      throw new IllegalArgumentException("a certificate's names cannot be read", e);
+    }
+  }
+
   public static int edition(X509Certificate certificate) {
     Matcher unit = EDITION.matcher(certificate.getSubjectX500Principal().getName());
     return unit.find() ? Integer.parseInt(unit.group(1)) : 0;
@@ -127,7 +146,7 @@ public final class Certificates {
     return Base64.getEncoder().encodeToString(signer.sign());
   }
 
-  static boolean verifies(X509Certificate signer, byte[] message, String signature) {
+  public static boolean verifies(X509Certificate signer, byte[] message, String signature) {
     try {
       Signature verifier = signatureFor(signer.getPublicKey());
       verifier.initVerify(signer.getPublicKey());

@@ -16,9 +16,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Contact;
+import org.tidewater.api.operator.JoinRequest;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.Address;
@@ -39,6 +41,9 @@ public final class Directory {
     void save(List<Card> cards);
 
     void changed(Operator operator, Set<HostId> replaced);
+
+    /** Must make it durable, since a backup from before it does not know of the child. */
+    default void admitted(JoinRequest request) {}
   }
 
   private record Site(String operator, Address firstAddress) {}
@@ -77,31 +82,63 @@ public final class Directory {
   public void restore(List<Card> cards) {
     for (Card card : cards) {
       if (operators.computeIfPresent(card.operator(), (_, known) -> known.updated(card)) == null) {
-        early.put(card.operator(), card);
+        putAside(card);
       }
     }
   }
 
+  private void putAside(Card card) {
+    early.merge(card.operator(), card, (kept, _) -> card.number() > kept.number() ? card : kept);
+  }
+
+  /** Every card that has an edition, in order of name. */
+  public List<Card> cards() {
+    return Cards.newest(
+        Stream.concat(operators.values().stream().map(Operator::card), early.values().stream())
+            .filter(card -> card.number() > 0));
+  }
+
+  /** Those of a ledger here and of its neighbours. */
+  public List<Card> cardsAround(LedgerName ledger) {
+    return Cards.newest(
+        circle(ledger).values().stream()
+            .map(hosts -> requireNonNull(operatorOf(hosts.getFirst())).card())
+            .filter(card -> card.number() > 0));
+  }
+
   /**
-   * Takes whatever is new in a card, and returns whether anything was. Only this operator may offer
-   * the card of another.
+   * As {@link #offer}, for a card that comes straight from the operator. One that was signed in an
+   * out-of-date folder must get no further, since every peer would take it.
+   */
+  public void publish(Card card) {
+    Card held = own().card();
+    if (card.operator().equals(ownOperator)
+        && card.number() > held.number()
+        && (card.undoesChangeIn(held) || !card.forgetsRevoked(held).isEmpty())) {
+      throw new IllegalArgumentException(
+          "edition %d would let back in what edition %d shuts out; run 'tidewater certificate publish' in the operator's latest folder"
+              .formatted(card.number(), held.number()));
+    }
+    offer(card);
+  }
+
+  /**
+   * Takes whatever is new in a card, and returns whether anything was. A neighbour may offer only
+   * its own card and this operator's.
    *
    * @throws IllegalArgumentException if the card is unsound
    */
   public boolean offer(Card card) {
     Operator known = operators.get(card.operator());
     if (known == null) {
-      early.merge(card.operator(), card, (kept, _) -> card.number() > kept.number() ? card : kept);
+      putAside(card);
       return false;
     }
     Operator next = known.updated(card);
     if (next.card().number() == known.card().number()) {
       return false;
     }
-    Map<String, Card> kept = new TreeMap<>(early);
-    operators.forEach((name, operator) -> kept.put(name, operator.card()));
-    kept.put(next.name(), next.card());
-    listener.save(kept.values().stream().filter(each -> each.number() > 0).toList());
+    listener.save(Cards.newest(Stream.concat(Stream.of(next.card()), cards().stream())));
     operators.put(next.name(), next);
     listener.changed(
         next,
@@ -132,7 +169,11 @@ public final class Directory {
   }
 
   /** Adds a child of a ledger here. Its contact must not {@link #clash}. */
-  public void add(LedgerName parent, LedgerName child, Contact contact) {
+  public void add(JoinRequest request) {
+    listener.admitted(request);
+    LedgerName parent = new LedgerName(request.parent());
+    LedgerName child = new LedgerName(request.ledger());
+    Contact contact = request.contact();
     String name = contact.operator();
     operators.putIfAbsent(name, Operator.founded(name, Certificates.decode(contact.authority())));
     for (Contact.Host host : contact.hosts()) {
@@ -205,7 +246,8 @@ public final class Directory {
 
   /**
    * The cards that each host is to be shown. All see this operator's. A neighbour's goes only to
-   * the other replicas of the ledger that it neighbours, so nobody learns of a non-neighbour.
+   * the other replicas of the ledger that it neighbours, so nobody learns of a non-neighbour, and
+   * back to that neighbour, which may have lost it with its machines.
    */
   public Map<HostId, Set<Card>> audiences() {
     Map<HostId, Set<Card>> shown = new HashMap<>();
@@ -213,7 +255,9 @@ public final class Directory {
       List<HostId> members = requireNonNull(circle.get(ledger));
       for (List<HostId> hosts : circle.values()) {
         show(own().card(), hosts, shown);
-        show(requireNonNull(operatorOf(hosts.getFirst())).card(), members, shown);
+        Card theirs = requireNonNull(operatorOf(hosts.getFirst())).card();
+        show(theirs, members, shown);
+        show(theirs, hosts, shown);
       }
     });
     return shown;

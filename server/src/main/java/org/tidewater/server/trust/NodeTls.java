@@ -13,7 +13,10 @@ import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -26,6 +29,9 @@ import org.tidewater.server.config.NodeConfig;
 /** One host's TLS 1.3 contexts. A new certificate serves the connections that are made after it. */
 public final class NodeTls {
   private static final String PROTOCOL = "TLSv1.3";
+
+  /** A Java server takes no more from whoever dials it. */
+  private static final int MAX_PEER_CHAIN = 8;
 
   private record Contexts(
       X509Certificate certificate, SslContext accepting, SslContext dialling, SslContext api) {}
@@ -48,7 +54,17 @@ public final class NodeTls {
 
   /** Reads the files again, on any thread. If they will not do, the old certificate stays. */
   public void reload() throws IOException {
-    contexts = load();
+    Contexts next = load();
+    Set<String> names = Certificates.names(next.certificate());
+    if (Collections.disjoint(names, Certificates.names(certificate()))
+        && !names.contains(directory.address(host).host().toLowerCase(Locale.ROOT))) {
+      throw new ConfigException(
+          certificateFile,
+          "certificate: it is for %s, so no client could reach %s; copy this process's own files"
+              .formatted(String.join(", ", names), host),
+          null);
+    }
+    contexts = next;
   }
 
   private Contexts load() throws IOException {
@@ -68,7 +84,7 @@ public final class NodeTls {
     SslContext api = server.build();
     SslContext dialling =
         SslContextBuilder.forClient()
-            .keyManager(key, chain)
+            .keyManager(key, chain.stream().limit(MAX_PEER_CHAIN).toList())
             .protocols(PROTOCOL)
             .trustManager(trust)
             .endpointIdentificationAlgorithm(null)

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.assertj.core.util.Throwables;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +16,15 @@ import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.replica.port.HostId;
 
 class ConfigFilesTest {
+  @Test
+  void textThatIsNotJsonIsNotQuoted(@TempDir Path home) throws IOException {
+    Path file = Files.writeString(home.resolve("credentials.json"), "{\"tokenSha256\": feedbeef}");
+
+    assertThatThrownBy(() -> CredentialList.read(file))
+        .hasMessageContaining("line 1")
+        .satisfies(error -> assertThat(Throwables.getStackTrace(error)).doesNotContain("feedbeef"));
+  }
+
   @TempDir Path folder;
 
   @Test

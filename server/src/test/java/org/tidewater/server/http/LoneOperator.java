@@ -13,6 +13,7 @@ import org.tidewater.api.operator.Peers;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.backup.Backup;
 import org.tidewater.server.http.control.KnownOperators;
 import org.tidewater.server.pki.Authority;
 import org.tidewater.server.trust.Certificates;
@@ -66,8 +67,13 @@ final class LoneOperator implements KnownOperators {
   public void dial(LedgerName ledger) {}
 
   @Override
+  public Backup.Enclosures enclosures(LedgerName ledger) {
+    return Backup.Enclosures.NONE;
+  }
+
+  @Override
   public Peers peers(LedgerName ledger) {
     Peers.Host self = new Peers.Host(ledger.value(), "test-0", "test", 0, "h.example:1", true);
-    return new Peers("1f", Instant.EPOCH, List.of(self));
+    return new Peers("1f", Instant.EPOCH, "0".repeat(64), List.of(self));
   }
 }

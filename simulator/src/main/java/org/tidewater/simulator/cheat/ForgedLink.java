@@ -48,8 +48,8 @@ final class ForgedLink {
       case LinkFrame.Synced(long nonce, long position) ->
           new LinkFrame.Synced(
               nonce, forgedEnds.get((int) Math.min(position, forgedEnds.size() - 1)));
-      case LinkFrame.Positions(long nonce, long held, _) ->
-          new LinkFrame.Positions(nonce, held, forgedAcknowledged);
+      case LinkFrame.Positions(long nonce, long held, _, boolean witness) ->
+          new LinkFrame.Positions(nonce, held, forgedAcknowledged, witness);
       case LinkFrame.Resume _, LinkFrame.Sync _, LinkFrame.Probe _, LinkFrame.Enquiry _ -> frame;
     };
   }
@@ -61,8 +61,8 @@ final class ForgedLink {
           new LinkFrame.Messages(acknowledge(acknowledged), first, messages);
       case LinkFrame.Resume(long acknowledged, long held, boolean wantsReply) ->
           new LinkFrame.Resume(acknowledge(acknowledged), honestPosition(held), wantsReply);
-      case LinkFrame.Positions(long nonce, long held, long acknowledged) ->
-          new LinkFrame.Positions(nonce, honestPosition(held), acknowledged);
+      case LinkFrame.Positions(long nonce, long held, long acknowledged, boolean witness) ->
+          new LinkFrame.Positions(nonce, honestPosition(held), acknowledged, witness);
       case LinkFrame.Sync _, LinkFrame.Synced _, LinkFrame.Probe _, LinkFrame.Enquiry _ -> frame;
     };
   }

@@ -92,7 +92,7 @@ public record Layout(
     return config(ledger, List.of());
   }
 
-  private LedgerConfig config(LedgerName ledger, List<LedgerName> without) {
+  public LedgerConfig config(LedgerName ledger, List<LedgerName> without) {
     return new LedgerConfigs(topology, ladder, limits, without).of(ledger);
   }
 

@@ -5,6 +5,7 @@ import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Contact;
 import org.tidewater.api.operator.Peers;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.backup.Backup;
 
 /** What a host knows of operators, as its API needs it. Called on the host's loop. */
 public interface KnownOperators {
@@ -13,13 +14,19 @@ public interface KnownOperators {
   /** This operator's. */
   Card card();
 
-  /** Takes what is new in this operator's card. An unsound one is an illegal argument. */
+  /**
+   * Takes what is new in this operator's card. One that is unsound, or undoes an earlier change, is
+   * an illegal argument.
+   */
   void publish(Card card);
 
   /**
    * The name in a contact that is another operator's here. An unsound one is an illegal argument.
    */
   Optional<String> clash(Contact contact);
+
+  /** What a backup of that ledger must hold beside its books. */
+  Backup.Enclosures enclosures(LedgerName ledger);
 
   Peers peers(LedgerName ledger);
 

@@ -24,9 +24,11 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.http.side.DownloadReply;
 import org.tidewater.server.http.write.Write;
 import org.tidewater.server.translate.Documents;
 import org.tidewater.server.translate.Fields;
+import org.tidewater.server.trust.Admissions;
 
 /** Joining, and the operator's card. Only admitting a child needs a leader. */
 public final class MembershipEndpoints {
@@ -62,8 +64,8 @@ public final class MembershipEndpoints {
       throw new ApiException(
           ErrorCode.WRONG_PARENT, "parent", "this request was made out to another ledger");
     }
-    LedgerName name = Fields.required("ledger", request.ledger(), LedgerName::new);
-    Role role = Fields.required("role", request.role(), Role::parse);
+    var _ = Fields.required("ledger", request.ledger(), LedgerName::new);
+    var _ = Fields.required("role", request.role(), Role::parse);
     Optional<String> clash = Fields.required("contact", request.contact(), knownOperators::clash);
     if (clash.isPresent()) {
       throw new ApiException(
@@ -71,18 +73,7 @@ public final class MembershipEndpoints {
           "contact",
           "there is already " + clash.get() + " here; the newcomer needs another name");
     }
-    Newcomer child =
-        Fields.required(
-            "contact",
-            request.contact(),
-            contact ->
-                new Newcomer(
-                    name,
-                    role,
-                    request.depths(),
-                    request.ladder(),
-                    contact.hostNames(),
-                    Json.MAPPER.writeValueAsString(contact)));
+    Newcomer child = Fields.required("contact", request, Admissions::newcomer);
     Write.submit(caller, new Command.Admit(child), reply);
   }
 
@@ -98,6 +89,18 @@ public final class MembershipEndpoints {
       throw Fields.invalid("editions", String.valueOf(e.getMessage()));
     }
     reply.ok(knownOperators.card());
+  }
+
+  /** Here because a backup holds the cards. */
+  public void backUp(Caller caller, Reply reply) {
+    String fileName = caller.replica().name() + ".twb";
+    caller
+        .replica()
+        .backUp(
+            reply.onAnswer(backup ->
+                new DownloadReply(caller, reply, DownloadReply.BINARY, fileName)
+                    .send(
+                        backup.with(knownOperators.enclosures(caller.replica().name()))::writeTo)));
   }
 
   public void peers(Caller caller, Reply reply) {

@@ -20,7 +20,6 @@ import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.read.ReadEndpoints;
 import org.tidewater.server.http.route.Request;
-import org.tidewater.server.http.side.DownloadReply;
 import org.tidewater.server.http.write.Write;
 import org.tidewater.server.translate.Conditions;
 import org.tidewater.server.translate.Documents;
@@ -80,16 +79,6 @@ public final class ProcedureEndpoints {
           ErrorCode.UNAVAILABLE, null, "this replica does not lead; try another");
     }
     reply.ok(new Done(true));
-  }
-
-  public static void backUp(Caller caller, Reply reply) {
-    String fileName = caller.replica().name() + ".twb";
-    caller
-        .replica()
-        .backUp(
-            reply.onAnswer(backup ->
-                new DownloadReply(caller, reply, DownloadReply.BINARY, fileName)
-                    .send(backup::writeTo)));
   }
 
   public static void suspend(Request request, ByteBuf body, Reply reply) {

@@ -1,0 +1,341 @@
+package org.tidewater.cli.membership;
+
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.cli.live.LiveNetwork.ALDER;
+import static org.tidewater.cli.live.LiveNetwork.CALDERA;
+import static org.tidewater.cli.live.LiveNetwork.MERIDIAN;
+import static org.tidewater.cli.live.LiveNetwork.await;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.api.operator.Card;
+import org.tidewater.api.operator.Edition;
+import org.tidewater.api.operator.Introduction;
+import org.tidewater.api.operator.PublicFiles;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.layout.Settings;
+import org.tidewater.cli.live.LiveNetwork;
+import org.tidewater.cli.local.NodeProcess;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.network.topology.Member;
+import org.tidewater.network.topology.Topology;
+import org.tidewater.replica.port.HostId;
+import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.config.CredentialList;
+import org.tidewater.server.http.caller.Credential;
+import org.tidewater.server.pki.Authority;
+import org.tidewater.server.pki.Identity;
+import org.tidewater.server.trust.Cards;
+import org.tidewater.server.trust.Certificates;
+import org.tidewater.server.trust.Known;
+
+/**
+ * What was revoked or withdrawn stays out. The operator's folder is apart from the processes' own,
+ * so nothing reaches them but over the network.
+ */
+@Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@SuppressWarnings("NullAway.Init")
+class ShutOutTest {
+  @TempDir static Path folder;
+  private static LiveNetwork live;
+  private static Path office;
+  private static int drawn;
+
+  @BeforeAll
+  static void start() throws IOException, InterruptedException {
+    Topology shape =
+        new Topology(
+            List.of(
+                new Member(MERIDIAN, LedgerKind.DEPOSITORY, null, null),
+                new Member(CALDERA, LedgerKind.CENTRAL_BANK, null, null),
+                new Member(ALDER, LedgerKind.INSTITUTION, MERIDIAN, CALDERA)));
+    live = LiveNetwork.start(folder.resolve("machines"), shape, Settings.DEFAULT);
+    office = copyOf(folder.resolve("machines"));
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    live.close();
+  }
+
+  @BeforeEach
+  void awaitWhole() throws IOException, InterruptedException {
+    live.awaitWhole();
+  }
+
+  @Test
+  void aRestoreForgetsNoRevocationWhileAnyRecordOfItIsLeft() throws Exception {
+    String before = revoke(office);
+    Path backup = backUp();
+    String after = revoke(office);
+    for (NodeProcess process : replicas()) {
+      await("it has the card", () -> revokedAt(process).contains(after));
+    }
+    for (NodeProcess parent : live.network().processesOf(MERIDIAN)) {
+      await("a parent has the card", () -> revokedAt(parent).contains(after));
+    }
+
+    loseDisks();
+    assertThat(replicas()).allMatch(process -> revokedAt(process).contains(after));
+
+    for (NodeProcess process : replicas()) {
+      NetworkFolder.deleteTree(process.home().resolve(Known.FOLDER));
+    }
+    restore(backup);
+    assertThat(revokedAt(replicas().getFirst())).contains(before).doesNotContain(after);
+
+    startAlder();
+    live.succeed("condition --ledger alder --wait");
+    for (int replica = 0; replica < 3; replica++) {
+      int asked = replica;
+      await("a neighbour has shown it its own card", () -> heldBy(asked).revoked().contains(after));
+    }
+  }
+
+  @Test
+  void aBackupBringsBackANeighboursCard() throws Exception {
+    live.succeed("certificate revoke --ledger meridian --unlisted abcd --dir", office.toString());
+    NodeProcess source = replicas().getFirst();
+    await("it has heard", () -> revokedAt(source, "meridian").contains("abcd"));
+    Path backup = backUp();
+    Path machine = copyOf(office).resolve("nodes/alder-0");
+
+    live.succeed(
+        "restore --accept-local-loss --from",
+        backup.toString(),
+        "--config",
+        machine.resolve(NetworkFolder.CONFIG).toString());
+
+    assertThat(new Known(machine).cardsFile(new HostId("alder-0"))).content().contains("abcd");
+  }
+
+  /** Last, since any later restore would wait for that child too. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void aRestoreWaitsForAChildThatJoinedAfterTheBackup() throws Exception {
+    Path backup = backUp();
+    Path introduction =
+        Files.writeString(folder.resolve("alder.json"), live.succeed("introduce --ledger alder"));
+    Path fund = folder.resolve("fund");
+    live.succeed(
+        "join --host-cores 1 --name fund --role institution --hosts 127.0.0.1:1,127.0.0.1:3,127.0.0.1:5",
+        "--parent",
+        introduction.toString(),
+        "--dir",
+        fund.toString());
+    live.succeed(
+        "admit --ledger alder --dir", office.toString(), fund.resolve("for-alder.json").toString());
+    assertThat(new Known(office.resolve("nodes/alder-0")).admittedBy(ALDER)).hasSize(1);
+    await(
+        "the first replica has heard",
+        () -> live.run("peers --ledger alder --replica 0").out().contains("fund-0"));
+
+    loseDisks();
+    assertThat(restore(backup)).contains("fund was admitted after the backup");
+    startAlder();
+
+    await(
+        "it waits for the fund alone",
+        () -> live.run("condition --ledger alder").out().contains("their links: fund\n"));
+    live.succeed("excuse --ledger alder --child fund --timeout 60");
+    live.succeed("condition --ledger alder --wait");
+  }
+
+  @Test
+  void aFolderThatMissedARevocationKeepsIt() throws Exception {
+    Path stale = copyOf(office);
+    String first = revoke(office);
+
+    String second = revoke(stale);
+    String third = revoke(office);
+
+    assertThat(heldBy(0).revoked()).contains(first, second, third);
+  }
+
+  @Test
+  void aProcessTakesNoEditionThatForgetsARevocation() throws Exception {
+    Keyring stale = new Keyring(new NetworkFolder(copyOf(office)), "alder");
+    String first = revoke(office);
+    stale.revoke(List.of("aaaa"));
+    stale.revoke(List.of("bbbb"));
+
+    assertThat(live.client(ALDER).membership().publish(stale.card()))
+        .failsWithin(Duration.ofMinutes(1))
+        .withThrowableThat()
+        .withMessageContaining("would let back in");
+    assertThat(heldBy(0).revoked()).contains(first);
+  }
+
+  @Test
+  void aFolderThatMissedAChangeOfAuthoritySignsNothing() throws Exception {
+    Path stale = copyOf(office);
+    live.succeed("certificate new-authority --ledger caldera --dir", office.toString());
+
+    for (String command :
+        List.of("revoke --unlisted ab", "revoke --unlisted ab", "renew", "new-authority")) {
+      assertThat(live.fail("certificate " + command + " --ledger caldera --dir", stale.toString()))
+          .contains("latest folder");
+    }
+
+    assertThat(new Keyring(new NetworkFolder(stale), "caldera").card().number()).isZero();
+  }
+
+  @Test
+  void aSuccessorGetsNoCredentialsThatTheReplicasHaveDropped() throws Exception {
+    Path own = copyOf(office);
+    Path file = own.resolve("nodes/alder-2/credentials.json");
+    List<Credential> credentials = new ArrayList<>(CredentialList.read(file).credentials());
+    credentials.add(new Credential(ALDER, new ClientId("left"), Rights.OPERATOR, "a".repeat(64)));
+    Files.writeString(file, ConfigFiles.toJson(new CredentialList(1, credentials)));
+
+    assertThat(
+            live.fail(
+                "replace --ledger alder --replica 2 --host 127.0.0.1:9 --dir", own.toString()))
+        .contains(file.toString(), "nothing was changed");
+    assertThat(heldBy(0).moves()).isEmpty();
+  }
+
+  @Test
+  void aRenewalThatReachesTheWrongMachineIsNotTakenUp() throws Exception {
+    NodeProcess process = live.network().processesOf(MERIDIAN).getFirst();
+    Authority authority =
+        new Authority(
+            "meridian",
+            Identity.read(
+                new NetworkFolder(office).authorities().resolve("meridian.crt"),
+                new NetworkFolder(office).authorities().resolve("meridian.key")));
+    Path certificate = process.home().resolve("node.crt");
+    Path key = process.home().resolve("node.key");
+    Identity present = Identity.read(certificate, key);
+
+    authority.issue(List.of("b.example")).write(folder.resolve("b.crt"), folder.resolve("b.key"));
+    Files.copy(folder.resolve("b.key"), key, REPLACE_EXISTING, COPY_ATTRIBUTES);
+    Files.copy(folder.resolve("b.crt"), certificate, REPLACE_EXISTING);
+
+    await("it says why", () -> log(process).contains("it is for b.example"));
+    assertThat(live.succeed("peers --json --ledger meridian --replica 0"))
+        .contains(Certificates.serial(present.certificate()));
+  }
+
+  /** Returns the serial, which no process presents. */
+  private static String revoke(Path from) {
+    String serial = Integer.toHexString(0xabc000 + drawn++);
+    live.succeed(
+        "certificate revoke --ledger alder --unlisted " + serial + " --dir", from.toString());
+    return serial;
+  }
+
+  private static Edition heldBy(int replica) {
+    String text = live.succeed("introduce --ledger alder --timeout 60 --replica " + replica);
+    Card card = PublicFiles.readerFor(Introduction.class).<Introduction>readValue(text).card();
+    return card.latest().orElse(new Edition(0, List.of(""), List.of(), List.of(), ""));
+  }
+
+  /** What a process would know of alder's revocations if it started with no data. */
+  private static List<String> revokedAt(NodeProcess process) {
+    return revokedAt(process, "alder");
+  }
+
+  private static List<String> revokedAt(NodeProcess process, String operator) {
+    try {
+      return Cards.read(
+              new Known(process.home()).cardsFile(process.plan().loops().getFirst().host()))
+          .stream()
+          .filter(card -> card.operator().equals(operator))
+          .flatMap(card -> card.editions().getLast().revoked().stream())
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Path backUp() {
+    Path file = folder.resolve("alder-" + drawn++ + ".twb");
+    live.succeed("drain --ledger alder --wait");
+    live.succeed("backup --ledger alder --timeout 60 --replica 0 --to", file.toString());
+    return file;
+  }
+
+  private static void loseDisks() throws IOException {
+    for (NodeProcess process : replicas()) {
+      process.kill();
+      NetworkFolder.deleteTree(process.dataDirectory());
+    }
+  }
+
+  private static String restore(Path backup) {
+    Path config = replicas().getFirst().home().resolve(NetworkFolder.CONFIG);
+    return live.succeed(
+        "restore --accept-local-loss --from", backup.toString(), "--config", config.toString());
+  }
+
+  private static void startAlder() throws IOException, InterruptedException {
+    for (NodeProcess process : replicas()) {
+      process.start();
+    }
+    for (NodeProcess process : replicas()) {
+      await("it has caught up", () -> live.network().isCaughtUp(process));
+    }
+  }
+
+  private static List<NodeProcess> replicas() {
+    return live.network().processesOf(ALDER);
+  }
+
+  private static String log(NodeProcess process) {
+    try {
+      return Files.readString(process.log());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** All that an operator would keep, and nothing that a process writes. */
+  private static Path copyOf(Path source) throws IOException {
+    Path copy = folder.resolve("office-" + drawn++);
+    Files.walkFileTree(
+        source,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult preVisitDirectory(Path each, BasicFileAttributes attributes)
+              throws IOException {
+            if (each.endsWith(NetworkFolder.DATA)) {
+              return FileVisitResult.SKIP_SUBTREE;
+            }
+            return visitFile(each, attributes);
+          }
+
+          @Override
+          public FileVisitResult visitFile(Path each, BasicFileAttributes attributes)
+              throws IOException {
+            if (!each.toString().matches(".*\\.(pid|jar|log)")) {
+              Files.copy(each, copy.resolve(source.relativize(each)), COPY_ATTRIBUTES);
+            }
+            return FileVisitResult.CONTINUE;
+          }
+        });
+    return copy;
+  }
+}

@@ -1,0 +1,86 @@
+package org.tidewater.server.trust;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.tidewater.api.disk.Sync;
+import org.tidewater.api.disk.WholeFile;
+import org.tidewater.api.operator.Card;
+import org.tidewater.api.operator.JoinRequest;
+import org.tidewater.api.operator.PublicFiles;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.port.HostId;
+import org.tidewater.server.disk.PrivateFiles;
+
+/**
+ * What a process has learned of other operators, kept beside its configuration. A restore replaces
+ * the data directory, and must forget neither who was shut out nor who has joined.
+ *
+ * @param home the configuration's folder
+ */
+public record Known(Path home) {
+  public static final String FOLDER = "known";
+
+  public static String cardsName(HostId host) {
+    return host + ".cards.json";
+  }
+
+  public Path cardsFile(HostId host) {
+    return home.resolve(FOLDER).resolve(cardsName(host));
+  }
+
+  /** A process that could not write here would halt at the next revocation. */
+  public void checkWritable() throws IOException {
+    Path folder = home.resolve(FOLDER);
+    if (!Files.isWritable(Files.exists(folder) ? folder : home)) {
+      throw new IOException(
+          "cannot write in " + folder + "; create that folder, and let this process write there");
+    }
+  }
+
+  public void keep(HostId host, List<Card> cards) throws IOException {
+    if (!cards.equals(Cards.read(cardsFile(host)))) {
+      save(cardsFile(host), Cards.toJson(cards));
+    }
+  }
+
+  /** Records that a request to join was granted. */
+  public void keep(JoinRequest admitted) throws IOException {
+    Path file =
+        childrenOf(new LedgerName(admitted.parent()))
+            .resolve(new LedgerName(admitted.ledger()) + ".json");
+    if (!Files.exists(file)) {
+      save(file, PublicFiles.toJson(admitted));
+    }
+  }
+
+  /** In order of name. */
+  public List<JoinRequest> admittedBy(LedgerName parent) throws IOException {
+    List<JoinRequest> all = new ArrayList<>();
+    if (Files.isDirectory(childrenOf(parent))) {
+      try (Stream<Path> files = Files.list(childrenOf(parent))) {
+        for (Path file :
+            files.filter(each -> each.toString().endsWith(".json")).sorted().toList()) {
+          all.add(PublicFiles.read(file, JoinRequest.class, "a request to join"));
+        }
+      }
+    }
+    return all;
+  }
+
+  private Path childrenOf(LedgerName parent) {
+    return home.resolve(FOLDER).resolve(parent + ".children");
+  }
+
+  private void save(Path file, String text) throws IOException {
+    PrivateFiles.createDirectories(requireNonNull(file.getParent()));
+    WholeFile.save(file, text);
+    Sync.one(home.resolve(FOLDER));
+    Sync.one(home);
+  }
+}

@@ -1,0 +1,204 @@
+package org.tidewater.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
+import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.config.Newcomer;
+import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.ledger.operate.Recovery.Stage;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.backup.Backup;
+import org.tidewater.replica.backup.BackupReader;
+import org.tidewater.simulator.client.Deal;
+import org.tidewater.simulator.fault.Fault;
+import org.tidewater.simulator.layout.Layout;
+import org.tidewater.simulator.layout.TopologyBuilder;
+import org.tidewater.simulator.world.SimulatedMachine;
+
+/** Restores in which a neighbour has gone back in time too, or is not in the backup. */
+@SuppressWarnings("NullAway.Init")
+class RestoredTogetherTest {
+  private static final LedgerName FUND = new LedgerName("fund");
+  private static final int LONG_ENOUGH_MILLIS = 20_000;
+
+  private Simulation sim;
+
+  static IntStream seeds() {
+    return IntStream.rangeClosed(1, 4);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anInstitutionAndItsFundDoNotConfirmEachOthersOldBooks(int seed) throws IOException {
+    start(withFund(), seed);
+    Map<String, byte[]> backups = backUp("alice", "fund");
+    subscribe();
+
+    restore(backups, List.of());
+    sim.runFor(LONG_ENOUGH_MILLIS);
+
+    assertThat(recovery("alice").stage()).isEqualTo(Stage.CONFIRMING);
+    assertThat(recovery("fund").stage()).isEqualTo(Stage.CONFIRMING);
+    assertThat(recovery("alice").isUnwitnessed(FUND)).isTrue();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theyGoOnFromCurrentBackupsOnTheOperatorsWord(int seed) throws IOException {
+    start(withFund(), seed);
+    subscribe();
+
+    restore(backUp("alice", "fund"), List.of());
+    excuseFund();
+
+    await(Stage.SERVING, "alice", "fund");
+    sim.clients()
+        .submit(
+            sim.ledger("alice"), List.of(new Command.Restrict(FUND, false, Revision.ANY)), _ -> {});
+    sim.runUntil(
+        "the fund is resumed",
+        () -> !sim.cluster().books(sim.ledger("alice")).closures().isSuspended(FUND));
+    subscribe();
+    assertThat(sim.balance("fund", SHARES)).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anInstitutionComesBackBesideAFrozenFund(int seed) throws IOException {
+    start(withFund(), seed);
+    Map<String, byte[]> old = backUp("fund");
+    subscribe();
+    restore(old, List.of());
+    await(Stage.BEHIND, "fund");
+
+    restore(backUp("alice"), List.of());
+    excuseFund();
+
+    await(Stage.SERVING, "alice");
+    assertThat(recovery("fund").stage()).isEqualTo(Stage.BEHIND);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aRingOfCurrentBackupsComesBackByItself(int seed) throws IOException {
+    start(
+        Layout.of(
+            TopologyBuilder.ofInstitutions("alice")
+                .institution("bob", "alice-custodian", "alice-bank")),
+        seed);
+    sim.fund("bob", CASH, 1_000);
+    String[] ring = {"alice", "alice-custodian", "bob", "alice-bank"};
+
+    restore(backUp(ring), List.of());
+
+    await(Stage.SERVING, ring);
+    Deal deal = sim.trade("alice", "bob", 1, 100);
+    sim.runUntil("they trade again", deal::isSettled);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aCustodianThatIsBehindDoesNotConfirmAChildThatIsAsOld(int seed) throws IOException {
+    start(Layout.of(TopologyBuilder.ofInstitutions("alice")), seed);
+    Map<String, byte[]> backups = backUp("alice", "alice-custodian");
+    sim.fund("alice", SHARES, 1);
+    sim.runFor(2_000);
+
+    restore(backups, List.of());
+    sim.runFor(LONG_ENOUGH_MILLIS);
+
+    assertThat(recovery("alice-custodian").stage()).isEqualTo(Stage.BEHIND);
+    assertThat(recovery("alice").stage()).isEqualTo(Stage.CONFIRMING);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aFundThatJoinedAfterTheBackupIsAskedToo(int seed) throws IOException {
+    start(withFund().joiningLate(List.of(FUND)), seed);
+    Map<String, byte[]> backup = backUp("alice");
+    sim.runUntil("it is admitted", sim.admit(FUND));
+    boolean paid = seed % 2 == 0;
+    if (paid) {
+      subscribe();
+    }
+
+    restore(backup, List.copyOf(sim.cluster().layout().requestsOf(FUND).values()));
+
+    await(paid ? Stage.BEHIND : Stage.SERVING, "alice");
+    assertThat(sim.cluster().books(sim.ledger("alice")).links().find(FUND)).isNotNull();
+  }
+
+  private static Layout withFund() {
+    return Layout.of(TopologyBuilder.ofInstitutions("alice").fund("fund", "alice"));
+  }
+
+  private void start(Layout layout, int seed) {
+    sim = Simulation.start(layout, seed);
+    sim.fund("alice", SHARES, 100);
+  }
+
+  /** A transfer that moves no link but the fund's. */
+  private void subscribe() {
+    Deal deal = sim.transfer("alice", "fund", SHARES, 10);
+    sim.runUntil("the fund is paid", deal::isSettled);
+    sim.runFor(2_000);
+  }
+
+  private void excuseFund() {
+    sim.runUntil("the fund has answered", () -> recovery("alice").isUnwitnessed(FUND));
+    sim.leader("alice").call(sim.ledger("alice"), replica -> replica.excuse(FUND));
+  }
+
+  private Map<String, byte[]> backUp(String... ledgers) throws IOException {
+    sim.runFor(3_000);
+    Map<String, byte[]> backups = new TreeMap<>();
+    for (String ledger : ledgers) {
+      List<Answer<Backup>> answers = new ArrayList<>();
+      sim.leader(ledger).call(sim.ledger(ledger), replica -> replica.backUp(answers::add));
+      sim.runUntil("the backup is frozen", () -> !answers.isEmpty());
+      ByteArrayOutputStream out = new ByteArrayOutputStream();
+      ((Answer.Ok<Backup>) answers.getFirst()).value().writeTo(out);
+      backups.put(ledger, out.toByteArray());
+    }
+    return backups;
+  }
+
+  private void restore(Map<String, byte[]> backups, List<Newcomer> admitted) throws IOException {
+    Layout layout = sim.cluster().layout();
+    List<Fault> outages = new ArrayList<>();
+    for (Map.Entry<String, byte[]> backup : backups.entrySet()) {
+      LedgerName ledger = sim.ledger(backup.getKey());
+      outages.add(sim.faults().cutPower(ledger));
+      List<SimulatedMachine> group = sim.cluster().group(ledger);
+      group.forEach(machine -> machine.drive().wipe());
+      new BackupReader(new ByteArrayInputStream(backup.getValue()))
+          .restore(layout.config(ledger, layout.latecomers()), group.getFirst().mount(), admitted);
+    }
+    outages.forEach(Fault::heal);
+    sim.runUntil("every ledger has a leader", sim.cluster()::isWhole);
+  }
+
+  private void await(Stage stage, String... ledgers) {
+    for (String ledger : ledgers) {
+      sim.runUntil(ledger + " is " + stage, () -> recovery(ledger).stage() == stage);
+    }
+  }
+
+  private Recovery recovery(String ledger) {
+    return sim.cluster().books(sim.ledger(ledger)).recovery();
+  }
+}
