@@ -89,6 +89,11 @@ final class Call<T> implements Exchange {
   }
 
   @Override
+  public int failedAttempts() {
+    return failedAttempts;
+  }
+
+  @Override
   public void onContent(ByteBuf content) {
     requireNonNull(reply).add(content);
   }

@@ -32,7 +32,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One TLS connection to one replica. Requests are pipelined, so load needs no more handshakes. */
@@ -43,7 +43,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final Deque<Exchange> waiting = new ArrayDeque<>();
   private final Deque<Integer> waitingSizes = new ArrayDeque<>();
   private final List<FullHttpRequest> unsent = new ArrayList<>();
-  private Supplier<Duration> patience;
+  private IntFunction<Duration> patience;
   private @Nullable Channel channel;
   private long quietNanos = Long.MAX_VALUE;
   private Runnable onQuiet = () -> {};
@@ -54,8 +54,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private long heardNanos;
   private long unansweredBytes;
 
-  /** {@code patience} says how long the replica may stay silent while a request waits. */
-  Connection(EventLoop loop, Supplier<Duration> patience) {
+  /** {@code patience} says how long a request that has failed so often may wait in silence. */
+  Connection(EventLoop loop, IntFunction<Duration> patience) {
     this.loop = loop;
     this.patience = patience;
   }
@@ -88,7 +88,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   void allowSilence(Duration allowed) {
-    patience = () -> allowed;
+    patience = _ -> allowed;
   }
 
   /** Tells {@code listener} now and then, for as long as a request waits in so long a silence. */
@@ -97,8 +97,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     onQuiet = listener;
   }
 
-  boolean isQuiet() {
-    return !waiting.isEmpty() && System.nanoTime() - heardNanos >= quietNanos;
+  boolean isQuietFor(Duration quiet) {
+    return !waiting.isEmpty() && System.nanoTime() - heardNanos >= quiet.toNanos();
   }
 
   /** Back-pressure: what is not read stays with the sender. */
@@ -223,7 +223,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (!watching) {
       return;
     }
-    Duration allowed = patience.get();
+    Duration allowed = patience.apply(waiting.getFirst().failedAttempts());
     long silentNanos = System.nanoTime() - heardNanos;
     long leftNanos = allowed.toNanos() - silentNanos;
     if (leftNanos > 0) {

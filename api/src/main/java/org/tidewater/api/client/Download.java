@@ -29,6 +29,8 @@ final class Download extends InputStream {
   /** A replica may search a long stretch of history and find nothing to send. */
   private static final Duration PATIENCE = Duration.ofMinutes(30);
 
+  private static final Duration QUIET = Duration.ofSeconds(1);
+
   private static final ByteBuffer END = ByteBuffer.allocate(0);
 
   private final Session session;
@@ -62,8 +64,15 @@ final class Download extends InputStream {
   }
 
   private void ask() {
+    if (session.isClosed()) {
+      begun.completeExceptionally(
+          new ApiException(ErrorCode.UNAVAILABLE, null, "the client was closed"));
+      return;
+    }
     connection = session.connect();
-    connection.send(session.request(path, null), new Attempt(session.current(), connection));
+    Attempt attempt = new Attempt(session.current(), connection);
+    connection.onQuiet(QUIET, attempt::askForLife);
+    connection.send(session.request(path, null), attempt);
   }
 
   @Override
@@ -117,10 +126,26 @@ final class Download extends InputStream {
   private final class Attempt extends StreamExchange {
     private final int replica;
     private final Connection own;
+    private @Nullable LifeProbe probe;
 
     Attempt(int replica, Connection own) {
       this.replica = replica;
       this.own = own;
+    }
+
+    /** A silence means nothing while this side is not reading. */
+    void askForLife() {
+      if (begun.isDone() && pieces.size() < MOST_PIECES_AHEAD) {
+        if (probe == null) {
+          probe = new LifeProbe(session, replica, own::close);
+        }
+        probe.ask();
+      }
+    }
+
+    @Override
+    public int failedAttempts() {
+      return failedAttempts;
     }
 
     @Override
@@ -143,11 +168,15 @@ final class Download extends InputStream {
 
     private void hangUp() {
       own.close(new IOException("no longer needed"));
+      if (probe != null) {
+        probe.close();
+      }
     }
 
     @Override
     public void onLost(Throwable cause, boolean sent) {
       if (begun.isDone()) {
+        hangUp();
         failure = cause;
         pieces.add(END);
       } else {

@@ -14,4 +14,9 @@ interface Exchange {
 
   /** If {@code sent} is false, the replica certainly never saw the request. */
   void onLost(Throwable cause, boolean sent);
+
+  /** How many times its request has failed before. */
+  default int failedAttempts() {
+    return 0;
+  }
 }

@@ -40,6 +40,7 @@ final class LeaderProbe implements Exchange {
       failures++;
       return;
     }
+    session.reached(asked);
     // Only a follower names the leader, by a number that a proxy's order of addresses may not
     // share.
     int leader = head.headers().getInt(Wire.LEADER_HEADER, asked);

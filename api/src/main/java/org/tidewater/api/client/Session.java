@@ -14,8 +14,10 @@ import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,6 +51,7 @@ final class Session {
   /** How overdue a reply or a heartbeat may be before another replica is asked who leads. */
   private static final Duration QUIET = Duration.ofMillis(150);
 
+  private static final Duration HEARTBEAT_OVERDUE = QUIET.plusMillis(Wire.HEARTBEAT_MILLIS);
   private static final Duration LONGEST_FILE = Duration.ofSeconds(Wire.FILE_RETRY_SECONDS + 5);
   private static final int MAX_PATIENCE_FACTOR = 5;
   private static final long FIRST_BACKOFF_MILLIS = 25;
@@ -64,6 +67,11 @@ final class Session {
   private final int replicas;
   private final long[] shunnedUntilNanos;
   private final Set<Subscription> subscriptions = new HashSet<>();
+  private final Set<Runnable> postponed = new LinkedHashSet<>();
+
+  /** Those that have failed this client, and not answered it since. */
+  private final BitSet unreachable = new BitSet();
+
   private final LeaderProbe leaderProbe = new LeaderProbe(this);
   private int current;
   private int failuresInARow;
@@ -110,8 +118,23 @@ final class Session {
     return subscriptions;
   }
 
+  /** Closing runs the task at once, since its loop may stop. It must then end its call. */
   void later(Runnable task, long delayMillis) {
-    var _ = loop.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+    Runnable once =
+        new Runnable() {
+          @Override
+          public void run() {
+            if (postponed.remove(this)) {
+              task.run();
+            }
+          }
+        };
+    postponed.add(once);
+    if (closed) {
+      loop.execute(once);
+    } else {
+      var _ = loop.schedule(once, delayMillis, TimeUnit.MILLISECONDS);
+    }
   }
 
   /** A POST if it has a body, and otherwise a GET. */
@@ -161,13 +184,10 @@ final class Session {
     int replica = route.replica();
     Connection connection = connections.get(route);
     if (connection == null || connection.isClosed()) {
-      connection = connect(replica);
+      connection = connect(replica, route.lane() == Lane.FILES);
       connections.put(route, connection);
       if (isWatched(route.lane())) {
         connection.onQuiet(QUIET, () -> probeLeader(replica));
-      } else if (route.lane() == Lane.FILES && mayRoam() && failuresInARow >= replicas) {
-        // Every replica has seemed silent, as behind a proxy, which gets no heartbeats.
-        connection.allowSilence(LONGEST_FILE);
       }
     }
     return connection;
@@ -180,19 +200,19 @@ final class Session {
 
   /** A new connection to the current replica, which the caller closes. */
   Connection connect() {
-    return connect(current);
+    return connect(current, false);
   }
 
   /** The same, for a stream that has heartbeats. */
   Connection connectStream() {
     int replica = current;
-    Connection connection = connect(replica);
-    connection.onQuiet(QUIET.plusMillis(Wire.HEARTBEAT_MILLIS), () -> probeLeader(replica));
+    Connection connection = connect(replica, false);
+    connection.onQuiet(HEARTBEAT_OVERDUE, () -> probeLeader(replica));
     return connection;
   }
 
-  private Connection connect(int replica) {
-    Connection connection = new Connection(loop, this::patience);
+  Connection connect(int replica, boolean forFiles) {
+    Connection connection = new Connection(loop, failures -> patience(failures, forFiles));
     connection.connect(tls, ClientProfile.socketAddress(profile.addresses().get(replica)));
     return connection;
   }
@@ -205,12 +225,17 @@ final class Session {
 
   /** Leaves a replica that is still silent for the one that leads, and sends its calls again. */
   void abandon(int silent, int leader) {
+    // A follower forwards to a leader that this client cannot reach, and may be merely slow.
+    Duration quiet = leader >= 0 && unreachable.get(leader) ? HEARTBEAT_OVERDUE : QUIET;
     List<Connection> waiting =
         connections.entrySet().stream()
             .filter(open -> open.getKey().replica() == silent && isWatched(open.getKey().lane()))
             .map(Map.Entry::getValue)
-            .filter(Connection::isQuiet)
+            .filter(open -> open.isQuietFor(quiet))
             .toList();
+    if (waiting.isEmpty() && !quiet.equals(QUIET)) {
+      return;
+    }
     if (silent == current && leader >= 0 && leader < replicas) {
       moveTo(leader);
     }
@@ -220,6 +245,7 @@ final class Session {
   /** Follows a follower's hint to the leader, which saves forwarding every write. */
   void answered(int replica, HttpHeaders headers) {
     failuresInARow = 0;
+    reached(replica);
     int leader = headers.getInt(Wire.LEADER_HEADER, -1);
     if (replica == current
         && leader >= 0
@@ -230,7 +256,12 @@ final class Session {
     }
   }
 
+  void reached(int replica) {
+    unreachable.clear(replica);
+  }
+
   void failed(int replica) {
+    unreachable.set(replica);
     shunnedUntilNanos[replica] = System.nanoTime() + SHUN_NANOS;
     if (replica == current) {
       failuresInARow++;
@@ -248,16 +279,22 @@ final class Session {
     closed = true;
     List.copyOf(subscriptions).forEach(Subscription::close);
     connections.values().forEach(open -> open.close(new IOException("the client was closed")));
+    List.copyOf(postponed).forEach(Runnable::run);
   }
 
-  /** Grows while every replica fails, so that a slow ledger is not buried in handshakes. */
-  private Duration patience() {
+  /**
+   * Grows while every replica fails, so that a slow ledger is not buried in handshakes. A call
+   * counts its own failures too, since others may succeed meanwhile.
+   */
+  private Duration patience(int ownFailures, boolean forFiles) {
     if (!mayRoam()) {
       return options.timeout();
     }
-    return options
-        .silence()
-        .multipliedBy(Math.min(MAX_PATIENCE_FACTOR, 1 + failuresInARow / replicas));
+    int rounds = Math.max(failuresInARow, ownFailures) / replicas;
+    // Every replica has seemed silent, as behind a proxy, which gets no heartbeats.
+    return forFiles && rounds > 0
+        ? LONGEST_FILE
+        : options.silence().multipliedBy(Math.min(MAX_PATIENCE_FACTOR, 1 + rounds));
   }
 
   private boolean mayRoam() {

@@ -1,0 +1,205 @@
+package org.tidewater.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.api.client.ClientOptions;
+import org.tidewater.api.client.ClientProfile;
+import org.tidewater.api.client.Connector;
+import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.Consistency;
+import org.tidewater.server.config.Address;
+import org.tidewater.server.loop.EventLoop;
+import org.tidewater.server.loop.SystemClock;
+import org.tidewater.server.pki.Authority;
+import org.tidewater.server.pki.Identity;
+
+/** Every call of the Java client ends, and none is given up that would have succeeded. */
+@Timeout(120)
+class ClientPatienceTest {
+  private static final String OK = "HTTP/1.1 200 OK\r\n";
+  private static final String NO_EVENTS = "content-length: 22\r\n\r\n{\"events\":[],\"last\":0}";
+  private static final String BUSY =
+      "HTTP/1.1 429 Busy\r\nretry-after: 60\r\ncontent-length: 61\r\n\r\n"
+          + "{\"error\":{\"code\":\"overloaded\",\"message\":\"busy\",\"retry\":true}}";
+  private static final String ENDLESS = OK + "transfer-encoding: chunked\r\n\r\n";
+
+  private interface Script {
+    void answer(int replica, String path, Channel channel);
+  }
+
+  @TempDir Path folder;
+  private final Connector connector = new Connector(1);
+  private final EventLoop loop = new EventLoop("scripted", new SystemClock(), _ -> {});
+
+  @AfterEach
+  void stop() {
+    connector.close();
+    loop.close();
+  }
+
+  @Test
+  void closingEndsCallsThatAreBetweenTries() throws Exception {
+    LedgerClient client =
+        serve(
+            ClientOptions.DEFAULT.pinnedTo(0),
+            (_, path, channel) ->
+                say(channel, 0, path.contains("after=1") ? OK + NO_EVENTS : BUSY));
+    CompletableFuture<?> refused = client.events(0, 1);
+    // Replies come in order, so the first has been read.
+    client.events(1, 1).join();
+
+    connector.close();
+
+    assertThat(refused).isCompletedExceptionally();
+  }
+
+  @Test
+  void aDownloadOutlastsASearchButNotItsReplica() throws Exception {
+    CompletableFuture<Channel> download = new CompletableFuture<>();
+    CountDownLatch answers = new CountDownLatch(2);
+    LedgerClient client =
+        serve(
+            ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(8)).pinnedTo(0),
+            (_, path, channel) -> {
+              if (path.contains("audit")) {
+                say(channel, 0, ENDLESS);
+                download.complete(channel);
+              } else if (answers.getCount() > 0) {
+                say(channel, 0, OK + NO_EVENTS);
+                answers.countDown();
+              }
+            });
+    try (InputStream export = client.history().auditExport(Consistency.FRESH).join()) {
+      assertThat(answers.await(60, SECONDS)).isTrue();
+      say(download.join(), 0, "1\r\nx\r\n");
+
+      assertThat(export.read()).isEqualTo('x');
+      assertThatThrownBy(export::read).hasMessageContaining("cut short");
+    }
+  }
+
+  @Test
+  void aSlowCallGrowsPatientThoughOthersSucceed() throws Exception {
+    LedgerClient client =
+        serve(
+            ClientOptions.DEFAULT,
+            (_, path, channel) -> {
+              if (path.contains("stream")) {
+                say(channel, 0, ENDLESS);
+              } else {
+                say(
+                    channel,
+                    path.contains("whoami") ? 0 : 2_000,
+                    path.contains("whoami") ? BUSY : OK + NO_EVENTS);
+              }
+            });
+    var _ = client.follow(0, _ -> {});
+
+    assertThat(client.files().upload(new byte[1], Map.of())).succeedsWithin(Duration.ofSeconds(40));
+  }
+
+  @Test
+  void aFollowerIsNotLeftForALeaderThatIsOutOfReach() throws Exception {
+    LedgerClient client =
+        serve(
+            ClientOptions.DEFAULT,
+            (replica, path, channel) -> {
+              String hint = "tidewater-leader: 0\r\ntidewater-replica: " + replica + "\r\n";
+              if (replica == 0) {
+                var _ = channel.close();
+              } else {
+                say(channel, path.contains("whoami") ? 0 : 380, OK + hint + NO_EVENTS);
+              }
+            });
+
+    assertThat(client.events(0, 1)).succeedsWithin(Duration.ofSeconds(40));
+  }
+
+  private static void say(Channel channel, int afterMillis, String text) {
+    var _ =
+        channel
+            .eventLoop()
+            .schedule(
+                () -> {
+                  var _ = channel.writeAndFlush(Unpooled.copiedBuffer(text, UTF_8));
+                },
+                afterMillis,
+                MILLISECONDS);
+  }
+
+  private LedgerClient serve(ClientOptions options, Script script) throws IOException {
+    Authority authority = new Authority("test");
+    Identity identity = authority.issue(List.of("127.0.0.1"));
+    SslContext tls = SslContextBuilder.forServer(identity.key(), identity.certificate()).build();
+    List<String> addresses = new ArrayList<>();
+    for (int replica : List.of(0, 1, 2)) {
+      Address address;
+      try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        address = Address.loopback(free.getLocalPort());
+      }
+      loop.listen(
+          address,
+          channel ->
+              channel
+                  .pipeline()
+                  .addLast(
+                      tls.newHandler(channel.alloc()),
+                      new HttpRequestDecoder(),
+                      new HttpObjectAggregator(1_000),
+                      new Scripted(replica, script)));
+      addresses.add(address.toString());
+    }
+    Path caFile =
+        Files.writeString(folder.resolve("ca.pem"), authority.identity().certificatePem());
+    return connector.client(new ClientProfile("csd", addresses, caFile, "token"), options);
+  }
+
+  private static final class Scripted extends SimpleChannelInboundHandler<FullHttpRequest> {
+    private final int replica;
+    private final Script script;
+
+    Scripted(int replica, Script script) {
+      this.replica = replica;
+      this.script = script;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+      script.answer(replica, request.uri(), context.channel());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      var _ = context.close();
+    }
+  }
+}
