@@ -14,11 +14,11 @@ No debit reviewed a line, so a pause or a lien kept its whole need.
 
 ## Fix
 
-A debit marks the line too. A pause or a lien that the balance no longer covers ends, and the instruction is short again. It draws a new pause when it is next funded, since the old end would point to the credit.
+A debit marks the line too. A pause or a lien that the balance no longer covers ends, and the instruction is short again. It draws a new pause when it is next funded, since the old end would point to the credit. A paused block of priority 0 takes a lien only so that debits find it, and does without once the ledger is 75% full.
 
 ## Test
 
-`ReservationTest.aPauseEndsWhenTheAccountCannotPayIt`, `butNotOnceTheAccountCannotPayIt` and `NaiveWaitingTest`.
+`ReservationTest.aPauseEndsWhenTheAccountCannotPayIt`, `soDoesThatOfABlockWhicheverAccountIsEmptied`, `butNotOnceTheAccountCannotPayIt` and `NaiveWaitingTest`.
 
 ## Cost
 

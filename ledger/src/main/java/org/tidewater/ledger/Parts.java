@@ -54,11 +54,13 @@ final class Parts {
     recovery = new Recovery(context, links, trees, roster, this::confirmed);
     Restrictions restrictions = new Restrictions(context, links, recovery, trees::withdrawExpects);
     reception = new Reception(context, restrictions, book, parties, archive, roster);
-    context.memory().measureBy(this::usedBytes);
+    context.memory().measureBy(this::usedBytes, book::heapBytes);
+    context.whenALimitRises(trees::adviseChildren);
   }
 
   long usedBytes() {
     return book.heapBytes()
+        + context.recentCredits().heapBytes()
         + parties.heapBytes()
         + trees.heapBytes()
         + links.heapBytes()

@@ -213,6 +213,10 @@ final class Trees implements Recovery.Children {
     return venues.values().stream().mapToInt(Venue::openRecords).sum();
   }
 
+  void adviseChildren() {
+    relays.values().forEach(Relay::adviseChildren);
+  }
+
   void runTimers() {
     if (securities != null) {
       securities.runTimers();

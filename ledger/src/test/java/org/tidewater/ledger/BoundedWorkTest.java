@@ -1,24 +1,32 @@
 package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
+import static org.tidewater.ledger.TestNetwork.split;
 import static org.tidewater.ledger.command.Status.PENDING;
 import static org.tidewater.ledger.command.Status.SHORT;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
 
 /** What one entry does is bounded by weight, so blocks cannot hold a ledger's loop. */
 class BoundedWorkTest {
@@ -60,6 +68,55 @@ class BoundedWorkTest {
     net.pass(500);
     assertThat(sales).extracting(Handle::status).containsOnly(PENDING);
     assertThat(net.health("alpha").expects()).isEqualTo(40);
+  }
+
+  @Test
+  void aDateOpensBlocksAFewAtATime() {
+    Order.Settle receipt = Orders.receipt(Orders.spread(SHARE, accounts, 1), deadline);
+    long dateMillis = net.nowMillis + 1_000;
+    Order internal =
+        new Order.Settle(Side.RECEIVE, receipt.securities(), null, deadline, new Scope(0), 0, null)
+            .deferred(dateMillis, false);
+    IntStream.range(0, 40).forEach(_ -> net.instruct("alpha", internal));
+
+    net.tickAt(dateMillis);
+    assertStartsAFewAtATime(() -> net.health("alpha").expects());
+  }
+
+  @Test
+  void soDoesTheEndOfAStall() {
+    net.apply("alpha", new Command.LinkState(new LedgerName("cust1"), true));
+    Order receipt = Orders.receipt(Orders.spread(SHARE, accounts, 1), deadline);
+    IntStream.range(0, 40).forEach(_ -> net.instruct("alpha", receipt));
+
+    net.apply("alpha", new Command.LinkState(new LedgerName("cust1"), false));
+    net.tickAt(net.nowMillis + 5_000);
+    assertStartsAFewAtATime(() -> net.health("alpha").expects());
+  }
+
+  @Test
+  void andRetriesThatALongEntryHasMadeDueTogether() {
+    Orders.fund(net, "alpha", Orders.spread(EURO, accounts, 40));
+    for (int block = 0; block < 40; block++) {
+      Order absent = Orders.receipt(split(EURO, ALLOCATIONS), deadline).deferred(0, true);
+      net.instruct(
+          "alpha",
+          Orders.payment(Orders.spread(EURO, accounts, 1), net.instruct("beta", absent), 5));
+    }
+    while (net.health("alpha").locks() > 0) {
+      net.pass(1);
+    }
+
+    net.hold(_ -> true);
+    net.tickAt(net.nowMillis + 1_000);
+    assertStartsAFewAtATime(() -> net.health("alpha").locks());
+  }
+
+  private void assertStartsAFewAtATime(IntSupplier started) {
+    assertThat(started.getAsInt()).isBetween(1, 11);
+    net.restoreTwin("alpha");
+    net.pass(100);
+    assertThat(started.getAsInt()).isEqualTo(40);
   }
 
   private static long allocatedBytes() {

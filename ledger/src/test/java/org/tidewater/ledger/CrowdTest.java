@@ -11,10 +11,13 @@ import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.config.Limit;
+import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.OpenInstructions.Stage;
 import org.tidewater.ledger.view.Scan;
@@ -85,6 +88,18 @@ class CrowdTest {
         Ladder.DEFAULT.expiryMillis(deadline),
         () -> CROWD - net.health("alpha").openInstructions());
     assertThat(crowd).allMatch(party -> party.status() == Status.EXPIRED);
+  }
+
+  @Test
+  void theMostThatARaisedLimitAllowsExpireByTheirDeadline() {
+    int raised = 10 * Limits.DEFAULT.openInstructions();
+    net.apply("alpha", new Command.RaiseLimit(Limit.OPEN_INSTRUCTIONS, raised));
+    instructCrowd(0, true);
+    long expiryMillis = Ladder.DEFAULT.expiryMillis(deadline);
+
+    // This crowd may take its share of the time between expiry and deadline.
+    net.tickAt(expiryMillis + (deadline.epochMillis() - expiryMillis) * CROWD / raised);
+    assertThat(net.health("alpha").openInstructions()).isZero();
   }
 
   @Test

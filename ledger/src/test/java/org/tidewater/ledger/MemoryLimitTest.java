@@ -133,6 +133,22 @@ class MemoryLimitTest {
     assertThat(buyer.status()).isEqualTo(Status.SETTLED);
   }
 
+  @Test
+  void aFundsUnmatchedSalesLeaveRoomAtAnInstitutionThatIsFullOfAccounts() {
+    net.fund("alpha", SHARE, 1);
+    net.fund("fund1", SHARE, 1);
+    net.fund("beta", EURO, 1);
+    fill("alpha", number -> net.apply("alpha", open(number)));
+    for (int i = 0; i < 2_000; i++) {
+      net.submit("fund1", Orders.sale(TestNetwork.split(SHARE, 1), net.in(60_000), 0));
+      net.acknowledgeAll();
+    }
+
+    Handle buyer = net.buy("beta", net.sell("alpha", 1, 1));
+    net.run();
+    assertThat(buyer.status()).isEqualTo(Status.SETTLED);
+  }
+
   /** Returns how many were taken. */
   private int fill(String ledger, IntFunction<Result> add) {
     net.apply(ledger, new Command.RaiseLimit(Limit.MEMORY_MIB, 1));

@@ -149,12 +149,17 @@ class NaiveWaitingTest {
 
   private void assertReservationsAreCovered(Map<Payer, Instruction> states) {
     assertThat(payers)
-        .filteredOn(payer -> reserves(states.get(payer)) && payer.priority() > 0)
+        .filteredOn(payer ->
+            reserves(states.get(payer)) && (payer.priority() > 0 || isPaused(states.get(payer))))
         .allMatch(this::isCovered);
   }
 
   private static boolean reserves(Instruction state) {
     return state.status() == PENDING && state.standing().cause() != Standing.Cause.OTHER_SIDE;
+  }
+
+  private static boolean isPaused(Instruction state) {
+    return state.standing().cause() == Standing.Cause.PAUSE;
   }
 
   /** A buyer counts an attempt when it locks. */

@@ -107,6 +107,19 @@ class ReservationTest {
   }
 
   @Test
+  void soDoesThatOfABlockWhicheverAccountIsEmptied() {
+    Orders.giveADesk(net, "alpha");
+    Split both = Orders.spread(EURO, List.of(MAIN, SPARE), 100);
+    Handle block = instruct(purchase(both, 0));
+    Orders.fund(net, "alpha", both);
+    assertThat(block.status()).isEqualTo(PENDING);
+    net.restoreTwin("alpha");
+    move(SPARE, MAIN, 10);
+    assertThat(block.status()).isEqualTo(SHORT);
+    assertThat(pay(100).status()).isEqualTo(SETTLED);
+  }
+
+  @Test
   void refundedBidsEarnALargerNeedNoTurn() {
     net.fund("alpha", EURO, 900);
     Handle large = pay(1_000);

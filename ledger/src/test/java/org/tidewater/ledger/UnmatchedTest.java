@@ -19,6 +19,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.message.Message;
@@ -141,6 +142,19 @@ class UnmatchedTest {
     net.pass(20_000);
 
     assertThat(buyer.status()).isEqualTo(Status.SETTLED);
+  }
+
+  @Test
+  void aRaiseReachesOneThatHasUsedItsAllowance() {
+    start(TestNetwork.limits(100, 1_000, 100_000, 1_000));
+    while (!net.submit("hog1", sale(net.in(20_000))).equals(OVERLOADED)) {
+      net.run();
+    }
+    for (String ledger : List.of("C", "bank", "agent", "hog1")) {
+      net.apply(ledger, new Command.RaiseLimit(Limit.EXPECTS_PER_CHILD, 100_000));
+      net.run();
+    }
+    assertTradeSettles("hog1");
   }
 
   private List<Handle> leaveUnmatched(String seller, Deadline deadline) {

@@ -33,6 +33,7 @@ public final class Context {
   private final RecentCredits recentCredits;
   private Queue<Runnable> errands = new ArrayDeque<>();
   private Revision alarmRevision = Revision.FIRST;
+  private Runnable onRaise = () -> {};
   private long nowMillis;
   private long messagePosition;
 
@@ -60,7 +61,12 @@ public final class Context {
     return limits.current();
   }
 
+  public void whenALimitRises(Runnable errand) {
+    onRaise = errand;
+  }
+
   public Result raiseLimit(Limit limit, int value) {
+    later(onRaise);
     return limit == Limit.MEMORY_MIB && !memory.mayBeLimitedTo(value)
         ? new Result.Refused(Refusal.LIMIT_LOWERED, Field.VALUE)
         : limits.raise(limit, value);

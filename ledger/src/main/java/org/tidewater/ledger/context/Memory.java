@@ -13,18 +13,24 @@ public final class Memory {
   /** An EXPECT or a lock: its row, and its place in the indexes and timers. */
   public static final int RECORD_BYTES = 160;
 
+  private static final int SPARE_PERCENT = 75;
   private static final int ACCOUNTS_PERCENT = 85;
   private static final int NEW_WORK_PERCENT = 95;
 
+  /** Children are told of their room, so it follows the size of the book only in such parts. */
+  private static final int BOOK_PARTS = 32;
+
   private final LoggedLimits limits;
   private LongSupplier usedBytes = () -> 0;
+  private LongSupplier bookBytes = () -> 0;
 
   Memory(LoggedLimits limits) {
     this.limits = limits;
   }
 
   /** It is asked for each piece of new work, so it may only add up a few counters. */
-  public void measureBy(LongSupplier tablesBytes) {
+  public void measureBy(LongSupplier tablesBytes, LongSupplier bookAloneBytes) {
+    bookBytes = bookAloneBytes;
     usedBytes = tablesBytes;
   }
 
@@ -36,6 +42,11 @@ public final class Memory {
   boolean mayBeLimitedTo(int mib) {
     return limits.current().memoryMib() != Limits.NO_MEMORY_LIMIT
         || (long) mib << 20 >= 2 * usedBytes();
+  }
+
+  /** For what a ledger can do without. */
+  public boolean hasRoomToSpare() {
+    return isBelow(SPARE_PERCENT);
   }
 
   /** Accounts are never closed, so they must leave room to trade in. */
@@ -52,10 +63,15 @@ public final class Memory {
     return isBelow(100);
   }
 
-  /** The room for EXPECTs in one tree that the children share, so that none can fill the memory. */
+  /**
+   * The room for EXPECTs in one tree that the children share: half of what the book leaves for new
+   * work, so that none can fill the memory.
+   */
   public int mostExpects() {
     Limits now = limits.current();
-    return (int) Math.min(now.expectsPerChild(), now.memoryBytes() / 2 / RECORD_BYTES);
+    long part = now.memoryBytes() / BOOK_PARTS;
+    long left = now.memoryBytes() / 100 * NEW_WORK_PERCENT - bookBytes.getAsLong() / part * part;
+    return (int) Math.min(now.expectsPerChild(), Math.max(left, part) / 2 / RECORD_BYTES);
   }
 
   private boolean isBelow(int percent) {

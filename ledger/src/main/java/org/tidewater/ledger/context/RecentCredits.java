@@ -52,10 +52,16 @@ public final class RecentCredits {
   private long[] words = {};
 
   private int usedWords;
+  private int liveWords;
   private int assets;
 
   public RecentCredits(Salt salt) {
     this.salt = salt;
+  }
+
+  /** Twice its rows, for the index, the room to grow and the rows that have been outgrown. */
+  public long heapBytes() {
+    return 2L * Long.BYTES * liveWords;
   }
 
   /** Whether it follows no asset. */
@@ -164,6 +170,7 @@ public final class RecentCredits {
   private int append(Asset asset, int width, int old) {
     int row = usedWords;
     usedWords += width;
+    liveWords += width - (old == NONE ? 0 : widthOf(old));
     if (usedWords > words.length) {
       words = Arrays.copyOf(words, usedWords + usedWords / 2);
     }

@@ -233,9 +233,17 @@ final class Lines {
     line.fund(waiter);
     ResolvedLeg stake = room.instructions().stake(waiter.number());
     if (!joinIfBlocked(waiter.number(), waiter.priority(), stake, WaitingLine::letsLock)
-        && waiter.priority() > 0) {
+        && (waiter.priority() > 0 || isWorthWatching(stake))) {
       room.liens().take(waiter.number(), waiter.priority(), stake);
     }
+  }
+
+  /**
+   * A lien of the lowest priority keeps nothing from anybody, but lets a debit to any of a block's
+   * accounts end its pause. It was not charged for at acceptance, so a full ledger does without.
+   */
+  private boolean isWorthWatching(ResolvedLeg stake) {
+    return stake.shares() > 1 && room.context().memory().hasRoomToSpare();
   }
 
   private void finish(WaitingLine line) {
@@ -257,7 +265,12 @@ final class Lines {
   }
 
   private void endPauses(WaitingLine line) {
-    line.endPauses().forEach(waiter -> wake(waiter.number()));
+    for (Waiter waiter : line.endPauses()) {
+      if (waiter.priority() == 0) {
+        dropLien(waiter.number());
+      }
+      wake(waiter.number());
+    }
   }
 
   private void wake(long number) {

@@ -40,6 +40,11 @@ public final class WaitingRoom implements WaitReasons {
     return 300 + 150 * accounts;
   }
 
+  /** What it holds beyond what its instructions are charged for. */
+  public long heapBytes() {
+    return room.liens().unchargedBytes();
+  }
+
   /** Takes random bits that no outsider will ever see, from which pauses are drawn. */
   public void stir(long entropy) {
     room.pauseDraw().stir(entropy);

@@ -56,13 +56,18 @@ final class Allowances {
 
   void heard(Message.Allowance allowance) {
     fromParent = allowance.expects();
+    adviseAll();
+  }
+
+  /** A child that has used its allowance sends nothing that would have it looked at again. */
+  void adviseAll() {
     children.forEach(this::advise);
   }
 
   /** An EXPECT of this holder has begun or ended. */
   void changed(Holder holder) {
     if (advisedChildren > 0 && records.expectCount() % Math.max(1, room() / REVIEWS) == 0) {
-      children.forEach(this::advise);
+      adviseAll();
     } else if (holder instanceof Child child) {
       advise(child);
     }

@@ -281,6 +281,10 @@ public final class Relay {
     return allowances.hasRoomForOwn();
   }
 
+  public void adviseChildren() {
+    allowances.adviseAll();
+  }
+
   /** A child's open EXPECTs and locks. */
   public int recordsOf(LedgerName neighbour) {
     Child child = childCalled(neighbour);

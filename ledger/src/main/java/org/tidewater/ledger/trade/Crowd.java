@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
@@ -126,7 +127,7 @@ final class Crowd {
   }
 
   /** {@code parties} counts all that are open here: a date takes some time to reach them all. */
-  void runTimers(LongConsumer advance, int parties) {
+  void runTimers(BooleanSupplier hasPace, LongConsumer advance, int parties) {
     long nowMillis = context.nowMillis();
     if (nowMillis > advancedMillis && lagMillis.getAsLong() < context.ladder().hopMillis()) {
       calmMillis = nowMillis;
@@ -136,7 +137,7 @@ final class Crowd {
         resize(nowMillis, parties);
       }
       untilMillis = nowMillis + KEPT_MILLIS;
-      while (!waiting.isEmpty() && hasRoom()) {
+      while (!waiting.isEmpty() && hasRoom() && hasPace.getAsBoolean()) {
         called = waiting.first().number();
         remove(called);
         advance.accept(called);

@@ -170,7 +170,7 @@ abstract sealed class OrderRow extends Row permits PartyRow {
     return 1_400 + 1_150 * (weight() - 1) + 3 * details().stored().length;
   }
 
-  /** What a lien would take besides. The lowest priority has none. */
+  /** What a lien would take besides. The lowest priority is promised none. */
   int lienBytes(int priority) {
     if (priority == 0 || !has(Direction.OUT)) {
       return 0;

@@ -28,7 +28,6 @@ import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Rows;
-import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
@@ -46,8 +45,6 @@ public final class Parties {
   /** So one ledger retries at most 250 lapsed attempts a second, until they fill ten seconds. */
   private static final long STAGGER_MILLIS = 4;
 
-  private static final int NUMBER_BITS = 59;
-
   private final Context context;
   private final Book book;
   private final Archive archive;
@@ -59,10 +56,7 @@ public final class Parties {
 
   private final Pacer pacer;
 
-  private final Timers timers = new Timers();
-
-  /** A settlement date opens, and its cut-off comes, for every instruction at once. */
-  private final PartyTimers partyTimers = new PartyTimers(timers);
+  private final PartyTimers timers;
 
   /** Those that have had a party here since this replica started, so that all share one name. */
   private final Map<ClientId, ClientId> clients = new LinkedHashMap<>();
@@ -85,9 +79,19 @@ public final class Parties {
     this.archive = archive;
     this.relays = relays;
     this.table = new PartyTable(context.salt());
+    this.timers = new PartyTimers(context, table);
     this.dues = new Dues(table, book);
 
-    this.waits = new WaitingParties(context, table, book, relays, lagMillis, hasDesks, advance);
+    this.waits =
+        new WaitingParties(
+            context,
+            table,
+            book,
+            relays,
+            lagMillis,
+            hasDesks,
+            advance,
+            row -> party(row).withdraw());
     this.views = new PartyViews(this, context);
     this.pacer = new Pacer(context, lagMillis);
   }
@@ -166,7 +170,7 @@ public final class Parties {
   void setPriority(PartyRow row, int priority) {
     heapBytes += row.lienBytes(priority) - row.lienBytes(row.priority());
     row.setPriority(priority);
-    file(row);
+    timers.file(row);
   }
 
   boolean hasRoomToExpect(Order.Settle order) {
@@ -200,33 +204,7 @@ public final class Parties {
   }
 
   void setTimer(PartyRow row, long millis) {
-    if (millis != row.timerMillis()) {
-      if (isRest(row)) {
-        partyTimers.rests().clear(row.slot());
-      }
-      row.setTimer(millis);
-      file(row);
-    }
-  }
-
-  private void file(PartyRow row) {
-    if (isRest(row)) {
-      timers.clear(row.slot());
-      partyTimers.rests().set(row.slot(), row.timerMillis(), rank(row));
-    } else {
-      timers.set(row.slot(), row.timerMillis(), rank(row));
-    }
-  }
-
-  /** A date opens for the highest priority first, and then for the oldest. */
-  private static long rank(PartyRow row) {
-    return (long) (Order.Settle.MAX_PRIORITY - row.priority()) << NUMBER_BITS | row.number();
-  }
-
-  /** Whether its timer is for a retry, and not for its date or its expiry. */
-  private boolean isRest(PartyRow row) {
-    return row.timerMillis() > row.notBeforeMillis()
-        && row.timerMillis() < context.ladder().expiryMillis(row.deadline());
+    timers.set(row, millis);
   }
 
   long touchTimer(int slot) {
@@ -302,7 +280,7 @@ public final class Parties {
   }
 
   public long heapBytes() {
-    return heapBytes;
+    return heapBytes + room().heapBytes();
   }
 
   long lastNumber() {
@@ -323,21 +301,14 @@ public final class Parties {
   }
 
   public void runTimers() {
-    long nowMillis = context.nowMillis();
     pacer.runTimers();
-    waits.crowd().runTimers(advance, size());
-    for (int slot = partyTimers.poll(nowMillis);
-        slot != Rows.NONE;
-        slot = partyTimers.poll(nowMillis)) {
-      PartyRow row = table.at(slot);
-      row.setTimer(Timers.NEVER);
-      party(row).advance();
-    }
+    waits.runCrowd(size());
+    timers.fire(row -> party(row).advance());
     waits.runTimers();
   }
 
   public long nextTimerMillis() {
-    return Math.min(partyTimers.nextMillis(), waits.nextTimerMillis());
+    return Math.min(timers.nextMillis(), waits.nextTimerMillis());
   }
 
   public Snapshot freeze() {
@@ -353,8 +324,7 @@ public final class Parties {
               }
             },
             waits.freeze(
-                book,
-                Frozen.inOrder(Frozen.copyOf(pacer::write), Frozen.copyOf(partyTimers::write))));
+                book, Frozen.inOrder(Frozen.copyOf(pacer::write), Frozen.copyOf(timers::write))));
     return new Snapshot(state, numbers);
   }
 
@@ -364,14 +334,14 @@ public final class Parties {
       PartyRow row = PartyCodec.read(in, this::make);
       add(row, row.reference());
       table.enrol(row);
-      file(row);
+      timers.file(row);
     }
     waits.restore(
         in,
         book,
         () -> {
           pacer.restore(in);
-          partyTimers.restore(in);
+          timers.restore(in);
         });
     if (in.isBefore(3) && !room().hasKey()) {
       keyFromPrivateTerms();

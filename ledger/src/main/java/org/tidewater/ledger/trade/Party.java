@@ -125,6 +125,7 @@ final class Party implements Holder.Owner {
       Tag tag = row.tag();
       limitLien();
       row.become(Getting.EXPECTING);
+      parties.waits().asks(row);
       send(new Message.Expect(row.hash(), row.terms(IN), tag));
       if (tag.isPresent()) {
         // Rule 14: under the same tag, shares that were matched for this attempt could pay another.
@@ -147,6 +148,7 @@ final class Party implements Holder.Owner {
       case Message.Refunded refund -> onRefunded(refund.direction());
       case Message.Gone _ -> {
         row.become(Getting.OPEN);
+        parties.waits().answered(row);
         backOff();
       }
     }
@@ -167,6 +169,7 @@ final class Party implements Holder.Owner {
 
   private void onLocked(Attempt attempt) {
     row.lock(IN, attempt.cutoff());
+    parties.waits().answered(row);
     if (!row.has(OUT)) {
       noteAttempt(attempt.cutoff());
       claimOrDecline(attempt, isWilling());
@@ -270,7 +273,7 @@ final class Party implements Holder.Owner {
         context.nowMillis(), cutoff.epochMillis(), parties.rungMillis(row, cutoff, cutoff));
   }
 
-  private void withdraw() {
+  void withdraw() {
     if (row.getting() == Getting.EXPECTING) {
       send(new Message.Withdraw(row.tree(IN), row.hash()));
     }

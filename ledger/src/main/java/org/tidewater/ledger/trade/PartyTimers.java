@@ -1,60 +1,129 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.table.Rows;
+import java.util.function.Consumer;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * Fires the parties' timers, and spreads a crowd that is due at one time over the log's next
- * moments, so that no one entry has to carry it. After a gap in the log it catches up at once.
+ * The parties' timers. A date opens, and an expiry comes, for every instruction at once, so a crowd
+ * is spread by weight over the log's next moments, and no one entry has to carry it. After a gap in
+ * the log those catch up at once, since no outcome may be late.
  */
 final class PartyTimers {
-  /** A full ledger's instructions within the ladder's descent. */
+  /** At the default limit: a full ledger's instructions within the ladder's descent. */
   private static final long TURNS_A_MILLISECOND = 50;
 
   private static final long TURNS_AT_ONCE = 1_000;
 
-  private final Timers timers;
+  /** A turn takes fewer parts under a higher limit, so that a full ledger takes no longer. */
+  private static final long PARTS_A_TURN = 1_024;
 
+  private static final long PARTS_A_MILLISECOND = TURNS_A_MILLISECOND * PARTS_A_TURN;
+  private static final int NUMBER_BITS = 59;
+
+  private final Context context;
+  private final PartyTable table;
+  private final Timers timers = new Timers();
+
+  /** Of retries, which need not wait behind a crowd, and never catch up. */
   private final Timers rests = new Timers();
 
-  /** When the next timer may fire, counted in turns since the epoch. */
-  private long nextTurn;
+  private final TidyingPace retrying = TidyingPace.forStarts();
 
-  PartyTimers(Timers timers) {
-    this.timers = timers;
+  /** When the next date or expiry may fire, counted in parts since the epoch. */
+  private long nextPart;
+
+  PartyTimers(Context context, PartyTable table) {
+    this.context = context;
+    this.table = table;
   }
 
-  /** Of retries, which come one by one and so need not wait behind a crowd. */
-  Timers rests() {
-    return rests;
+  void set(PartyRow row, long millis) {
+    if (millis != row.timerMillis()) {
+      if (isRest(row)) {
+        rests.clear(row.slot());
+      }
+      row.setTimer(millis);
+      file(row);
+    }
+  }
+
+  /** One that rests has its expiry too, in case the pace puts its retry off for that long. */
+  void file(PartyRow row) {
+    if (isRest(row)) {
+      rests.set(row.slot(), row.timerMillis(), rank(row));
+    }
+    timers.set(row.slot(), isRest(row) ? expiryMillis(row) : row.timerMillis(), rank(row));
+  }
+
+  /** A date opens for the highest priority first, and then for the oldest. */
+  private static long rank(PartyRow row) {
+    return (long) (Order.Settle.MAX_PRIORITY - row.priority()) << NUMBER_BITS | row.number();
+  }
+
+  /** Whether its timer is for a retry, and not for its date or its expiry. */
+  private boolean isRest(PartyRow row) {
+    return row.timerMillis() > row.notBeforeMillis() && row.timerMillis() < expiryMillis(row);
+  }
+
+  private long expiryMillis(PartyRow row) {
+    return context.ladder().expiryMillis(row.deadline());
+  }
+
+  long touch(int slot) {
+    return timers.touch(slot);
   }
 
   long nextMillis() {
-    return Math.min(rests.nextMillis(), Math.max(timers.nextMillis(), opensMillis()));
+    return Math.min(
+        retrying.nextMillis(rests.nextMillis(), context.nowMillis()),
+        Math.max(timers.nextMillis(), opensMillis()));
   }
 
-  /** Clears the next timer whose turn has come, and returns its slot, or {@link Rows#NONE}. */
-  int poll(long nowMillis) {
-    if (rests.isDue(nowMillis)) {
-      return rests.poll();
-    } else if (!timers.isDue(nowMillis) || opensMillis() > nowMillis) {
-      return Rows.NONE;
+  /** Clears each timer whose turn has come, and hands over its party. */
+  void fire(Consumer<PartyRow> action) {
+    long nowMillis = context.nowMillis();
+    while (true) {
+      PartyRow row;
+      if (rests.isDue(nowMillis) && retrying.allowsStep(nowMillis)) {
+        row = table.at(rests.poll());
+        retrying.step(nowMillis, row.weight());
+      } else if (timers.isDue(nowMillis) && opensMillis() <= nowMillis) {
+        long earliest = timers.nextMillis() * PARTS_A_MILLISECOND - TURNS_AT_ONCE * PARTS_A_TURN;
+        row = table.at(timers.poll());
+        nextPart = Math.max(nextPart, earliest) + row.weight() * partsATurn();
+      } else {
+        return;
+      }
+      set(row, Timers.NEVER);
+      action.accept(row);
     }
-    nextTurn = Math.max(nextTurn, timers.nextMillis() * TURNS_A_MILLISECOND - TURNS_AT_ONCE) + 1;
-    return timers.poll();
+  }
+
+  private long partsATurn() {
+    long usual = Limits.DEFAULT.openInstructions();
+    return PARTS_A_TURN * usual / Math.max(usual, context.limits().openInstructions());
   }
 
   private long opensMillis() {
-    return nextTurn / TURNS_A_MILLISECOND;
+    return nextPart / PARTS_A_MILLISECOND;
   }
 
   void write(ByteWriter out) {
-    out.writeLong(nextTurn);
+    retrying.write(out.writeLong(nextPart));
   }
 
   void restore(ByteReader in) {
-    nextTurn = in.readLong();
+    if (in.isBefore(3)) {
+      nextPart = in.readLong() * PARTS_A_TURN;
+    } else {
+      nextPart = in.readLong();
+      retrying.restore(in);
+    }
   }
 }

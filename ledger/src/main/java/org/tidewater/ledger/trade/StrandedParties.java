@@ -2,7 +2,6 @@ package org.tidewater.ledger.trade;
 
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.tidewater.protocol.value.Tree;
@@ -61,11 +60,9 @@ final class StrandedParties {
     return !in(tree).isEmpty() && !isBlocked.test(tree);
   }
 
-  /** Oldest first, for as long as the link has room. */
-  void resume(LongConsumer advance) {
-    while (canResume()) {
-      advance.accept((canResume(Tree.SECURITIES) ? inSecurities : inCash).removeFirst());
-    }
+  /** The oldest whose link has room. */
+  long removeNext() {
+    return (canResume(Tree.SECURITIES) ? inSecurities : inCash).removeFirst();
   }
 
   void write(ByteWriter out) {

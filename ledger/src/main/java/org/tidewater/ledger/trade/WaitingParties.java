@@ -4,6 +4,7 @@ import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -11,9 +12,11 @@ import java.util.stream.Stream;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.liquidity.WaitingRoom;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 
@@ -30,10 +33,16 @@ final class WaitingParties {
   private final WaitingRoom room;
   private final StrandedParties stranded;
 
-  /** Those whose EXPECT the parent has no room for. */
-  private final StrandedParties crowdedOut;
-
+  private final CrowdedOut noRoomInSecurities;
+  private final CrowdedOut noRoomInCash;
   private final Crowd crowd;
+  private final Consumer<PartyRow> withdraw;
+
+  /** Of all who start again after being set aside. */
+  private final TidyingPace pace = TidyingPace.forStarts();
+
+  /** The party that has just been given room for its EXPECT, within one command. */
+  private long admitted;
 
   WaitingParties(
       Context context,
@@ -42,11 +51,13 @@ final class WaitingParties {
       Function<Tree, Relay> relays,
       LongSupplier lagMillis,
       BooleanSupplier hasDesks,
-      LongConsumer advance) {
+      LongConsumer advance,
+      Consumer<PartyRow> withdraw) {
     this.context = context;
     this.table = table;
     this.relays = relays;
     this.advance = advance;
+    this.withdraw = withdraw;
     this.room = new WaitingRoom(context, new EnrolledParties(table, book, advance), hasDesks);
     this.crowd =
         new Crowd(
@@ -54,9 +65,12 @@ final class WaitingParties {
             lagMillis,
             number -> context.ladder().expiryMillis(table.get(number).deadline()));
     this.stranded = new StrandedParties(tree -> relay(tree).isParentCongested());
-    this.crowdedOut =
-        new StrandedParties(
-            tree -> !relay(tree).hasRoomToExpect() || relay(tree).isParentCongested());
+    this.noRoomInSecurities = new CrowdedOut(context, table);
+    this.noRoomInCash = new CrowdedOut(context, table);
+  }
+
+  private CrowdedOut crowdedOut(Tree tree) {
+    return tree == Tree.CASH ? noRoomInCash : noRoomInSecurities;
   }
 
   /** See {@link WaitingRoom}, as for the next few. */
@@ -92,8 +106,9 @@ final class WaitingParties {
       stranded.add(row.tree(OUT), table.enrol(row));
     } else if (row.has(IN) && relay(row.tree(IN)).isParentCongested()) {
       stranded.add(row.tree(IN), table.enrol(row));
-    } else if (row.has(IN) && !relay(row.tree(IN)).hasRoomToExpect()) {
-      crowdedOut.add(row.tree(IN), table.enrol(row));
+    } else if (row.has(IN) && isCrowdedOut(row)) {
+      crowdedOut(row.tree(IN)).add(row);
+      row.dropTag();
     } else {
       return false;
     }
@@ -101,9 +116,38 @@ final class WaitingParties {
     return true;
   }
 
+  private boolean isCrowdedOut(PartyRow row) {
+    Tree tree = row.tree(IN);
+    return !relay(tree).hasRoomToExpect()
+        || (isLate(row) && row.number() != admitted && !crowdedOut(tree).isEmpty());
+  }
+
+  /** One that starts as it arrives was accepted only because there was room for it. */
+  private boolean isLate(PartyRow row) {
+    return context.nowMillis() > row.instructedMillis();
+  }
+
+  /** A party sends its EXPECT. */
+  void asks(PartyRow row) {
+    answered(row);
+    if (isLate(row) && row.scope().stepsUp() != 0) {
+      crowdedOut(row.tree(IN)).asks(row);
+    }
+  }
+
+  /** Its EXPECT has ended. */
+  void answered(PartyRow row) {
+    if (row.mayBeWaiting() && row.has(IN)) {
+      crowdedOut(row.tree(IN)).remove(row);
+    }
+  }
+
   /** Whether a party may begin now. Otherwise it is set aside until it may. */
   boolean takeTurn(PartyRow row) {
-    if (!row.isDeferred()) {
+    if (row.number() == admitted) {
+      // The room is a window too, and the crowd's would undo the order that both sides share.
+      return true;
+    } else if (!row.isDeferred()) {
       return row.holdsSecret()
           || row.scope().isInternal()
           || !crowd.detains(row.number())
@@ -120,18 +164,25 @@ final class WaitingParties {
     if (row.mayBeWaiting()) {
       room.leave(row.number());
       stranded.remove(row.number());
-      crowdedOut.remove(row.number());
+      answered(row);
       crowd.remove(row.number());
     }
   }
 
   boolean isStranded(long number) {
-    return stranded.contains(number) || crowdedOut.contains(number) || crowd.contains(number);
+    PartyRow row = table.get(number);
+    return stranded.contains(number)
+        || crowd.contains(number)
+        || (row.has(IN) && crowdedOut(row.tree(IN)).contains(row));
   }
 
   /** All for which {@link #isStranded} holds. */
   long[] strandedNumbers() {
-    return Stream.of(stranded.numbers(), crowdedOut.numbers(), crowd.numbers())
+    return Stream.of(
+            stranded.numbers(),
+            noRoomInSecurities.numbers(),
+            noRoomInCash.numbers(),
+            crowd.numbers())
         .flatMap(Function.identity())
         .mapToLong(Long::longValue)
         .toArray();
@@ -146,16 +197,51 @@ final class WaitingParties {
   }
 
   /** The crowd's timers are apart, since they run before the parties' own. */
+  void runCrowd(int parties) {
+    crowd.runTimers(this::hasPace, this::resume, parties);
+  }
+
   void runTimers() {
     room.runTimers();
-    stranded.resume(advance);
-    crowdedOut.resume(advance);
+    while (stranded.canResume() && hasPace()) {
+      resume(stranded.removeNext());
+    }
+    admit(Tree.SECURITIES);
+    admit(Tree.CASH);
+  }
+
+  private void admit(Tree tree) {
+    crowdedOut(tree).makeRoom(withdraw);
+    while (canAdmit(tree) && hasPace()) {
+      admitted = crowdedOut(tree).removeNext().number();
+      resume(admitted);
+    }
+    admitted = 0;
+  }
+
+  private boolean canAdmit(Tree tree) {
+    return !crowdedOut(tree).isEmpty()
+        && relay(tree).hasRoomToExpect()
+        && !relay(tree).isParentCongested();
+  }
+
+  private boolean hasPace() {
+    return pace.allowsStep(context.nowMillis());
+  }
+
+  private void resume(long number) {
+    pace.step(context.nowMillis(), table.get(number).weight());
+    advance.accept(number);
   }
 
   long nextTimerMillis() {
-    return stranded.canResume() || crowdedOut.canResume()
-        ? context.nowMillis()
-        : Math.min(crowd.nextTimerMillis(), room.nextTimerMillis());
+    long nowMillis = context.nowMillis();
+    boolean canResume = stranded.canResume() || canAdmit(Tree.SECURITIES) || canAdmit(Tree.CASH);
+    long roundMillis =
+        Math.min(noRoomInSecurities.nextRoundMillis(), noRoomInCash.nextRoundMillis());
+    return Math.min(
+        Math.min(canResume ? pace.nextMillis(nowMillis, nowMillis) : Timers.NEVER, roundMillis),
+        Math.min(crowd.nextTimerMillis(), room.nextTimerMillis()));
   }
 
   /** A snapshot has the pacing state in the middle of this. */
@@ -164,8 +250,10 @@ final class WaitingParties {
         room.freeze(book),
         Frozen.copyOf(stranded::write),
         pacing,
-        Frozen.copyOf(crowdedOut::write),
-        Frozen.copyOf(crowd::write));
+        Frozen.copyOf(noRoomInSecurities::write),
+        Frozen.copyOf(noRoomInCash::write),
+        Frozen.copyOf(crowd::write),
+        Frozen.copyOf(pace::write));
   }
 
   void restore(ByteReader in, Book book, Runnable restorePacing) {
@@ -173,9 +261,20 @@ final class WaitingParties {
     stranded.restore(in);
     restorePacing.run();
     if (!in.isBefore(2)) {
-      crowdedOut.restore(in);
+      noRoomInSecurities.restore(in);
+      noRoomInCash.restore(in);
       crowd.restore(in);
     }
+    if (in.isBefore(3)) {
+      table.rows().slots().mapToObj(table::at).filter(this::mayHaveAskedLate).forEach(this::asks);
+    } else {
+      pace.restore(in);
+    }
+  }
+
+  /** Older books do not say when an EXPECT was sent. */
+  private boolean mayHaveAskedLate(PartyRow row) {
+    return row.getting() == PartyRow.Getting.EXPECTING && !row.isFinished() && row.isDeferred();
   }
 
   private Relay relay(Tree tree) {

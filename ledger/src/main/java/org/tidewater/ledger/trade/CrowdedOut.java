@@ -1,0 +1,154 @@
+package org.tidewater.ledger.trade;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNullElseGet;
+
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.TidyingPace;
+import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * Funded parties whose EXPECT one parent has no room for. Their counterparties may be waiting for
+ * room too, and a trade starts only while both sides have some. So the order is made of what both
+ * know: the hash, the deadline and the time. Each round begins at a new hash, and some that have
+ * found no match give their room up.
+ */
+final class CrowdedOut {
+  /** Twice as long as two ledgers' clocks may differ. */
+  private static final long MARGINS_A_ROUND = 8;
+
+  /** The golden ratio's part of all hashes, which leaves no stretch of them unvisited for long. */
+  private static final long STRIDE = 0x9E37_79B9_7F4A_7C15L;
+
+  private record Place(long expiryMillis, long hash, long number) {}
+
+  private static final Comparator<Place> BY_HASH =
+      comparingLong(Place::hash).thenComparingLong(Place::number);
+
+  private final Context context;
+  private final PartyTable table;
+  private final NavigableSet<Place> byHash = new TreeSet<>(BY_HASH);
+  private final NavigableSet<Place> byExpiry =
+      new TreeSet<>(comparingLong(Place::expiryMillis).thenComparing(BY_HASH));
+
+  /** Those that have an EXPECT out, and did not send it as they arrived. */
+  private final NavigableSet<Place> asking = new TreeSet<>(BY_HASH);
+
+  private long roundEndsMillis;
+
+  CrowdedOut(Context context, PartyTable table) {
+    this.context = context;
+    this.table = table;
+  }
+
+  private Place placeOf(PartyRow row) {
+    return new Place(
+        context.ladder().expiryMillis(row.deadline()), row.hash().word0(), table.enrol(row));
+  }
+
+  void add(PartyRow row) {
+    if (isEmpty()) {
+      startRound();
+    }
+    Place place = placeOf(row);
+    byHash.add(place);
+    byExpiry.add(place);
+  }
+
+  void asks(PartyRow row) {
+    asking.add(placeOf(row));
+  }
+
+  /** It neither waits nor asks any more. */
+  void remove(PartyRow row) {
+    if (!isEmpty() || !asking.isEmpty()) {
+      Place place = placeOf(row);
+      byHash.remove(place);
+      byExpiry.remove(place);
+      asking.remove(place);
+    }
+  }
+
+  boolean isEmpty() {
+    return byHash.isEmpty();
+  }
+
+  boolean contains(PartyRow row) {
+    return !isEmpty() && byHash.contains(placeOf(row));
+  }
+
+  Stream<Long> numbers() {
+    return byHash.stream().map(Place::number);
+  }
+
+  /** Every other round ignores deadlines, or absentees with the nearest would take them all. */
+  PartyRow removeNext() {
+    Place start = start(byExpiry.first().expiryMillis());
+    Place next;
+    if (round() % 2 == 0) {
+      Place ahead = byExpiry.ceiling(start);
+      next =
+          ahead != null && ahead.expiryMillis() == start.expiryMillis() ? ahead : byExpiry.first();
+    } else {
+      next = requireNonNullElseGet(byHash.ceiling(start), byHash::first);
+    }
+    PartyRow row = table.get(next.number());
+    remove(row);
+    return row;
+  }
+
+  /** As a round begins, frees the room of those that it would reach last. */
+  void makeRoom(Consumer<PartyRow> withdraw) {
+    if (context.nowMillis() < nextRoundMillis()) {
+      return;
+    }
+    startRound();
+    for (long weight = 0; weight < TidyingPace.STEPS_AT_ONCE && !asking.isEmpty(); ) {
+      Place last = requireNonNullElseGet(asking.lower(start(0)), asking::last);
+      asking.remove(last);
+      PartyRow row = table.get(last.number());
+      weight += row.weight();
+      withdraw.accept(row);
+    }
+  }
+
+  long nextRoundMillis() {
+    return isEmpty() ? Timers.NEVER : roundEndsMillis;
+  }
+
+  private void startRound() {
+    roundEndsMillis = (round() + 1) * roundMillis();
+  }
+
+  private Place start(long expiryMillis) {
+    return new Place(expiryMillis, round() * STRIDE, 0);
+  }
+
+  private long round() {
+    return context.nowMillis() / roundMillis();
+  }
+
+  private long roundMillis() {
+    return MARGINS_A_ROUND * context.ladder().hopMillis();
+  }
+
+  void write(ByteWriter out) {
+    out.writeList(byHash, (place, to) -> to.writeLong(place.number()));
+    out.writeList(asking, (place, to) -> to.writeLong(place.number())).writeLong(roundEndsMillis);
+  }
+
+  void restore(ByteReader in) {
+    in.readList(ByteReader::readLong).forEach(number -> add(table.get(number)));
+    if (!in.isBefore(3)) {
+      in.readList(ByteReader::readLong).forEach(number -> asks(table.get(number)));
+      roundEndsMillis = in.readLong();
+    }
+  }
+}

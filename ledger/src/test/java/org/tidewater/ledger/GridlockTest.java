@@ -1,0 +1,79 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.CLIENT;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+import static org.tidewater.ledger.TestNetwork.split;
+import static org.tidewater.ledger.command.Status.SETTLED;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.protocol.value.Deadline;
+
+/** Both sides of a funded crowd have room for 40 EXPECTs, and instructed it in opposite orders. */
+class GridlockTest {
+  private static final int TRADES = 200;
+
+  private final TestNetwork net =
+      new TestNetwork(TestNetwork.limits(100, 1_000, 100_000, 1_000), "alpha M C", "beta M C");
+  private final long dateMillis = net.nowMillis + 1_000;
+  private final Deadline deadline = net.in(60_000);
+
+  @BeforeEach
+  void fundBoth() {
+    net.bids = true;
+    net.fund("alpha", SHARE, 1_000);
+    net.fund("beta", EURO, 1_000);
+  }
+
+  @Test
+  void aDatedCrowdSettles() {
+    assertSettlesWithin(6_000, buy(sell(TRADES, deadline), false));
+  }
+
+  @Test
+  void soDoesOneThatIsReleased() {
+    List<Handle> purchases = buy(sell(TRADES, deadline), true);
+    net.pass(1_000);
+    for (Handle purchase : purchases) {
+      Revision seen = purchase.now().standing().holdRevision();
+      net.apply("beta", new Control.Hold(CLIENT, purchase.first.reference(), false, seen));
+      net.run();
+    }
+    assertSettlesWithin(6_000, purchases);
+  }
+
+  @Test
+  void andOneBehindSalesThatAreMoreUrgentAndHaveNoBuyers() {
+    sell(TRADES / 2, net.in(59_000));
+    assertSettlesWithin(40_000, buy(sell(TRADES, deadline), false));
+  }
+
+  private List<Handle> sell(int count, Deadline by) {
+    Order sale = Orders.sale(split(SHARE, 1), by, 0).deferred(dateMillis, false);
+    return Stream.generate(() -> net.instruct("alpha", sale)).limit(count).toList();
+  }
+
+  private List<Handle> buy(List<Handle> sales, boolean held) {
+    return sales.reversed().stream()
+        .map(sale -> Orders.purchase(split(EURO, 1), sale, 0).deferred(dateMillis, held))
+        .map(order -> net.instruct("beta", order))
+        .toList();
+  }
+
+  private void assertSettlesWithin(long millis, List<Handle> purchases) {
+    for (long passed = 0; passed < millis; passed += 500) {
+      net.pass(500);
+      net.ledgers.keySet().forEach(net::restoreTwin);
+    }
+    assertThat(purchases).extracting(Handle::status).containsOnly(SETTLED);
+    net.assertEverythingEnds();
+  }
+}
