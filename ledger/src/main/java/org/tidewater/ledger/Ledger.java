@@ -22,6 +22,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Closures;
@@ -342,6 +343,14 @@ public final class Ledger {
   /** This moment's state. It returns at once, and another thread does the work. */
   public Snapshot freeze() {
     return SnapshotCodec.freeze(parts);
+  }
+
+  /**
+   * For books of release 0.1.0, which had no memory limit, while they are converted. A command
+   * would also run timers and end a restore's mark. Books that need more are left with none.
+   */
+  public void limitMemory(int mib) {
+    parts.context.raiseLimit(Limit.MEMORY_MIB, mib);
   }
 
   /** Rebuilds a ledger from a {@link #snapshot}, and a shelf that holds the pages that it names. */

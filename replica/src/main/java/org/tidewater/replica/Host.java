@@ -92,7 +92,19 @@ public final class Host implements AutoCloseable {
 
   /** Recovers from the disk, which may be empty. Nothing is sent before the first turn. */
   public static Host open(HostConfig config, Ports ports) throws IOException {
+    Host host = recover(config, ports);
+    host.begin();
+    return host;
+  }
+
+  /** The first half of {@link #open}. It adds nothing to the disk, so a start can still give up. */
+  public static Host recover(HostConfig config, Ports ports) throws IOException {
     return new Host(config, ports, new Store(config, ports));
+  }
+
+  /** The second half, which must come before the first turn. */
+  public void begin() throws IOException {
+    loop.store().begin();
   }
 
   public HostId id() {

@@ -21,6 +21,7 @@ class DamagedTailTest {
     LAST_BIT,
     ZEROED_PAGE,
     SCRAMBLED_PAGE,
+    MISDIRECTED_PAGE,
     CUT_SHORT
   }
 
@@ -118,6 +119,7 @@ class DamagedTailTest {
         new SplittableRandom(1).nextBytes(noise);
         System.arraycopy(noise, 0, file, page, PAGE_BYTES);
       }
+      case MISDIRECTED_PAGE -> System.arraycopy(file, PAGE_BYTES, file, page, PAGE_BYTES);
       case CUT_SHORT -> {}
     }
     holder.disk.put(log, damage == Damage.CUT_SHORT ? Arrays.copyOf(file, page) : file);

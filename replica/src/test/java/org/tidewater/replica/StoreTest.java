@@ -170,7 +170,9 @@ class StoreTest {
     int found = disk.list().size();
     open(disk, Rig.CSD).close();
 
-    assertThat(disk.syncs).as("with a new spare and a new segment").isEqualTo(found + 2);
+    assertThat(disk.syncs)
+        .as("with a spare, the newest segment's copy, and a new one")
+        .isEqualTo(found + 3);
   }
 
   @Test
@@ -209,6 +211,8 @@ class StoreTest {
             _ -> new SplittableRandom(rig.random.nextLong()),
             atOnce,
             follower);
-    return new Store(new HostConfig(members.getFirst(), replicas, Rig.SMALL), ports);
+    Store store = new Store(new HostConfig(members.getFirst(), replicas, Rig.SMALL), ports);
+    store.begin();
+    return store;
   }
 }

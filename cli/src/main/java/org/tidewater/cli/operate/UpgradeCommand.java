@@ -16,7 +16,8 @@ import picocli.CommandLine.Option;
     name = "upgrade",
     description = {
       "Brings stopped replicas that an earlier release wrote up to this one.",
-      "That release replays their logs. The old data is kept, unchanged, beside the new."
+      "That release replays their logs. The old data is kept, unchanged, beside the new.",
+      "If the folders are copies, send each machine only its data/*.upgrade-* files."
     })
 public final class UpgradeCommand extends Subcommand {
   @Option(

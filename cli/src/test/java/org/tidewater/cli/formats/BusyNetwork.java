@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
@@ -28,6 +29,8 @@ import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.server.disk.DataDirectory;
+import org.tidewater.server.disk.Folders;
+import org.tidewater.server.upgrade.LogEnds;
 import org.tidewater.server.upgrade.Upgrade;
 
 /** The three hosts of the sample {@code busy}, on real files and a clock that a test moves. */
@@ -44,7 +47,20 @@ final class BusyNetwork implements Clock, AutoCloseable {
         for (String ledger : LEDGERS) {
           Files.copy(Samples.file("busy/" + ledger + "/log-end.twb"), out.resolve(ledger + ".twb"));
         }
+        return Set.of();
       };
+
+  /** Replays data that has only been made to look old, by {@link #age}. */
+  static final Upgrade.Replayer THIS_RELEASE =
+      (configFiles, out) -> {
+        LogEnds.main(
+            Stream.concat(Stream.of(out), configFiles.stream())
+                .map(Path::toString)
+                .toArray(String[]::new));
+        return Set.of();
+      };
+
+  static final String FIRST_SEGMENT = "wal-0000000000000001";
 
   private static final int STEP_MILLIS = 10;
 
@@ -73,19 +89,33 @@ final class BusyNetwork implements Clock, AutoCloseable {
     }
   }
 
-  /** Writes each process's folder, with a file that stands for its old data. */
+  /** Writes each process's folder, with files that stand for its old data. */
   static List<Path> layOut(Path folder) throws IOException {
     String first = Files.readString(Samples.file("busy/node.json"));
     List<Path> configFiles = new ArrayList<>();
     for (String host : List.of("all-0", "all-1", "all-2")) {
       Path data = Files.createDirectories(folder.resolve(host + "/data/" + host));
       Files.writeString(data.resolve("old"), host);
+      Files.copy(Samples.file("alder/data/alder-1/" + FIRST_SEGMENT), data.resolve(FIRST_SEGMENT));
       configFiles.add(
           Files.writeString(
               folder.resolve(host + "/node.json"),
               first.replace("\"host\" : \"all-0\"", "\"host\" : \"" + host + "\"")));
     }
     return configFiles;
+  }
+
+  /** Removes every trace of an upgrade and of the rules, so that the data needs another. */
+  static void age(List<Path> configFiles) throws IOException {
+    for (Path config : configFiles) {
+      try (Stream<Path> tree = Files.walk(config.resolveSibling("data"))) {
+        for (Path file : tree.toList()) {
+          if (file.getFileName().toString().matches(".*(\\.json|\\.before-.*|\\.upgrade-.*)")) {
+            Folders.deleteIfExists(file);
+          }
+        }
+      }
+    }
   }
 
   private void deliver(HostId from, HostId to, byte[] packet) {

@@ -82,7 +82,8 @@ final class Samples {
           .carryOver(
               config.replicas().getFirst().ledger(),
               data.disk(config.id()),
-              Limits.NO_MEMORY_LIMIT);
+              Limits.NO_MEMORY_LIMIT,
+              false);
     }
     return node;
   }

@@ -3,35 +3,42 @@ package org.tidewater.cli.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tidewater.cli.formats.BusyNetwork.FIRST_RELEASE;
+import static org.tidewater.cli.formats.BusyNetwork.FIRST_SEGMENT;
 import static org.tidewater.cli.formats.BusyNetwork.STOPPED_MILLIS;
+import static org.tidewater.cli.formats.BusyNetwork.THIS_RELEASE;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.live.CommandRun;
+import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
-import org.tidewater.server.upgrade.LogEnds;
+import org.tidewater.replica.backup.Backup;
+import org.tidewater.replica.backup.BackupReader;
+import org.tidewater.replica.config.HostConfig;
+import org.tidewater.server.disk.DataDirectory;
 import org.tidewater.server.upgrade.Upgrade;
 
 /** The upgrade itself. {@code .ci/check-upgrade} tries it with the real earlier release. */
 class UpgradeTest {
-  private static final Upgrade.Replayer THIS_RELEASE =
-      (configFiles, out) ->
-          LogEnds.main(
-              Stream.concat(Stream.of(out), configFiles.stream())
-                  .map(Path::toString)
-                  .toArray(String[]::new));
-
   private static final Upgrade.Replayer NOT_NEEDED =
       (_, _) -> {
         throw new IOException("asked to replay");
@@ -58,10 +65,7 @@ class UpgradeTest {
       assertThat(network.submit("alder", new Command.Open(last))).isEqualTo(Result.DONE);
       assertThat(behind.status().lastIndex()).isLessThan(leader.status().lastIndex());
     }
-    for (int replica = 0; replica < 3; replica++) {
-      NetworkFolder.deleteTree(data(replica, Upgrade.KEPT));
-      Files.delete(data(replica, ".json"));
-    }
+    BusyNetwork.age(configFiles);
 
     assertThat(Upgrade.run(configFiles, THIS_RELEASE)).isTrue();
 
@@ -78,13 +82,52 @@ class UpgradeTest {
 
   @Test
   void aLedgerGetsTheMemoryLimitOfItsSmallestHeap() throws Exception {
+    for (Ledger ledger : upgradeAlderFrom(Samples.file("alder/log-end.twb"))) {
+      assertThat(ledger.limits().memoryMib()).isEqualTo(132);
+    }
+  }
+
+  @Test
+  void aLedgerThatWasRestoredAndHasNotRunStaysMarked() throws Exception {
+    HostConfig config = Samples.config(Samples.file("alder"));
+    Path marked = scratch.resolve("marked.twb");
+    try (InputStream in = Files.newInputStream(Samples.file("alder/log-end.twb"));
+        OutputStream out = Files.newOutputStream(marked);
+        DataDirectory data = DataDirectory.lock(scratch.resolve("restored"))) {
+      BackupReader backup = new BackupReader(in);
+      Ledger ledger = backup.restore(config.replicas().getFirst().ledger(), data.disk(config.id()));
+      Backup.of(ledger, backup.heading().position()).writeTo(out);
+    }
+
+    assertThat(upgradeAlderFrom(marked))
+        .allMatch(ledger -> ledger.recovery().stage() == Recovery.Stage.FROM_BACKUP);
+  }
+
+  /** Otherwise the backup that a drained ledger took before the upgrade would be behind. */
+  @Test
+  void upgradedBooksSendNoPingForTheirPast() throws Exception {
+    Upgrade.run(configFiles, FIRST_RELEASE);
+    try (BusyNetwork network = new BusyNetwork(configFiles, STOPPED_MILLIS)) {
+      Ledger harbor = network.replicas("harbor").getFirst().inspect();
+      List<Long> sent = harbor.links().all().stream().map(Link::sent).toList();
+      assertThat(harbor.links().get(new LedgerName("meridian")).sent()).isGreaterThan(64);
+
+      harbor.apply(harbor.nowMillis(), new Command.Open(new AccountPath("local")));
+
+      assertThat(harbor.links().all()).map(Link::sent).isEqualTo(sent);
+    }
+  }
+
+  private List<Ledger> upgradeAlderFrom(Path logEnd) throws Exception {
     String first = Files.readString(Samples.file("alder/node.json"));
     String own = Samples.config(Samples.file("alder")).id().value();
     List<Path> alder = new ArrayList<>();
     for (String heap : List.of("1g", "396m", "2097152k")) {
       String host = "alder-" + alder.size();
       Path home = scratch.resolve(host);
-      Files.createDirectories(home.resolve("data/" + host));
+      Files.copy(
+          Samples.file("alder/data/alder-1/" + FIRST_SEGMENT),
+          Files.createDirectories(home.resolve("data/" + host)).resolve(FIRST_SEGMENT));
       Files.writeString(home.resolve("jvm.options"), "-Xms32m\n-Xmx" + heap + "\n");
       alder.add(
           Files.writeString(
@@ -93,11 +136,17 @@ class UpgradeTest {
     }
 
     Upgrade.run(
-        alder, (_, out) -> Files.copy(Samples.file("alder/log-end.twb"), out.resolve("alder.twb")));
+        alder,
+        (_, out) -> {
+          Files.copy(logEnd, out.resolve("alder.twb"));
+          return Set.of();
+        });
 
+    List<Ledger> books = new ArrayList<>();
     for (Path config : alder) {
-      assertThat(Samples.recover(config.getParent()).limits().memoryMib()).isEqualTo(132);
+      books.add(Samples.recover(config.getParent()));
     }
+    return books;
   }
 
   @Test
@@ -109,16 +158,21 @@ class UpgradeTest {
     assertThat(Upgrade.run(configFiles, NOT_NEEDED)).isFalse();
   }
 
-  @Test
-  void oneThatWasCutShortAmongItsRenamesIsFinished() throws Exception {
+  /** The first replica is done and the last is untouched. The second has made so many renames. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void oneThatWasCutShortAmongItsRenamesIsFinished(int renames) throws Exception {
     Upgrade.run(configFiles, FIRST_RELEASE);
-    for (int replica : List.of(1, 2)) {
-      Files.move(data(replica, ""), data(replica, ".upgrading"));
-      Files.move(data(replica, ".json"), data(replica, ".json.upgrading"));
+    goBack(2);
+    Files.delete(data(1, ".json"));
+    if (renames < 2) {
+      Files.move(data(1, ""), data(1, ".unpacking"));
     }
-    Files.move(data(2, Upgrade.KEPT), data(2, ""));
+    if (renames < 1) {
+      Files.move(data(1, Upgrade.KEPT), data(1, ""));
+    }
 
-    assertThat(Upgrade.run(configFiles, NOT_NEEDED)).isTrue();
+    assertThat(Upgrade.run(configFiles, FIRST_RELEASE)).isTrue();
 
     for (int replica = 0; replica < 3; replica++) {
       assertThat(data(replica, "").resolve("snapshot-alder")).exists();
@@ -128,12 +182,27 @@ class UpgradeTest {
   }
 
   @Test
+  void theDraftsOfOneThatWasUndoneAreNeverAdopted() throws Exception {
+    Upgrade.run(configFiles, FIRST_RELEASE);
+    for (int replica = 0; replica < 3; replica++) {
+      goBack(replica);
+    }
+    Files.createDirectory(data(0, Upgrade.KEPT));
+    assertThatThrownBy(() -> Upgrade.run(configFiles, NOT_NEEDED))
+        .hasMessageContaining("is from an earlier upgrade");
+
+    Files.delete(data(0, Upgrade.KEPT));
+    assertThatThrownBy(() -> Upgrade.run(configFiles, NOT_NEEDED)).hasMessage("asked to replay");
+  }
+
+  @Test
   void aFailureChangesNothing() throws Exception {
     List<Path> before = files();
     Upgrade.Replayer damaging =
         (files, out) -> {
           FIRST_RELEASE.saveLogEnds(files, out);
           Files.writeString(out.resolve("birch.twb"), "TWBK");
+          return Set.of();
         };
 
     assertThatThrownBy(() -> Upgrade.run(configFiles, damaging)).hasMessageContaining("cut short");
@@ -142,22 +211,21 @@ class UpgradeTest {
   }
 
   @Test
-  void itNeedsEveryReplicaAndTheDataOfAMajority() throws Exception {
+  void itNeedsEveryReplica() throws Exception {
     assertThatThrownBy(() -> Upgrade.run(configFiles.subList(0, 2), FIRST_RELEASE))
         .hasMessageContaining("add the node.json of all-2");
-    NetworkFolder.deleteTree(data(0, ""));
-    NetworkFolder.deleteTree(data(1, ""));
-    assertThatThrownBy(() -> Upgrade.run(configFiles, FIRST_RELEASE))
-        .hasMessageContaining("only 1 of the 3 replicas");
   }
 
   @Test
   void aStaleReplicaDoesNotTakeTheOthersBack() throws Exception {
     Upgrade.run(configFiles, FIRST_RELEASE);
-    Files.delete(data(2, ".json"));
+    try (BusyNetwork network = new BusyNetwork(configFiles, STOPPED_MILLIS)) {
+      network.leader("alder");
+    }
+    goBack(2);
 
     assertThatThrownBy(() -> Upgrade.run(configFiles, FIRST_RELEASE))
-        .hasMessageContaining("is on this release already");
+        .hasMessageContaining("has run on this release already");
   }
 
   @Test
@@ -169,6 +237,12 @@ class UpgradeTest {
 
     assertThat(run.exitCode()).isEqualTo(1);
     assertThat(run.err()).contains("is not a release");
+  }
+
+  private void goBack(int replica) throws IOException {
+    NetworkFolder.deleteTree(data(replica, ""));
+    Files.move(data(replica, Upgrade.KEPT), data(replica, ""));
+    Files.delete(data(replica, ".json"));
   }
 
   private Path data(int replica, String suffix) {

@@ -100,6 +100,9 @@ public final class Lag {
       belowMillis = in.readLong();
       belowUntilMillis = in.readLong();
       hops.forEach(hop -> hop.restore(in));
+    } else {
+      // A PING for all the past would move the links of a drained ledger, and so spoil its backup.
+      hops.forEach(hop -> hop.pingedPosition = hop.link.sent());
     }
   }
 

@@ -7,9 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.Snapshot;
-import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.LedgerConfig;
-import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.table.Salt;
@@ -73,7 +71,7 @@ public final class BackupReader {
   /** The same, and it waits for each of these children too, though they joined after the backup. */
   public Ledger restore(LedgerConfig config, Disk disk, List<Newcomer> admitted)
       throws IOException {
-    return seed(config, disk, ledger -> ledger.recovery().markFromBackup(admitted));
+    return seed(config, disk, false, ledger -> ledger.recovery().markFromBackup(admitted));
   }
 
   /**
@@ -81,19 +79,23 @@ public final class BackupReader {
    * lost, so the ledger carries on as after any other stop.
    *
    * @param memoryMib its memory limit, if it has none yet
+   * @param doubted whether this replica's own log was missing or damaged
    */
-  public Ledger carryOver(LedgerConfig config, Disk disk, int memoryMib) throws IOException {
+  public Ledger carryOver(LedgerConfig config, Disk disk, int memoryMib, boolean doubted)
+      throws IOException {
     return seed(
         config,
         disk,
+        doubted,
         ledger -> {
           if (ledger.limits().memoryMib() == Limits.NO_MEMORY_LIMIT && memoryMib > 0) {
-            ledger.apply(ledger.nowMillis(), new Command.RaiseLimit(Limit.MEMORY_MIB, memoryMib));
+            ledger.limitMemory(memoryMib);
           }
         });
   }
 
-  private Ledger seed(LedgerConfig config, Disk disk, Consumer<Ledger> mark) throws IOException {
+  private Ledger seed(LedgerConfig config, Disk disk, boolean doubted, Consumer<Ledger> mark)
+      throws IOException {
     if (!Store.isUnused(disk, config.name())) {
       throw new IOException(
           "this host already has data, which may be newer than the backup; move its data directory aside");
@@ -118,7 +120,8 @@ public final class BackupReader {
     Store.seed(
         disk,
         config.name(),
-        new LedgerImage(ledger.freeze(), Lineage.NONE, EntryRun.emptyAfter(heading.position())));
+        new LedgerImage(ledger.freeze(), Lineage.NONE, EntryRun.emptyAfter(heading.position())),
+        doubted);
     return ledger;
   }
 

@@ -6,8 +6,18 @@ import java.util.Set;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.port.HostId;
 
-/** One event loop's replicas, at most one of each ledger. */
-public record HostConfig(HostId id, List<ReplicaConfig> replicas, Tuning tuning) {
+/**
+ * One event loop's replicas, at most one of each ledger.
+ *
+ * @param owner tells its disk from that of another network with the same names
+ */
+public record HostConfig(HostId id, List<ReplicaConfig> replicas, Tuning tuning, String owner) {
+  public static final String NO_OWNER = "";
+
+  public HostConfig(HostId id, List<ReplicaConfig> replicas, Tuning tuning) {
+    this(id, replicas, tuning, NO_OWNER);
+  }
+
   public HostConfig {
     replicas = List.copyOf(replicas);
     Set<LedgerName> names = new HashSet<>();
@@ -17,5 +27,9 @@ public record HostConfig(HostId id, List<ReplicaConfig> replicas, Tuning tuning)
             "host " + id + " must hold exactly one replica of " + replica.name());
       }
     }
+  }
+
+  public HostConfig ownedBy(String other) {
+    return new HostConfig(id, replicas, tuning, other);
   }
 }

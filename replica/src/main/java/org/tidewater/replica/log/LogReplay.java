@@ -20,7 +20,6 @@ public final class LogReplay {
   private Position beforeHistory;
   private Position applied;
   private Lineage lineage;
-  private boolean broken;
 
   public LogReplay(Ledger ledger, Position applied, Lineage lineage) {
     this.ledger = ledger;
@@ -44,8 +43,7 @@ public final class LogReplay {
         unapplied.removeLast();
       }
       if (entry.index() > applied.index()) {
-        broken = !previous.equals(last());
-        if (broken) {
+        if (!previous.equals(last())) {
           break;
         }
         unapplied.add(entry);
@@ -91,10 +89,5 @@ public final class LogReplay {
     List<Entry> entries = new ArrayList<>(history);
     entries.addAll(unapplied);
     return new EntryRun(beforeHistory, entries);
-  }
-
-  /** Whether the newest entries offered could not be taken, for want of earlier ones. */
-  public boolean isBroken() {
-    return broken;
   }
 }

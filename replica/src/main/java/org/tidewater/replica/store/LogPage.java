@@ -94,6 +94,11 @@ public final class LogPage {
     return batchLength() > 0 && bytes.getLong(MARK_AT) == mark;
   }
 
+  /** Whether it was written with one of so many marks, from {@code first} up. */
+  boolean isMarkedWithin(long first, int count) {
+    return batchLength() > 0 && Long.compareUnsigned(bytes.getLong(MARK_AT) - first, count) < 0;
+  }
+
   int batchLength() {
     return bytes.getInt(LENGTH_AT);
   }

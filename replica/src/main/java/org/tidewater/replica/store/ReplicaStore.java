@@ -7,9 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.table.Salt;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Lineage;
@@ -20,9 +17,6 @@ import org.tidewater.replica.port.Disk;
 
 /** One replica's share of the {@link Store}. What it is given joins the next batch. */
 public final class ReplicaStore {
-  private static final int VOTE = 1;
-  private static final int ENTRIES = 2;
-  private static final int DOUBT = 3;
   private static final long NO_SEGMENT = Long.MAX_VALUE;
 
   private final LedgerConfig config;
@@ -35,11 +29,15 @@ public final class ReplicaStore {
   private @Nullable Supplier<LedgerImage> source;
   private Vote vote = Vote.NONE;
   private boolean doubted;
+  private Position snapshot = Position.START;
   private long snapshotBytes;
   private long oldestNeeded = NO_SEGMENT;
 
   /** What {@code oldestNeeded} becomes when the snapshot that is being written is durable. */
   private long oldestNeededNext = NO_SEGMENT;
+
+  /** What the disk held when it last said so. */
+  private LogRecord.Needs recorded = new LogRecord.Needs(Position.START, NO_SEGMENT);
 
   ReplicaStore(
       LedgerConfig config,
@@ -64,6 +62,7 @@ public final class ReplicaStore {
    */
   void startFrom(LedgerImage saved) {
     replay = thaw(saved);
+    snapshot = saved.position();
     snapshotBytes = saved.state().chunks().stream().mapToLong(chunk -> chunk.length).sum();
   }
 
@@ -103,15 +102,18 @@ public final class ReplicaStore {
 
   public void save(Vote latest) {
     vote = latest;
-    begin(VOTE).writeInt(latest.term()).writeInt(latest.candidate());
+    log(new LogRecord.Voted(latest));
   }
 
   /** What every segment begins with. */
   void saveStanding() {
     save(vote);
-    if (doubted) {
-      begin(DOUBT).writeBoolean(true);
-    }
+    log(new LogRecord.Doubt(doubted));
+    saveNeeds();
+  }
+
+  private void saveNeeds() {
+    log(new LogRecord.Needs(snapshot, oldestNeeded));
   }
 
   void doubt() {
@@ -130,14 +132,14 @@ public final class ReplicaStore {
   public void endDoubt() {
     if (doubted) {
       doubted = false;
-      begin(DOUBT).writeBoolean(false);
+      log(new LogRecord.Doubt(false));
     }
   }
 
   /** Adds entries in place of any with the same or a later index. */
   public void save(EntryRun run, long committed) {
     if (!run.entries().isEmpty()) {
-      run.write(begin(ENTRIES).writeLong(committed));
+      log(new LogRecord.Entries(committed, run));
       needCurrentSegment();
     }
   }
@@ -153,8 +155,7 @@ public final class ReplicaStore {
         shelf,
         () -> thaw(image),
         (installed, bytes) -> {
-          snapshotBytes = bytes;
-          oldestNeeded = NO_SEGMENT;
+          noteSnapshot(image, bytes, NO_SEGMENT);
           done.accept(installed);
         });
   }
@@ -174,29 +175,38 @@ public final class ReplicaStore {
         image,
         shelf,
         () -> image,
-        (_, bytes) -> {
-          snapshotBytes = bytes;
-          oldestNeeded = oldestNeededNext;
-        });
+        (_, bytes) -> noteSnapshot(image, bytes, oldestNeededNext));
   }
 
-  /** Reads one record, whose ledger's name has been read already. */
-  void recover(ByteReader in) {
-    switch (in.readByte()) {
-      case VOTE -> vote = new Vote(in.readInt(), in.readInt());
-      case DOUBT -> doubted = in.readBoolean();
-      case ENTRIES -> {
-        long committed = in.readLong();
-        if (Objects.requireNonNull(replay).add(EntryRun.read(in), committed)) {
+  /** Acknowledging the snapshot and letting segments go both wait for the record's sync. */
+  private void noteSnapshot(LedgerImage image, long bytes, long oldestSegment) {
+    snapshot = image.position();
+    snapshotBytes = bytes;
+    oldestNeeded = oldestSegment;
+    saveNeeds();
+  }
+
+  void recover(LogRecord record) {
+    switch (record) {
+      case LogRecord.Voted voted -> vote = voted.vote();
+      case LogRecord.Doubt doubt -> doubted = doubt.doubted();
+      case LogRecord.Needs needs -> recorded = needs;
+      case LogRecord.Entries(long committed, EntryRun run) -> {
+        if (Objects.requireNonNull(replay).add(run, committed)) {
           needCurrentSegment();
         }
       }
-      default -> throw new MalformedException("unknown record in the write-ahead log");
     }
   }
 
+  /** Whether recovery found no snapshot, or an older one, where the disk once had one. */
+  boolean lostSnapshot() {
+    return snapshot.index() < recorded.snapshot().index();
+  }
+
+  /** Whether recovery found the beginning of the log gone. */
   boolean lostEntries() {
-    return Objects.requireNonNull(replay).isBroken();
+    return recorded.oldestSegment() < wal.oldestSegment();
   }
 
   long oldestNeededSegment() {
@@ -207,9 +217,8 @@ public final class ReplicaStore {
     return snapshotBytes;
   }
 
-  private ByteWriter begin(int type) {
-    config.name().write(wal.batch());
-    return wal.batch().writeByte(type);
+  private void log(LogRecord record) {
+    record.write(config.name(), wal.batch());
   }
 
   private void needCurrentSegment() {

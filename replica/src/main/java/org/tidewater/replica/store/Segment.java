@@ -3,6 +3,7 @@ package org.tidewater.replica.store;
 import static org.tidewater.replica.port.Disk.PAGE_BYTES;
 
 import java.nio.ByteBuffer;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.wire.ByteReader;
@@ -18,6 +19,7 @@ final class Segment {
 
   private static final int MAGIC = 0x5457414c; // "TWAL"
   private static final int VERSION = 2;
+  private static final int MOST_PAGES = Integer.MAX_VALUE / PAGE_BYTES;
 
   /**
    * What could be read.
@@ -44,12 +46,14 @@ final class Segment {
     return LogPage.spread(batch.view(), salt + offset / PAGE_BYTES, scratch);
   }
 
-  /** Passes on each good batch. Returns null if the header is damaged. */
-  static @Nullable Scan scan(byte[] file, Consumer<ByteReader> batches) {
+  /**
+   * Passes on each good batch. Returns null if the header is damaged.
+   *
+   * @param salts those of the earlier segments, to which it adds this one's
+   */
+  static @Nullable Scan scan(byte[] file, Set<Long> salts, Consumer<ByteReader> batches) {
     ByteBuffer bytes = ByteBuffer.wrap(file);
-    if (file.length < HEAD_BYTES
-        || bytes.getInt(0) != MAGIC
-        || bytes.getInt(HEAD_BYTES - 4) != LogPage.checksum(bytes.slice(0, HEAD_BYTES - 4))) {
+    if (!hasSoundHead(file)) {
       return null;
     }
     ByteReader header = new ByteReader(file, Integer.BYTES, file.length - Integer.BYTES);
@@ -58,6 +62,7 @@ final class Segment {
       return null;
     }
     long salt = header.readLong();
+    salts.add(salt);
     long previousLength = header.readLong();
     boolean cutShort = file.length < bytes.getLong(HEAD_BYTES);
     int end = 1;
@@ -78,8 +83,15 @@ final class Segment {
         previousLength,
         (long) end * PAGE_BYTES,
         holed,
-        isBadTail(file, end, salt, cutShort),
+        isBadTail(file, end, salt, salts, cutShort),
         !cutShort && LogPage.areAllSound(file));
+  }
+
+  static boolean hasSoundHead(byte[] file) {
+    ByteBuffer bytes = ByteBuffer.wrap(file);
+    return file.length >= HEAD_BYTES
+        && bytes.getInt(0) == MAGIC
+        && bytes.getInt(HEAD_BYTES - 4) == LogPage.checksum(bytes.slice(0, HEAD_BYTES - 4));
   }
 
   private static byte @Nullable [] batchAt(byte[] file, int first, long salt) {
@@ -99,14 +111,21 @@ final class Segment {
   }
 
   /** A sound page from before this use shows that the write never ended, so nobody relied on it. */
-  private static boolean isBadTail(byte[] file, int end, long salt, boolean cutShort) {
+  private static boolean isBadTail(
+      byte[] file, int end, long salt, Set<Long> salts, boolean cutShort) {
     int number = end;
     while (isOwn(file, number, salt)) {
       number++;
     }
     return number < file.length / PAGE_BYTES
-        ? !LogPage.of(file, number).isSound()
+        ? !LogPage.of(file, number).isSound() || isMisplaced(file, number, salts)
         : cutShort || file.length > (long) end * PAGE_BYTES;
+  }
+
+  /** No earlier use of this file can have left a page of a segment that is still in use. */
+  private static boolean isMisplaced(byte[] file, int number, Set<Long> salts) {
+    LogPage page = LogPage.of(file, number);
+    return salts.stream().anyMatch(salt -> page.isMarkedWithin(salt, MOST_PAGES));
   }
 
   private static boolean isOwn(byte[] file, int number, long salt) {

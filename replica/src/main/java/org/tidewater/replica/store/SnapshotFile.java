@@ -77,21 +77,12 @@ final class SnapshotFile {
 
   /** Returns null if the file is damaged, and throws if it is sound but not for this reader. */
   static @Nullable LedgerImage read(Disk disk, LedgerName ledger) throws IOException {
-    List<byte[]> blocks;
-    try (Disk.File file = disk.open(name(ledger))) {
-      blocks = readSoundBlocks(file);
-    }
+    List<byte[]> blocks = readSoundBlocks(disk, ledger, Integer.MAX_VALUE);
     if (blocks.isEmpty() || blocks.getFirst().length == 0) {
       return null;
     }
     ByteReader header = new ByteReader(blocks.removeFirst());
-    if (header.readInt() != MAGIC) {
-      throw new MalformedException(name(ledger) + " is not a snapshot");
-    }
-    int version = header.readVersion(VERSION, name(ledger));
-    if (!LedgerName.read(header).equals(ledger)) {
-      throw new MalformedException(name(ledger) + " is another ledger's snapshot");
-    }
+    int version = readVersion(header, ledger);
     Position position = Position.read(header);
     Lineage lineage = Lineage.read(header);
     boolean whole =
@@ -103,12 +94,41 @@ final class SnapshotFile {
         : null;
   }
 
-  private static List<byte[]> readSoundBlocks(Disk.File file) throws IOException {
+  /** Reads only the header. It is {@link Position#START} if that is damaged. */
+  static Position position(Disk disk, LedgerName ledger) throws IOException {
+    List<byte[]> blocks = readSoundBlocks(disk, ledger, 1);
+    if (blocks.isEmpty() || blocks.getFirst().length == 0) {
+      return Position.START;
+    }
+    ByteReader header = new ByteReader(blocks.getFirst());
+    readVersion(header, ledger);
+    return Position.read(header);
+  }
+
+  private static int readVersion(ByteReader header, LedgerName ledger) {
+    if (header.readInt() != MAGIC) {
+      throw new MalformedException(name(ledger) + " is not a snapshot");
+    }
+    int version = header.readVersion(VERSION, name(ledger));
+    if (!LedgerName.read(header).equals(ledger)) {
+      throw new MalformedException(name(ledger) + " is another ledger's snapshot");
+    }
+    return version;
+  }
+
+  private static List<byte[]> readSoundBlocks(Disk disk, LedgerName ledger, int most)
+      throws IOException {
+    try (Disk.File file = disk.open(name(ledger))) {
+      return readSoundBlocks(file, most);
+    }
+  }
+
+  private static List<byte[]> readSoundBlocks(Disk.File file, int most) throws IOException {
     List<byte[]> blocks = new ArrayList<>();
     CRC32C crc = new CRC32C();
     long size = file.size();
     long offset = 0;
-    while (offset + Long.BYTES <= size) {
+    while (offset + Long.BYTES <= size && blocks.size() < most) {
       ByteReader prefix = new ByteReader(file.read(offset, Long.BYTES));
       offset += Long.BYTES;
       int length = prefix.readInt();

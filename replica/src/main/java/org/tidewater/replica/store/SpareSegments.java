@@ -23,12 +23,15 @@ final class SpareSegments {
   private boolean preparing;
   private boolean retiring;
 
-  SpareSegments(Disk disk, BackgroundDiskWork diskWork, Syncs syncs, int segmentBytes)
-      throws IOException {
+  SpareSegments(Disk disk, BackgroundDiskWork diskWork, Syncs syncs, int segmentBytes) {
     this.syncs = syncs;
     this.disk = disk;
     this.diskWork = diskWork;
     this.segmentBytes = segmentBytes;
+  }
+
+  /** Takes stock of those on the disk, and sees that there is one. */
+  void begin() throws IOException {
     for (long number : FileNames.numbers(disk, PREFIX)) {
       String name = FileNames.numbered(PREFIX, number);
       byte[] found = disk.readWhole(name);

@@ -9,16 +9,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.PageLostException;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.config.Tuning;
 import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.port.Disk;
+import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.port.Ports;
 
 /** All that a host keeps on disk. */
@@ -44,6 +45,9 @@ public final class Store implements Closeable {
   /** Small segments make that common too. */
   private static final int SEGMENT_PER_BUSY_BATCH = 32;
 
+  private final Disk disk;
+  private final String owner;
+  private final @Nullable Manifest manifest;
   private final Tuning tuning;
   private final Syncs syncs;
   private final BackgroundDiskWork diskWork;
@@ -60,9 +64,15 @@ public final class Store implements Closeable {
   private long turnBytes;
 
   private boolean reviewDue = true;
+  private boolean lostManifest;
 
-  /** Recovers. Damage is reported and survived, but a disk meant for another reader is refused. */
+  /**
+   * Recovers. Damage is reported and survived, but a disk meant for another reader is refused. The
+   * log stays as it is until {@link #begin}.
+   */
   public Store(HostConfig config, Ports ports) throws IOException {
+    disk = ports.disk();
+    owner = config.owner();
     tuning = config.tuning();
     diskWork = new BackgroundDiskWork(ports.background());
     int busyBytes = Math.min(BUSY_BATCH_BYTES, tuning.segmentBytes() / SEGMENT_PER_BUSY_BATCH);
@@ -74,7 +84,7 @@ public final class Store implements Closeable {
     budgetShare = ports.randomness().stream("compaction").nextDouble(0.75, 1);
     budgetBytes = tuning.logBytes();
     try {
-      Set<String> files = new HashSet<>(ports.disk().list());
+      manifest = Manifest.read(disk, owner);
       for (ReplicaConfig replica : config.replicas()) {
         ReplicaStore store =
             new ReplicaStore(
@@ -84,27 +94,69 @@ public final class Store implements Closeable {
                 diskWork,
                 ports.disk(),
                 new Salt(ports.randomness().stream("salt/" + replica.name()).nextLong()));
-        store.shelf().widenOldFiles();
-        if (files.contains(SnapshotFile.name(replica.name()))) {
-          readSnapshot(replica.name(), store, ports);
-        }
         replicas.put(replica.name(), store);
       }
-      if (wal.recover(this::recoverBatch)) {
-        replicas.values().forEach(ReplicaStore::doubt);
-      }
+      recover(ports.observer());
     } catch (MalformedException e) {
       throw new IOException("cannot use this disk: " + e.getMessage(), e);
     } catch (UncheckedIOException e) {
       throw new IOException(e.getMessage(), e);
     }
+  }
+
+  /**
+   * A start's own doubts come last, or the log's record that an earlier one ended would end them.
+   */
+  private void recover(Observer observer) throws IOException {
+    Set<String> files = new HashSet<>(disk.list());
+    Set<ReplicaStore> damaged = new HashSet<>();
+    boolean used = WriteAheadLog.isOn(disk);
+    Manifest known = Objects.requireNonNullElse(manifest, Manifest.BLANK);
+    for (Manifest.Seed seed : known.seeds()) {
+      recover(seed.ledger(), new LogRecord.Needs(seed.snapshot(), Long.MAX_VALUE));
+      recover(seed.ledger(), new LogRecord.Doubt(seed.doubted()));
+    }
+    for (Map.Entry<LedgerName, ReplicaStore> replica : replicas.entrySet()) {
+      replica.getValue().shelf().widenOldFiles();
+      if (files.contains(SnapshotFile.name(replica.getKey()))) {
+        used = true;
+        if (!readSnapshot(replica.getKey(), observer)) {
+          damaged.add(replica.getValue());
+        }
+      }
+    }
+    if (wal.recover(known.newestSegment(), batch -> LogRecord.readAll(batch, this::recover))) {
+      damaged.addAll(replicas.values());
+    }
+    lostManifest = used && manifest == null;
+    if (lostManifest) {
+      observer.warn("the manifest is damaged or missing, so other files may be missing too");
+      damaged.addAll(replicas.values());
+    }
     replicas.forEach((name, replica) -> {
-      if (replica.lostEntries()) {
+      if (damaged.contains(replica)) {
         replica.doubt();
-        ports.observer().warn(name + ": part of the log is lost, and must come from peers");
+      } else if (replica.lostSnapshot()) {
+        replica.doubt();
+        observer.warn(
+            SnapshotFile.name(name) + " is missing or old; what it held must come from peers");
+      } else if (replica.lostEntries()) {
+        replica.doubt();
+        observer.warn(name + ": part of the log is lost, and must come from peers");
       }
     });
-    roll(false);
+  }
+
+  /** Begins a segment, before which nothing can be synced. */
+  public void begin() throws IOException {
+    Manifest known = Objects.requireNonNullElse(manifest, Manifest.BLANK);
+    // In place of a lost one it names the segment to come, so a crash now cannot end the doubt.
+    long named = lostManifest ? wal.nextSegment() : known.newestSegment();
+    if (manifest == null || !known.owner().equals(owner) || !Manifest.isAlone(disk)) {
+      new Manifest(named, owner, known.seeds()).write(disk);
+    }
+    replicas.values().forEach(ReplicaStore::saveStanding);
+    wal.begin(named);
   }
 
   /**
@@ -122,24 +174,23 @@ public final class Store implements Closeable {
     disk.syncNames();
   }
 
-  private static void readSnapshot(LedgerName ledger, ReplicaStore store, Ports ports)
-      throws IOException {
+  /** Returns whether it was sound. */
+  private boolean readSnapshot(LedgerName ledger, Observer observer) throws IOException {
     String file = SnapshotFile.name(ledger);
-    LedgerImage saved = SnapshotFile.read(ports.disk(), ledger);
+    LedgerImage saved = SnapshotFile.read(disk, ledger);
     if (saved == null) {
-      store.doubt();
-      ports.observer().warn(file + " is damaged; what it held must come from peers");
-      return;
+      observer.warn(file + " is damaged; what it held must come from peers");
+      return false;
     }
     try {
-      store.startFrom(saved);
+      of(ledger).startFrom(saved);
+      return true;
     } catch (PageLostException e) {
-      store.doubt();
       // Its pages will be written again with no sync, so no later start may count on them.
-      ports.disk().rename(file, "refused-" + file);
-      ports
-          .observer()
-          .warn(ledger + ": " + e.getMessage() + "; what " + file + " held must come from peers");
+      disk.rename(file, "refused-" + file);
+      observer.warn(
+          ledger + ": " + e.getMessage() + "; what " + file + " held must come from peers");
+      return false;
     }
   }
 
@@ -148,20 +199,25 @@ public final class Store implements Closeable {
     return !WriteAheadLog.isOn(disk) && !disk.list().contains(SnapshotFile.name(ledger));
   }
 
-  /** Gives an unused disk a ledger to start from, whose pages must be durable on it already. */
-  public static void seed(Disk disk, LedgerName ledger, LedgerImage image) throws IOException {
+  /**
+   * Gives an unused disk a ledger to start from, whose pages must be durable on it already.
+   *
+   * @param doubted whether it may lack something that this replica has acknowledged
+   */
+  public static void seed(Disk disk, LedgerName ledger, LedgerImage image, boolean doubted)
+      throws IOException {
+    Manifest before =
+        Objects.requireNonNullElse(Manifest.read(disk, HostConfig.NO_OWNER), Manifest.BLANK);
+    before.with(new Manifest.Seed(ledger, image.position(), doubted)).write(disk);
     SnapshotFile.write(disk, ledger, image);
   }
 
-  private void recoverBatch(ByteReader batch) {
-    while (batch.remaining() > 0) {
-      LedgerName name = LedgerName.read(batch);
-      ReplicaStore replica = replicas.get(name);
-      if (replica == null) {
-        throw new MalformedException("it holds " + name + ", which is not configured on this host");
-      }
-      replica.recover(batch);
+  private void recover(LedgerName name, LogRecord record) {
+    ReplicaStore replica = replicas.get(name);
+    if (replica == null) {
+      throw new MalformedException("it holds " + name + ", which is not configured on this host");
     }
+    replica.recover(record);
   }
 
   public ReplicaStore of(LedgerName ledger) {
@@ -190,7 +246,7 @@ public final class Store implements Closeable {
       return;
     }
     if (wal.shouldRoll()) {
-      roll(true);
+      roll();
     } else {
       wal.sync();
     }
@@ -230,9 +286,9 @@ public final class Store implements Closeable {
   }
 
   /** Every segment starts with every vote, so no segment is kept for a vote's sake. */
-  private void roll(boolean mayOverlap) throws IOException {
+  private void roll() throws IOException {
     replicas.values().forEach(ReplicaStore::saveStanding);
-    wal.roll(mayOverlap);
+    wal.roll(true);
     reviewDue = true;
   }
 

@@ -2,6 +2,7 @@ package org.tidewater.replica.store;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -19,6 +20,8 @@ import org.tidewater.replica.port.Ports;
 final class WriteAheadLog implements Closeable {
   static final String PREFIX = "wal-";
 
+  private static final String SCRATCH = "unfinished-segment";
+
   private final Disk disk;
   private final Observer observer;
   private final RandomGenerator salts;
@@ -35,12 +38,15 @@ final class WriteAheadLog implements Closeable {
 
   private long earlierBytes;
   private long number;
+
+  /** The segment that the manifest names. */
+  private long named;
+
   private long length;
   private long firstLength;
   private long writtenBytes;
 
-  WriteAheadLog(Ports ports, BackgroundDiskWork diskWork, Syncs syncs, int segmentBytes)
-      throws IOException {
+  WriteAheadLog(Ports ports, BackgroundDiskWork diskWork, Syncs syncs, int segmentBytes) {
     this.disk = ports.disk();
     this.syncs = syncs;
     this.writer = new SegmentWriter(disk);
@@ -52,30 +58,30 @@ final class WriteAheadLog implements Closeable {
 
   /**
    * Passes on every good batch, oldest first, with {@link #segment} naming its segment. Nothing is
-   * ever added to these files, so {@link #roll} must follow.
+   * ever added to these files, so {@link #begin} must follow.
    *
+   * @param newest the segment that the manifest names; a crash may have left a later one
    * @return whether it found damage, so that a batch which was synced may be missing
    */
-  boolean recover(Consumer<ByteReader> batches) throws IOException {
+  boolean recover(long newest, Consumer<ByteReader> batches) throws IOException {
+    Set<Long> saltsFound = new HashSet<>();
     boolean first = true;
     boolean damaged = false;
     Segment.Scan scan = null;
-    for (long found : FileNames.numbers(disk, PREFIX)) {
-      boolean adjacent = found == number + 1;
+    for (long next : FileNames.numbers(disk, PREFIX)) {
+      boolean adjacent = next == number + 1;
       if (!first) {
         retireCurrent();
       }
-      number = found;
-      scan = Segment.scan(disk.readWhole(name(found)), batches);
+      number = next;
+      scan = Segment.scan(disk.readWhole(name(next)), saltsFound, batches);
       boolean bad = scan == null || scan.holed();
       if (bad || (scan != null && !first && (!adjacent || scan.previousLength() != length))) {
         damaged = true;
-        observer.warn(
-            name(bad ? found : found - 1)
-                + " is damaged or missing; what it held must come from peers");
+        warnOf(bad ? next : next - 1);
       }
       if (scan == null || !scan.reusable()) {
-        unfit.add(found);
+        unfit.add(next);
       }
       length = scan == null ? 0 : scan.length();
       first = false;
@@ -87,7 +93,42 @@ final class WriteAheadLog implements Closeable {
               + " ends in a bad batch: either a write was torn, or an acknowledged one is damaged"
               + " and must come from peers");
     }
+    if (number < newest) {
+      damaged = true;
+      warnOf(newest);
+    }
     return damaged;
+  }
+
+  private void warnOf(long segment) {
+    observer.warn(name(segment) + " is damaged or missing; what it held must come from peers");
+  }
+
+  /** Makes the batch the first of a new segment. Until then the disk is as it was found. */
+  void begin(long namedSegment) throws IOException {
+    named = namedSegment;
+    if (number > 0) {
+      saveAgain(name(number));
+    }
+    spares.begin();
+    roll(false);
+  }
+
+  /**
+   * The newest segment's last batch may never have been synced. If a sync of it has failed, Linux
+   * serves it from its cache and no later sync saves it, so only writing it again makes it durable.
+   */
+  private void saveAgain(String segment) throws IOException {
+    byte[] bytes = disk.readWhole(segment);
+    disk.delete(SCRATCH);
+    try (Disk.File copy = disk.open(SCRATCH)) {
+      // In pages, for the day when it is a spare.
+      for (int at = 0; at < bytes.length; at += Disk.PAGE_BYTES) {
+        copy.write(at, ByteBuffer.wrap(bytes, at, Math.min(Disk.PAGE_BYTES, bytes.length - at)));
+      }
+      copy.sync();
+    }
+    disk.rename(SCRATCH, segment);
   }
 
   /** Where records for the next {@link #sync} go. */
@@ -97,7 +138,11 @@ final class WriteAheadLog implements Closeable {
 
   /** The batch will be in this segment, or the next. */
   long segment() {
-    return number;
+    return Math.max(number, 1);
+  }
+
+  long nextSegment() {
+    return number + 1;
   }
 
   void afterSync(Runnable next) {
@@ -115,7 +160,7 @@ final class WriteAheadLog implements Closeable {
   }
 
   /**
-   * A full segment goes on growing until a spare is ready. Naming the next takes a second sync, so
+   * A full segment goes on growing until a spare is ready. Naming the next takes two more syncs, so
    * it also waits a while for a slow disk to recover.
    */
   boolean shouldRoll() {
@@ -135,7 +180,15 @@ final class WriteAheadLog implements Closeable {
     long previousLength = length;
     count(Disk.PAGE_BYTES);
     firstLength = length;
-    syncs.begin(batch -> writer.begin(spare, name, salt, previousLength, batch), mayOverlap);
+    long from = named;
+    long to = number;
+    named = number;
+    syncs.begin(
+        batch -> {
+          writer.begin(spare, name, salt, previousLength, batch);
+          Manifest.advance(disk, from, to);
+        },
+        mayOverlap);
   }
 
   private void count(long offset) {

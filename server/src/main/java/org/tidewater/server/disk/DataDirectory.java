@@ -55,6 +55,15 @@ public final class DataDirectory implements Closeable {
     return new FileDisk(folder);
   }
 
+  /** A folder of a host's files, under any name. It takes no lock, and creates no folder. */
+  public static Disk diskAt(Path folder) {
+    return new FileDisk(folder.toAbsolutePath());
+  }
+
+  public Path path() {
+    return path;
+  }
+
   /** A file beside the hosts' folders. */
   public Path file(String name) {
     return path.resolve(name);

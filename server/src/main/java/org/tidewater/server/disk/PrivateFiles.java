@@ -1,6 +1,8 @@
 package org.tidewater.server.disk;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
@@ -16,6 +18,12 @@ public final class PrivateFiles {
   /** Fails if the file exists, so that a key is never overwritten. */
   public static void write(Path file, String text) throws IOException {
     Files.writeString(Files.createFile(file, FILE), text);
+  }
+
+  public static void write(Path file, InputStream contents) throws IOException {
+    try (OutputStream out = Files.newOutputStream(Files.createFile(file, FILE))) {
+      contents.transferTo(out);
+    }
   }
 
   public static Path createDirectories(Path directory) throws IOException {

@@ -1,6 +1,7 @@
 package org.tidewater.server.node;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NamedFiles;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.disk.DataDirectory;
+import org.tidewater.server.upgrade.Upgrade;
 
 /** Everything that one configuration file describes, running. */
 public final class Node implements AutoCloseable {
@@ -48,8 +50,12 @@ public final class Node implements AutoCloseable {
     NodeFiles files = new NodeFiles(config, folder, credentials, node.data);
     try {
       for (LoopConfig loop : config.loops()) {
-        FixedSettings fixed = FixedSettings.of(config, loop);
-        fixed.checkAgainst(node.data.writeOnce(loop.host() + ".json", ConfigFiles.toJson(fixed)));
+        Upgrade.adopt(config.hostConfig(loop), node.data);
+        if (Files.exists(node.data.file(settingsOf(loop)))) {
+          FixedSettings.of(config, loop).checkAgainst(node.data.file(settingsOf(loop)));
+        }
+      }
+      for (LoopConfig loop : config.loops()) {
         node.hosts.add(new RunningHost(files, loop, onHalt));
       }
       long memoryMib = 0;
@@ -58,7 +64,15 @@ public final class Node implements AutoCloseable {
       }
       requireHeap(configFile, memoryMib);
       for (RunningHost host : node.hosts) {
-        host.serve(credentials);
+        host.listen(credentials);
+      }
+      // Nothing is left to refuse, so only now does the data change.
+      for (LoopConfig loop : config.loops()) {
+        node.data.writeOnce(settingsOf(loop), ConfigFiles.toJson(FixedSettings.of(config, loop)));
+      }
+      node.hosts.forEach(RunningHost::begin);
+      for (RunningHost host : node.hosts) {
+        host.serve();
       }
       keys.start(node.hosts.stream().map(RunningHost::connections).toList());
       return node;
@@ -66,6 +80,10 @@ public final class Node implements AutoCloseable {
       node.close();
       throw e;
     }
+  }
+
+  private static String settingsOf(LoopConfig loop) {
+    return loop.host() + ".json";
   }
 
   private static void requireHeap(Path configFile, long memoryMib) throws ConfigException {

@@ -1,5 +1,7 @@
 package org.tidewater.server.node;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
@@ -28,6 +30,7 @@ import org.tidewater.server.loop.SystemClock;
 import org.tidewater.server.loop.SystemRandomness;
 import org.tidewater.server.metrics.AlarmLog;
 import org.tidewater.server.metrics.Metrics;
+import org.tidewater.server.trust.Certificates;
 import org.tidewater.server.trust.NodeTls;
 
 /** One host on its own loop, joined to the real ports and the API. */
@@ -45,13 +48,16 @@ final class RunningHost implements AutoCloseable {
   private final Connections connections;
   private final Future<Host> recovery;
 
+  /** The recovery, and later the beginning of the log. */
+  private Future<Host> ready;
+
   /** Starts to recover on the loop's thread, so that a process's hosts recover side by side. */
   RunningHost(NodeFiles files, LoopConfig config, Consumer<Throwable> onHalt) throws IOException {
     this.config = config;
     number = files.config().loops().indexOf(config);
     descriptors = descriptorsForClients() / files.config().loops().size();
     HostId id = config.host();
-    hostConfig = files.config().hostConfig(config);
+    hostConfig = files.config().hostConfig(config).ownedBy(owner(files));
     Disk disk = files.data().disk(id);
     dataFolder = files.data().file(id.value()).toFile();
     loop =
@@ -73,7 +79,16 @@ final class RunningHost implements AutoCloseable {
             new SystemRandomness(),
             background,
             new Log(onHalt));
-    recovery = loop.executor().submit(() -> Host.open(hostConfig, ports));
+    recovery = loop.executor().submit(() -> Host.recover(hostConfig, ports));
+    ready = recovery;
+  }
+
+  /** The operator's first authority never changes, and no other network has it. */
+  private static String owner(NodeFiles files) throws IOException {
+    NodeConfig node = files.config();
+    String authority = requireNonNull(node.operators().get(node.operator())).authority();
+    return Certificates.fingerprint(
+        Certificates.encode(Certificates.read(files.folder().resolve(authority)).getFirst()));
   }
 
   /** Every trade passes a root's loop, and such a root has the cores to take TLS off it. */
@@ -88,8 +103,8 @@ final class RunningHost implements AutoCloseable {
   }
 
   private Host awaitRecovery() throws IOException {
-    if (!recovery.awaitUninterruptibly().isSuccess()) {
-      Throwable cause = recovery.cause();
+    if (!ready.awaitUninterruptibly().isSuccess()) {
+      Throwable cause = ready.cause();
       throw new IOException("cannot recover " + config.host() + ": " + cause, cause);
     }
     return recovery.getNow();
@@ -103,7 +118,7 @@ final class RunningHost implements AutoCloseable {
   }
 
   /** Waits for recovery, and opens both ports. */
-  void serve(CredentialList credentials) throws IOException {
+  void listen(CredentialList credentials) throws IOException {
     Host host = awaitRecovery();
     HttpApi api =
         loop.executor().submit(() -> api(host, credentials)).syncUninterruptibly().getNow();
@@ -113,6 +128,22 @@ final class RunningHost implements AutoCloseable {
     Consumer<Channel> serveClient =
         channel -> api.configure(channel.pipeline().addLast(tls.api().newHandler(channel.alloc())));
     open("apiListen", () -> loop.listen(config.apiListen(), serveClient));
+  }
+
+  /** Starts to write, on the loop's thread. */
+  void begin() {
+    Host host = recovery.getNow();
+    ready =
+        loop.executor()
+            .submit(() -> {
+              host.begin();
+              return host;
+            });
+  }
+
+  /** Waits for that, and runs the host. */
+  void serve() throws IOException {
+    Host host = awaitRecovery();
     AlarmLog alarms = new AlarmLog(host.replicas(), clock);
     loop.drive(
         () -> {

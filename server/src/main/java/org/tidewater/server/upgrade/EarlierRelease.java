@@ -9,9 +9,14 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.zip.ZipFile;
+import org.tidewater.replica.port.HostId;
+import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.config.LoopConfig;
 
 /** The release that wrote a log, whose own jar is the only thing that may replay it. */
 public final class EarlierRelease implements Upgrade.Replayer {
@@ -37,7 +42,7 @@ public final class EarlierRelease implements Upgrade.Replayer {
   }
 
   @Override
-  public void saveLogEnds(List<Path> configFiles, Path out)
+  public Set<HostId> saveLogEnds(List<Path> configFiles, Path out)
       throws IOException, InterruptedException {
     List<String> command =
         new ArrayList<>(
@@ -53,17 +58,33 @@ public final class EarlierRelease implements Upgrade.Replayer {
     Thread stopper = new Thread(process::destroyForcibly);
     Runtime.getRuntime().addShutdownHook(stopper);
     try (BufferedReader output = process.inputReader(UTF_8)) {
-      output.lines().forEach(progress);
+      List<String> lines = new ArrayList<>();
+      output.lines().forEach(progress.andThen(lines::add));
       if (process.waitFor() != 0) {
         throw new IOException(
             jar
                 + " could not replay the logs, and nothing has changed; is it the release that"
                 + " wrote them?");
       }
+      return warnedOf(configFiles, lines);
     } finally {
       process.destroyForcibly();
       Runtime.getRuntime().removeShutdownHook(stopper);
     }
+  }
+
+  /** Every release's replayer prints each warning after its host's name. */
+  private static Set<HostId> warnedOf(List<Path> configFiles, List<String> lines)
+      throws IOException {
+    Set<HostId> hosts = new HashSet<>();
+    for (Path file : configFiles) {
+      for (LoopConfig loop : ConfigFiles.readNode(file).loops()) {
+        if (lines.stream().anyMatch(line -> line.startsWith(loop.host() + ": "))) {
+          hosts.add(loop.host());
+        }
+      }
+    }
+    return hosts;
   }
 
   private static Path unpackFirstLogEnds(Path folder) throws IOException {

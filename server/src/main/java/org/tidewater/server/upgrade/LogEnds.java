@@ -30,8 +30,8 @@ import org.tidewater.server.loop.SystemRandomness;
  * Saves each ledger as a backup, at the end of the most up-to-date of its replicas' logs. That log
  * has every committed entry, and its replica could have been elected and committed the rest.
  *
- * <p>A later release's {@code upgrade} runs this in this release's jar, so its name, its arguments
- * and the files that it leaves must not change.
+ * <p>A later release's {@code upgrade} runs this in this release's jar, so its name, its arguments,
+ * the files that it leaves and the form of its warnings must not change.
  */
 public final class LogEnds {
   private final Path out;

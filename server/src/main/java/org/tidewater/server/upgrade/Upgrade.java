@@ -1,15 +1,23 @@
 package org.tidewater.server.upgrade;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.tidewater.replica.backup.BackupReader;
+import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.ConfigFiles;
@@ -24,50 +32,73 @@ import org.tidewater.server.disk.PrivateFiles;
 /**
  * Gives every replica of some stopped ledgers the same snapshot and an empty log, so that no entry
  * is ever applied under other rules than wrote it. The old data is set aside unchanged.
+ *
+ * <p>The folders here may be copies, and stale ones. So each replica's own machine is sent only a
+ * {@link Draft}, and decides as it starts whether that may replace what it really holds.
  */
 public final class Upgrade implements Closeable {
   /** Does what {@link LogEnds} does, under the rules that wrote the logs. */
   public interface Replayer {
-    void saveLogEnds(List<Path> configFiles, Path out) throws IOException, InterruptedException;
+    /** Returns the hosts on whose disks it found damage. */
+    Set<HostId> saveLogEnds(List<Path> configFiles, Path out)
+        throws IOException, InterruptedException;
   }
+
+  private record Home(Path configFile, FixedSettings settings, List<String> jvmOptions) {}
 
   /** What the name of each host's old folder and settings ends with afterwards. */
   public static final String KEPT = StoppedHost.KEPT;
 
-  private final List<Path> configFiles;
   private final List<DataDirectory> directories = new ArrayList<>();
-  private final List<StoppedHost> hosts = new ArrayList<>();
+  private final Map<StoppedHost, Home> homes = new LinkedHashMap<>();
+  private final Set<StoppedHost> hosts = homes.keySet();
 
-  private Upgrade(List<Path> configFiles) {
-    this.configFiles = configFiles;
-  }
+  private Upgrade() {}
 
-  /** Returns false if there was nothing to do. If it is cut short, running it again finishes it. */
+  /** Returns false if there was nothing to do. If it is cut short, it can be run again. */
   public static boolean run(List<Path> configFiles, Replayer earlier)
       throws IOException, InterruptedException {
-    try (Upgrade upgrade = new Upgrade(configFiles.stream().map(Path::toAbsolutePath).toList())) {
-      upgrade.lockAll();
+    try (Upgrade upgrade = new Upgrade()) {
+      upgrade.lockAll(configFiles.stream().map(Path::toAbsolutePath).toList());
       return upgrade.carryOver(earlier);
     }
   }
 
-  /** Whether this process has data that other rules wrote. */
+  /** Whether this process has data that other rules wrote, and no draft that may replace it. */
   public static boolean isNeeded(Path configFile) throws IOException {
     NodeConfig node = ConfigFiles.readNode(configFile);
     for (LoopConfig loop : node.loops()) {
-      Path recorded = dataOf(configFile, node).resolve(loop.host() + ".json");
-      if (Files.exists(recorded) && !FixedSettings.read(recorded).hasRunningRules()) {
+      StoppedHost host = new StoppedHost(node.hostConfig(loop), dataOf(configFile, node));
+      if (host.hasSettings() && !host.isCurrent() && !hasFittingDraft(host)) {
         return true;
       }
     }
     return false;
   }
 
+  private static boolean hasFittingDraft(StoppedHost host) {
+    try {
+      return Files.exists(host.draftFile())
+          && host.whyRefuses(Draft.packedIn(host.draftFile())) == null;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Takes up the draft that a starting host was sent, if any. Throws if it may lack a write. */
+  public static void adopt(HostConfig config, DataDirectory locked) throws IOException {
+    StoppedHost host = new StoppedHost(config, locked.path());
+    if (Files.exists(host.draftFile())) {
+      host.adoptDraft();
+      Files.delete(host.draftFile());
+    }
+  }
+
   private static Path dataOf(Path configFile, NodeConfig node) {
     return configFile.toAbsolutePath().resolveSibling(node.dataDirectory());
   }
 
-  private void lockAll() throws IOException {
+  private void lockAll(List<Path> configFiles) throws IOException {
     Set<Path> seen = new HashSet<>();
     for (Path file : configFiles) {
       NodeConfig node = ConfigFiles.readNode(file);
@@ -75,15 +106,11 @@ public final class Upgrade implements Closeable {
       if (!seen.add(folder)) {
         throw new IOException(file + ": dataDirectory: " + folder + " is named twice");
       }
-      DataDirectory data = DataDirectory.lock(folder);
-      directories.add(data);
+      directories.add(DataDirectory.lock(folder));
       for (LoopConfig loop : node.loops()) {
-        hosts.add(
-            new StoppedHost(
-                node.hostConfig(loop),
-                FixedSettings.of(node, loop),
-                data,
-                optionsIfAlone(file, node)));
+        homes.put(
+            new StoppedHost(node.hostConfig(loop), folder),
+            new Home(file, FixedSettings.of(node, loop), optionsIfAlone(file, node)));
       }
     }
   }
@@ -99,23 +126,34 @@ public final class Upgrade implements Closeable {
     return Heap.limitFitting(
         hosts.stream()
             .filter(host -> replica.members().contains(host.config().id()))
-            .map(StoppedHost::jvmOptions)
+            .map(host -> home(host).jvmOptions())
             .toList());
+  }
+
+  private Home home(StoppedHost host) {
+    return requireNonNull(homes.get(host));
   }
 
   private boolean carryOver(Replayer earlier) throws IOException, InterruptedException {
     requireWholeGroups();
-    // No old folder is set aside until every draft is durable.
-    boolean drafted =
-        hosts.stream().anyMatch(StoppedHost::hasKept)
-            && hosts.stream().anyMatch(StoppedHost::hasDraft);
-    if (!drafted) {
-      if (!isAnyOld()) {
-        return false;
-      }
-      requireMajorities();
-      draftAll(earlier);
+    if (!isAnyOld()) {
+      requireSomeData();
+      return false;
     }
+    for (StoppedHost host : hosts) {
+      String stuck = host.whyStuck();
+      if (stuck != null) {
+        throw new IOException(stuck);
+      }
+    }
+    Census census = new Census(hosts);
+    census.requireMajorities();
+    // Whatever an earlier run drafted, it may have been from other data.
+    for (StoppedHost host : hosts) {
+      Files.deleteIfExists(host.draftFile());
+      host.putBack();
+    }
+    draftAll(earlier, census);
     for (StoppedHost host : hosts) {
       host.adoptDraft();
     }
@@ -143,29 +181,37 @@ public final class Upgrade implements Closeable {
 
   private boolean isAnyOld() throws IOException {
     List<StoppedHost> old = new ArrayList<>();
-    List<StoppedHost> current = new ArrayList<>();
     for (StoppedHost host : hosts) {
-      if (host.hasData()) {
-        (host.isCurrent() ? current : old).add(host);
+      if (!host.isCurrent() && !host.source().isEmpty()) {
+        old.add(host);
       }
     }
-    if (!old.isEmpty() && !current.isEmpty()) {
-      throw new IOException(
-          "%s is on this release already, and %s is not; move aside the data directory of whichever is out of date"
-              .formatted(current.getFirst().folder(""), old.getFirst().folder("")));
+    if (old.isEmpty()) {
+      return false;
     }
-    return !old.isEmpty();
+    for (StoppedHost host : hosts) {
+      if (host.hasRun()) {
+        throw new IOException(
+            "%s has run on this release already, so no upgrade may replace it, and %s has not; see \"A replica was left out\" in docs/runbooks/upgrade.md"
+                .formatted(host.folder("").path(), old.getFirst().folder("").path()));
+      }
+    }
+    return true;
   }
 
-  private void requireMajorities() throws IOException {
+  /** With none gathered, "nothing to upgrade" would be a guess. */
+  private void requireSomeData() throws IOException {
     Set<HostId> withData = new HashSet<>();
-    hosts.stream().filter(StoppedHost::hasData).forEach(host -> withData.add(host.config().id()));
+    for (StoppedHost host : hosts) {
+      if (!host.folder("").isEmpty()) {
+        withData.add(host.config().id());
+      }
+    }
     for (ReplicaConfig replica : replicas()) {
-      long present = replica.members().stream().filter(withData::contains).count();
-      if (present > 0 && present <= replica.members().size() / 2) {
+      if (replica.members().stream().noneMatch(withData::contains)) {
         throw new IOException(
-            "only %d of the %d replicas of %s have data here, so acknowledged writes could be lost"
-                .formatted(present, replica.members().size(), replica.name()));
+            "no replica of %s has data here; gather the data of %s"
+                .formatted(replica.name(), replica.members()));
       }
     }
   }
@@ -174,34 +220,55 @@ public final class Upgrade implements Closeable {
     return hosts.stream().flatMap(host -> host.config().replicas().stream()).toList();
   }
 
-  private void draftAll(Replayer earlier) throws IOException, InterruptedException {
+  private void draftAll(Replayer earlier, Census census) throws IOException, InterruptedException {
+    // Before the replay, so that a copy which is still arriving fits no draft.
+    Map<StoppedHost, String> digests = new HashMap<>();
+    Set<Path> configFiles = new LinkedHashSet<>();
     for (StoppedHost host : hosts) {
-      if (host.hasKept()) {
-        throw new IOException(host.folder(KEPT) + " is from an earlier upgrade; move it away");
+      digests.put(host, host.source().digest());
+      if (!host.isCurrent()) {
+        configFiles.add(home(host).configFile());
       }
     }
     Path scratch = directories.getFirst().file(".log-ends");
     try {
-      discardDrafts();
       // Under a new name each time, in case a replayer has outlived an upgrade that was killed.
       Folders.deleteIfExists(scratch);
       Path logEnds = Files.createTempDirectory(PrivateFiles.createDirectories(scratch), null);
-      earlier.saveLogEnds(configFiles, logEnds);
+      census.noteDamage(earlier.saveLogEnds(List.copyOf(configFiles), logEnds));
+      census.requireMajorities();
       for (StoppedHost host : hosts) {
-        host.draft(logEnds, this::memoryMib);
+        draft(host, requireNonNull(digests.get(host)), logEnds, census);
       }
     } catch (IOException | RuntimeException e) {
-      discardDrafts();
+      for (StoppedHost host : hosts) {
+        Files.deleteIfExists(host.draftFile());
+        host.emptyScratch();
+      }
       throw e;
     } finally {
       Folders.deleteIfExists(scratch);
     }
   }
 
-  private void discardDrafts() throws IOException {
-    for (StoppedHost host : hosts) {
-      host.discardDraft();
+  private void draft(StoppedHost host, String digest, Path logEnds, Census census)
+      throws IOException {
+    HostId id = host.config().id();
+    Path folder = PrivateFiles.createDirectories(host.emptyScratch());
+    List<Draft.End> ends = new ArrayList<>();
+    for (ReplicaConfig replica : host.config().replicas()) {
+      Path file = logEnds.resolve(replica.name() + ".twb");
+      try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+        BackupReader backup = new BackupReader(in);
+        boolean counted = census.counts(id, replica);
+        backup.carryOver(
+            replica.ledger(), DataDirectory.diskAt(folder), memoryMib(replica), !counted);
+        ends.add(new Draft.End(replica.name(), backup.heading().position(), counted));
+      }
     }
+    new Draft(Draft.VERSION, id, home(host).settings(), digest, ends)
+        .pack(folder, host.draftFile());
+    host.emptyScratch();
   }
 
   @Override

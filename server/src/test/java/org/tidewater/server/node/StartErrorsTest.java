@@ -18,10 +18,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Edition;
+import org.tidewater.replica.Host;
+import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.port.Ports;
 import org.tidewater.server.StubResolver;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.Examples;
+import org.tidewater.server.config.NodeConfig;
+import org.tidewater.server.disk.DataDirectory;
+import org.tidewater.server.loop.SystemClock;
+import org.tidewater.server.loop.SystemRandomness;
 import org.tidewater.server.pki.Authority;
 import org.tidewater.server.pki.Identity;
 import org.tidewater.server.trust.Cards;
@@ -124,10 +131,44 @@ class StartErrorsTest {
       Files.writeString(folder.resolve("node.json"), text);
       assertRefused("loops[0].peerListen: cannot listen on", "name a free one");
     }
+    assertThat(folder.resolve("data/harbor-0")).as("after a refused start").isEmptyDirectory();
+    assertThat(folder.resolve("data/harbor-0.json")).doesNotExist();
+  }
+
+  @Test
+  void aDiskOfAnotherNetwork() throws IOException {
+    NodeConfig node = ConfigFiles.readNode(folder.resolve("node.json"));
+    HostConfig config = node.hostConfig(node.loops().getFirst()).ownedBy("a test network");
+    try (DataDirectory data = DataDirectory.lock(folder.resolve("data"))) {
+      Ports ports =
+          new Ports(
+              new SystemClock(),
+              (_, _) -> {},
+              data.disk(config.id()),
+              new SystemRandomness(),
+              (_, _) -> {},
+              null);
+      Host.open(config, ports).close();
+    }
+
+    assertRefused("it is another network's", "move it aside");
+  }
+
+  private void listenOnFreePorts() throws IOException {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (ServerSocket peers = new ServerSocket(0, 1, loopback);
+        ServerSocket clients = new ServerSocket(0, 1, loopback)) {
+      Files.writeString(
+          folder.resolve("node.json"),
+          Examples.CUSTODIAN
+              .replace("127.0.0.1:7400", "127.0.0.1:" + peers.getLocalPort())
+              .replace("127.0.0.1:7401", "127.0.0.1:" + clients.getLocalPort()));
+    }
   }
 
   @Test
   void aFailedSyncEndsTheProcessAsAHaltAndABadSettingDoesNot() throws Exception {
+    listenOnFreePorts();
     Path host = Files.createDirectories(folder.resolve("data/harbor-0"));
     // This device takes every write, and fails every sync.
     Files.createSymbolicLink(host.resolve("spare-0000000000000000"), Path.of("/dev/null"));

@@ -1,0 +1,89 @@
+package org.tidewater.replica.store;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.MalformedException;
+import org.tidewater.replica.log.EntryRun;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.port.Disk;
+
+/** How far any release's disk has come, read without applying an entry or writing a byte. */
+public final class DiskSurvey {
+  private final Map<LedgerName, Position> furthest = new HashMap<>();
+  private final Set<LedgerName> doubted = new HashSet<>();
+  private final Set<Long> salts = new HashSet<>();
+  private boolean used;
+  private boolean damaged;
+
+  private DiskSurvey() {}
+
+  public static DiskSurvey ofNothing() {
+    return new DiskSurvey();
+  }
+
+  public static DiskSurvey of(Disk disk, List<LedgerName> ledgers) throws IOException {
+    DiskSurvey survey = new DiskSurvey();
+    try {
+      for (LedgerName ledger : ledgers) {
+        if (disk.list().contains(SnapshotFile.name(ledger))) {
+          survey.used = true;
+          survey.furthest.put(ledger, SnapshotFile.position(disk, ledger));
+        }
+      }
+      for (long number : FileNames.numbers(disk, WriteAheadLog.PREFIX)) {
+        survey.scan(disk.readWhole(FileNames.numbered(WriteAheadLog.PREFIX, number)));
+      }
+    } catch (MalformedException e) {
+      throw new IOException("cannot use this disk: " + e.getMessage(), e);
+    }
+    return survey;
+  }
+
+  private void scan(byte[] segment) {
+    used = true;
+    Consumer<ByteReader> batches = batch -> LogRecord.readAll(batch, this::note);
+    if (FirstSegment.isOne(segment)) {
+      damaged = FirstSegment.scan(segment, batches);
+    } else {
+      Segment.Scan scan = Segment.scan(segment, salts, batches);
+      damaged = scan == null || scan.holed() || scan.badTail();
+    }
+  }
+
+  private void note(LedgerName ledger, LogRecord record) {
+    switch (record) {
+      case LogRecord.Entries(long _, EntryRun run) -> reach(ledger, run.last());
+      case LogRecord.Needs(Position snapshot, long _) -> reach(ledger, snapshot);
+      case LogRecord.Doubt doubt when doubt.doubted() -> doubted.add(ledger);
+      case LogRecord.Doubt _ -> doubted.remove(ledger);
+      case LogRecord.Voted _ -> {}
+    }
+  }
+
+  private void reach(LedgerName ledger, Position position) {
+    furthest.merge(ledger, position, BinaryOperator.maxBy(Position::compareTo));
+  }
+
+  /** Whether it has a log or a snapshot. */
+  public boolean isUsed() {
+    return used;
+  }
+
+  /** No log that this disk is known to have held was more up to date. */
+  public Position furthest(LedgerName ledger) {
+    return furthest.getOrDefault(ledger, Position.START);
+  }
+
+  /** Whether the newest segment is damaged, or the log says that an earlier start found some. */
+  public boolean isDoubted(LedgerName ledger) {
+    return damaged || doubted.contains(ledger);
+  }
+}

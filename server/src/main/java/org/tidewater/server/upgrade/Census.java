@@ -1,0 +1,64 @@
+package org.tidewater.server.upgrade;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.tidewater.replica.config.ReplicaConfig;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.port.HostId;
+import org.tidewater.replica.store.DiskSurvey;
+
+/**
+ * Which replicas' logs were gathered, and whether they are sure to hold every acknowledged write.
+ */
+final class Census {
+  private final Set<StoppedHost> hosts;
+  private final Map<HostId, DiskSurvey> surveys = new HashMap<>();
+  private final Set<HostId> damaged = new HashSet<>();
+
+  Census(Set<StoppedHost> hosts) throws IOException {
+    this.hosts = hosts;
+    for (StoppedHost host : hosts) {
+      surveys.put(host.config().id(), host.source().survey());
+    }
+  }
+
+  boolean hasLog(HostId host) {
+    return requireNonNull(surveys.get(host)).isUsed();
+  }
+
+  void noteDamage(Set<HostId> found) {
+    damaged.addAll(found);
+  }
+
+  /** An empty log may be that of a disk which was wiped, and says as little as none. */
+  boolean counts(HostId host, ReplicaConfig replica) {
+    DiskSurvey survey = requireNonNull(surveys.get(host));
+    return survey.furthest(replica.name()).isAfter(Position.START)
+        && !survey.isDoubted(replica.name())
+        && !damaged.contains(host);
+  }
+
+  /**
+   * With every replica's log at hand, there is nothing more that a running ledger could wait for.
+   */
+  void requireMajorities() throws IOException {
+    for (StoppedHost host : hosts) {
+      for (ReplicaConfig replica : host.config().replicas()) {
+        List<HostId> members = replica.members();
+        List<HostId> lacking = members.stream().filter(id -> !counts(id, replica)).toList();
+        int sound = members.size() - lacking.size();
+        if (sound <= members.size() / 2 && !members.stream().allMatch(this::hasLog)) {
+          throw new IOException(
+              "only %d of the %d replicas of %s have a sound log here, so acknowledged writes could be lost; gather the data of %s"
+                  .formatted(sound, members.size(), replica.name(), lacking));
+        }
+      }
+    }
+  }
+}
