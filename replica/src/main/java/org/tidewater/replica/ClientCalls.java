@@ -1,6 +1,7 @@
 package org.tidewater.replica;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -12,7 +13,10 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.consensus.LogClock;
+import org.tidewater.replica.consensus.SteadyClock;
 import org.tidewater.replica.log.Requests;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.read.FreshReads;
@@ -47,6 +51,15 @@ final class ClientCalls {
     if (requests.isEmpty()) {
       throw new IllegalArgumentException("a batch has at least one request");
     }
+    forward(requests, done);
+  }
+
+  void tick(Consumer<Answer<List<Result>>> done) {
+    forward(List.of(), done);
+  }
+
+  private void forward(
+      List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done) {
     wake.run();
     member.noteClient();
     Consumer<Answer<List<Result>>> held = answer -> loop.later().accept(() -> done.accept(answer));
@@ -58,7 +71,7 @@ final class ClientCalls {
     } else {
       overloadFilter.submit(
           member.ledger(),
-          loop.ports().clock().wallMillis(),
+          agreedMillis(),
           submissions.queuedMillis(loop.nowMillis()),
           requests,
           held,
@@ -115,7 +128,20 @@ final class ClientCalls {
   }
 
   long agreedMillis() {
-    return Math.max(reads.agreedMillis(), member.ledger().nowMillis());
+    long provedMillis = Math.max(reads.agreedMillis(), member.ledger().nowMillis());
+    return Math.max(provedMillis, member.raft().clock().estimateMillis());
+  }
+
+  Set<ClockAlarm> clockAlarms() {
+    Set<ClockAlarm> alarms = EnumSet.noneOf(ClockAlarm.class);
+    LogClock clock = member.raft().clock();
+    if (clock.isOwnClockWrong()) {
+      alarms.add(ClockAlarm.CLOCK_WRONG);
+    }
+    if (member.ledger().nowMillis() - clock.estimateMillis() > 2 * SteadyClock.TOLERANCE_MILLIS) {
+      alarms.add(ClockAlarm.LOG_AHEAD);
+    }
+    return alarms;
   }
 
   void keepUp() {

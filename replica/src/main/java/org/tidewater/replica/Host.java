@@ -20,6 +20,7 @@ import org.tidewater.replica.answer.HostStats;
 import org.tidewater.replica.answer.LeaderFigures;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.consensus.Stalls;
+import org.tidewater.replica.consensus.SteadyClock;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Network;
@@ -80,6 +81,7 @@ public final class Host implements AutoCloseable {
             store,
             new Outgoing(),
             agenda,
+            new SteadyClock(ports.clock()),
             new Stalls(),
             new EntryBody(),
             callbacks::add);

@@ -3,6 +3,7 @@ package org.tidewater.replica;
 import java.util.function.Consumer;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.consensus.Stalls;
+import org.tidewater.replica.consensus.SteadyClock;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.store.Store;
@@ -20,6 +21,7 @@ record HostContext(
     Store store,
     Outgoing outgoing,
     DueReplicas agenda,
+    SteadyClock clock,
     Stalls stalls,
     EntryBody entryBody,
     Consumer<Runnable> later) {

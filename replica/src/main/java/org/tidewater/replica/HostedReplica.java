@@ -13,6 +13,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.LeaderFigures;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.backup.Backup;
@@ -68,6 +69,7 @@ final class HostedReplica implements Replica {
             loop.config(),
             config,
             loop.ports(),
+            loop.clock(),
             loop.stalls(),
             loop.store().of(name),
             own,
@@ -283,6 +285,16 @@ final class HostedReplica implements Replica {
   }
 
   @Override
+  public Set<ClockAlarm> clockAlarms() {
+    return clients.clockAlarms();
+  }
+
+  @Override
+  public void tick(Consumer<Answer<List<Result>>> done) {
+    clients.tick(done);
+  }
+
+  @Override
   public void keepUp() {
     clients.keepUp();
   }
@@ -315,7 +327,7 @@ final class HostedReplica implements Replica {
     if (member.isDiverged()) {
       return ReplicaStatus.Phase.DIVERGED;
     }
-    if (!member.isCaughtUp()) {
+    if (!member.isCaughtUp() || !member.raft().isCurrent()) {
       return member.isProbing() ? ReplicaStatus.Phase.PROBING : ReplicaStatus.Phase.CATCHING_UP;
     }
     return member.readyLeader() == member.self()

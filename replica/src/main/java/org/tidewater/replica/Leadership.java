@@ -70,7 +70,7 @@ final class Leadership {
     this.barriers = new Barriers(ledger, raft, links, uplink::noncesFor);
     this.pace = new Pace(place(ledger, loop), depth(ledger.config()), raft::distanceMillis);
     this.handover = new Handover(raft);
-    this.guard = new RollbackGuard(ledger, raft, member.followsOutage(), loop.nowMillis());
+    this.guard = new RollbackGuard(ledger, raft, loop.nowMillis());
     uplink.carriers().keySet().forEach(this::watch);
   }
 
@@ -171,6 +171,7 @@ final class Leadership {
     if (!guard.isOpen()) {
       return due;
     }
+    raft.assure();
     due = Math.min(due, links.step(nowMillis));
     queuedMillis = hasWork() ? Math.min(queuedMillis, nowMillis) : Long.MAX_VALUE;
     if (!handover.isUnderWay() && !guard.needsEntry() && member.appliedIndex() >= findingsIndex) {

@@ -10,6 +10,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.backup.Backup;
 
@@ -40,10 +41,15 @@ public interface Replica {
   <T> void readFresh(Set<Tree> trees, Function<Ledger, T> query, Consumer<Answer<T>> done);
 
   /**
-   * The time that a majority's clocks had reached at the latest fresh read or entry here. Answers
-   * go by it, since this machine's clock may be the one wrong one.
+   * The time that a majority's clocks have reached, as far as this replica has heard. Answers go by
+   * it, since this machine's clock may be the one wrong one.
    */
   long agreedMillis();
+
+  Set<ClockAlarm> clockAlarms();
+
+  /** Commits an entry that only lets time pass, so that no later one is dated before now. */
+  void tick(Consumer<Answer<List<Result>>> done);
 
   /** Runs a query at once on the committed books here, which may be stale. Fails if rejoining. */
   <T> Answer<T> readAsItStands(Function<Ledger, T> query);

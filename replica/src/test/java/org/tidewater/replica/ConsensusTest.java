@@ -321,7 +321,15 @@ class ConsensusTest {
   private static PeerMessage committing(EntryRun run) {
     PeerMessage.Pulse pulse = new PeerMessage.Pulse(250, 150, false);
     return new PeerMessage.Append(
-        run.last().term(), run, run.last().index(), 0, PeerMessage.Echo.NONE, pulse, true, false);
+        run.last().term(),
+        run,
+        run.last().index(),
+        0,
+        PeerMessage.Echo.NONE,
+        pulse,
+        PeerMessage.Briefing.NONE,
+        true,
+        false);
   }
 
   @Test
@@ -343,18 +351,18 @@ class ConsensusTest {
   @ValueSource(longs = {3_600_000, -3_600_000})
   void oneJumpingClockDoesNotDragTheLog(long jumpMillis) {
     for (Machine wrong : List.of(leader, first)) {
-      wrong.clockErrorMillis = jumpMillis;
+      wrong.driftTo(jumpMillis);
       rig.run(1_000);
       rig.commit(leader, Orders.open("a"));
       assertThat(rig.wallMillis() - leader.replica().inspect().nowMillis()).isBetween(0L, 10L);
-      wrong.clockErrorMillis = 0;
+      wrong.driftTo(0);
       rig.run(1_000);
     }
   }
 
   @Test
   void aNewLeaderWhoseClockIsFastWaitsForAnotherClock() {
-    first.clockErrorMillis = 3_600_000;
+    first.driftTo(3_600_000);
     rig.drop = frame -> frame.from().equals(second) && frame.is(PeerMessage.VoteRequest.class);
     leader.cutPower();
     rig.commit(first, Orders.open("a"));

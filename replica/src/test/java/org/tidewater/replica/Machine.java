@@ -24,6 +24,10 @@ final class Machine implements Background, Clock, Observer {
   Host host;
   Exception haltedBy;
   long clockErrorMillis;
+
+  /** Time that its monotonic clock has not counted. Its process believes a step of this much. */
+  long suspendedMillis;
+
   int stolenPercent;
   boolean paused;
   boolean backgroundHeld;
@@ -147,6 +151,17 @@ final class Machine implements Background, Clock, Observer {
   @Override
   public long wallMillis() {
     return rig.wallMillis() + clockErrorMillis;
+  }
+
+  @Override
+  public long uptimeMillis() {
+    return monotonicMillis() + suspendedMillis;
+  }
+
+  /** Puts the clock wrong in a way that its process cannot tell from time passing. */
+  void driftTo(long errorMillis) {
+    clockErrorMillis = errorMillis;
+    suspendedMillis = errorMillis;
   }
 
   @Override

@@ -35,7 +35,7 @@ class ReadTest {
   @CsvSource({"true, 600000", "true, -600000", "false, 600000", "false, -600000"})
   void aFreshReadLearnsAnIdleLedgersTimeDespiteOneWrongClock(boolean atLeader, long errorMillis) {
     Machine wrong = atLeader ? rig.leader(Rig.BUYER) : reader;
-    wrong.clockErrorMillis = errorMillis;
+    wrong.driftTo(errorMillis);
     rig.run(5_000);
 
     long learned = Rig.valueOf(rig.<Long>read(wrong, _ -> wrong.replica().agreedMillis()));

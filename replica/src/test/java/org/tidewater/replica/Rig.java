@@ -36,6 +36,7 @@ import org.tidewater.replica.config.Tuning;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.wire.Envelope;
 import org.tidewater.replica.wire.Frame;
+import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.replica.wire.PacketCodec;
 import org.tidewater.replica.wire.PeerMessage;
 
@@ -158,7 +159,23 @@ public final class Rig {
             schedule(2 + random.nextInt(300), frame);
           }
         }
+      } else if (envelope.frame() instanceof LinkFrame.Enquiry enquiry) {
+        answerForAbsent(from, to, envelope.to(), enquiry);
       }
+    }
+  }
+
+  /** A ledger serves only once its parents have answered, even those that this rig leaves out. */
+  private void answerForAbsent(
+      Machine asker, HostId host, LedgerName neighbour, LinkFrame.Enquiry enquiry) {
+    ReplicaConfig own = asker.config.replicas().getFirst();
+    List<HostId> hosts = own.neighbours().get(neighbour);
+    if (hosts != null && host.equals(hosts.getFirst()) && own.ledger().trusts(neighbour)) {
+      ReplicaConfig absent = replica(ledger(neighbour), hosts);
+      Machine standIn = new Machine(this, new HostConfig(host, List.of(absent), SMALL));
+      Frame answer = new LinkFrame.Positions(enquiry.nonce(), 0, 0, true);
+      schedule(
+          1, new Sent(nowMillis, standIn, asker, new Envelope(own.name(), neighbour, 0, answer)));
     }
   }
 

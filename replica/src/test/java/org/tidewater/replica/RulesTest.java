@@ -64,6 +64,7 @@ class RulesTest {
             0,
             PeerMessage.Echo.NONE,
             new PeerMessage.Pulse(250, 150, false),
+            PeerMessage.Briefing.NONE,
             true,
             false);
 

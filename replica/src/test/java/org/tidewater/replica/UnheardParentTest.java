@@ -3,8 +3,11 @@ package org.tidewater.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Status;
@@ -43,6 +46,48 @@ class UnheardParentTest {
     restartWith(disks());
     rig.run(300);
     replaceLeader();
+    assertServesNobody();
+  }
+
+  @Test
+  void aLeaderThatIsCutOffWhileItWaitsLeavesTheWaitToTheNext() {
+    cutOff(Rig.CSD);
+    restartWith(disks());
+    Machine first = seller();
+    Predicate<Rig.Sent> parentAway = rig.drop;
+    rig.drop = parentAway.or(frame -> frame.from().ledger().equals(Rig.SELLER));
+    rig.run(4_000);
+    rig.drop = parentAway.or(frame -> frame.touches(first));
+    rig.run(3_000);
+    rig.drop = parentAway;
+    assertServesNobody();
+  }
+
+  @Test
+  void oldDirectoriesThatArePutBackOneAtATimeAreNotServedFrom() {
+    List<MemoryDisk> old = disks();
+    Orders.trade(rig, "trade");
+    Orders.awaitStatus(rig, Rig.SELLER, "trade", Status.SETTLED);
+    cutOff(Rig.CSD, Rig.RESERVE);
+    List<Machine> group = rig.group(Rig.SELLER);
+    group.getLast().cutPower();
+    for (int replica = 0; replica < group.size(); replica++) {
+      group.get(replica).restartWith(old.get(replica));
+      rig.run(2_000);
+    }
+    awaitGroup();
+    assertServesNobody();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void booksFromBeforeTheFirstMessageAreNotServedFrom(boolean empty) {
+    Rig young = Rig.network(1);
+    cutOff(Rig.CSD, Rig.RESERVE);
+    restartWith(
+        young.group(Rig.SELLER).stream()
+            .map(machine -> empty ? new MemoryDisk() : machine.disk.backup())
+            .toList());
     assertServesNobody();
   }
 

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.config.Tuning;
+import org.tidewater.replica.log.Requests;
 import org.tidewater.replica.wire.PeerMessage;
 
 /** One replica's batches commit in the order of their submission, and wait little for that. */
@@ -59,6 +60,25 @@ class WriteOrderTest {
     rig.run(50);
 
     assertThat(committed).containsExactly("next");
+  }
+
+  @Test
+  void aBatchThatWasTooOldDoesNotStopAQuietLedgersWrites() {
+    follower.paused = true;
+    for (int i = 0; i < 70; i++) {
+      rig.commit(leader, Orders.open("a" + i));
+      rig.run(100);
+    }
+    follower.paused = false;
+    follower.replica().submit(List.of(Orders.open("old")), _ -> {});
+    rig.run(6_000);
+    // A second that is too old, with no entry in between, has the leader forget the first.
+    int term = leader.status().term();
+    Requests late = Requests.of(List.of(Orders.open("older")));
+    rig.forge(follower, leader, new PeerMessage.Forward(term, 0, 7, 7, 0, late));
+    rig.run(10);
+
+    rig.group(Rig.CSD).forEach(machine -> rig.commit(machine, Orders.open("next")));
   }
 
   @Test

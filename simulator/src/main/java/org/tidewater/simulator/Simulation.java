@@ -91,9 +91,16 @@ public final class Simulation {
   public void boot() {
     cluster.machines().forEach(SimulatedMachine::start);
     runUntil("every ledger has a leader", cluster::isWhole);
+    cluster.layout().latecomers().forEach(this::vouchForParents);
     Map<LedgerName, List<AccountPath>> accounts = new TreeMap<>();
     cluster.topology().names().forEach(name -> accounts.put(name, List.of(mainAccount(name))));
     open(accounts);
+  }
+
+  /** Until it is admitted no parent answers, so it serves only on its operator's word. */
+  private void vouchForParents(LedgerName latecomer) {
+    runUntil(latecomer + " gives up", () -> cluster.books(latecomer).recovery().awaitsParent());
+    faults.vouch(cluster.leader(latecomer).orElseThrow(), latecomer);
   }
 
   public World world() {

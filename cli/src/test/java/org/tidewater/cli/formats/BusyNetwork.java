@@ -181,6 +181,12 @@ final class BusyNetwork implements Clock, AutoCloseable {
     return elapsedMillis;
   }
 
+  /** So that a skip counts as a suspension, and is believed. */
+  @Override
+  public long uptimeMillis() {
+    return wallMillis();
+  }
+
   @Override
   public long wallMillis() {
     return startMillis + elapsedMillis;

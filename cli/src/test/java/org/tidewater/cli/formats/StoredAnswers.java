@@ -104,7 +104,7 @@ final class StoredAnswers {
     new StatementViews(Subtree.WHOLE)
         .write(
             StatementViews.heading(
-                ledger.config().name(), query, askedMillis, Consistency.FRESH, null),
+                ledger.config().name(), query, askedMillis, askedMillis, Consistency.FRESH, null),
             new StatementReader(ledger.postings(), query),
             writer);
   }

@@ -22,6 +22,7 @@ public record ReplicaStatus(
   public enum Phase {
     /** Asking its peers how far the log had got, because its own disk may be old. */
     PROBING,
+    /** Rejoining, or for some seconds out of touch with any leader or behind its commits. */
     CATCHING_UP,
     FOLLOWER,
     LEADER,

@@ -2,54 +2,123 @@ package org.tidewater.replica.consensus;
 
 import java.util.Arrays;
 import java.util.OptionalLong;
-import org.tidewater.replica.port.Clock;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The latest time that a majority of the replicas' clocks have reached. No minority's clocks can
- * push it past every good clock, and while all replicas answer they cannot hold it back either.
+ * The <em>agreed time</em>: the latest that a majority of the replicas' clocks have reached. Each
+ * replica carries it forward, and a leader lets that stand in for a clock that it has not heard. So
+ * no minority's clocks can move it, even across an election or while another replica is down.
  */
 public final class LogClock {
   /** An older reading is dropped, or a dead replica's wrong clock would keep its say for ever. */
   private static final int FRESH_MILLIS = 3_000;
 
-  private final Clock clock;
-  private final long[] offsetMillis;
-  private final long[] staleAtMillis;
+  /** An answer that comes this soon is taken as just written, which errs only on the slow side. */
+  private static final int PROMPT_MILLIS = 100;
 
-  public LogClock(Clock clock, int size) {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** Another clock less this machine's monotonic one, and the monotonic time of that reading. */
+  private record Reading(long offsetMillis, long atMillis) {}
+
+  private final SteadyClock clock;
+  private final @Nullable Reading[] peers;
+  private @Nullable Reading carried;
+  private long slowerSinceMillis = NEVER;
+
+  LogClock(SteadyClock clock, int size) {
     this.clock = clock;
-    this.offsetMillis = new long[size];
-    this.staleAtMillis = new long[size];
+    this.peers = new Reading[size];
   }
 
-  /** Notes a peer's wall clock, which is carried forward on this machine's monotonic one. */
-  public void report(int peer, long wallMillis) {
+  /**
+   * A peer read its clock at some moment since it was asked, and its answer may have lain unread
+   * through a pause. So a late one only bounds its clock, and what was thought before moves no
+   * further than it must.
+   */
+  void report(int peer, long wallMillis, long askedMillis) {
+    long own = clock.wallMillis();
     long now = clock.monotonicMillis();
-    offsetMillis[peer] = wallMillis - now;
-    staleAtMillis[peer] = now + FRESH_MILLIS;
+    if (askedMillis >= clock.wokeMillis()) {
+      Reading last = isUsable(peers[peer]) ? peers[peer] : carried;
+      long thought = last != null && isUsable(last) ? last.offsetMillis() : own - now;
+      long most = wallMillis - (now - askedMillis > PROMPT_MILLIS ? askedMillis : now);
+      peers[peer] = new Reading(Math.clamp(thought, wallMillis - now, most), now);
+    }
+  }
+
+  /** A leader's word may have been delayed, so an earlier time is taken only if it persists. */
+  void follow(long agreedMillis) {
+    long now = clock.monotonicMillis();
+    Reading told = new Reading(agreedMillis - now, now);
+    if (carried != null && isUsable(carried) && told.offsetMillis() < carried.offsetMillis()) {
+      slowerSinceMillis = Math.min(slowerSinceMillis, now);
+      if (now - slowerSinceMillis < FRESH_MILLIS) {
+        return;
+      }
+    }
+    carry(told);
+  }
+
+  private void carry(Reading agreed) {
+    carried = agreed;
+    slowerSinceMillis = NEVER;
+    clock.confirm(agreed.atMillis() + agreed.offsetMillis());
   }
 
   /** A peer's wall clock less this machine's, if it has reported lately. */
   OptionalLong offsetMillis(int peer) {
+    long own = clock.wallMillis();
     long now = clock.monotonicMillis();
-    return now < staleAtMillis[peer]
-        ? OptionalLong.of(now + offsetMillis[peer] - clock.wallMillis())
+    Reading reading = peers[peer];
+    return reading != null && isFresh(reading, now)
+        ? OptionalLong.of(now + reading.offsetMillis() - own)
         : OptionalLong.empty();
   }
 
-  /** Empty until enough peers have reported. */
-  public OptionalLong agreedMillis() {
-    long now = clock.monotonicMillis();
-    long[] readings = new long[offsetMillis.length];
+  /** For a leader. Empty unless enough peers have reported lately. */
+  OptionalLong agreedMillis() {
+    long[] times = new long[peers.length];
     int count = 0;
-    readings[count++] = clock.wallMillis();
-    for (int peer = 0; peer < offsetMillis.length; peer++) {
-      if (now < staleAtMillis[peer]) {
-        readings[count++] = now + offsetMillis[peer];
+    times[count++] = clock.wallMillis();
+    long now = clock.monotonicMillis();
+    for (Reading reading : peers) {
+      if (reading != null && isFresh(reading, now)) {
+        times[count++] = now + reading.offsetMillis();
       }
     }
-    int majority = offsetMillis.length / 2 + 1;
-    Arrays.sort(readings, 0, count);
-    return count < majority ? OptionalLong.empty() : OptionalLong.of(readings[count - majority]);
+    int majority = peers.length / 2 + 1;
+    if (count < majority) {
+      return OptionalLong.empty();
+    }
+    // These are a minority, so the result still lies between two clocks that were heard.
+    while (count < times.length && carried != null && isUsable(carried)) {
+      times[count++] = now + carried.offsetMillis();
+    }
+    Arrays.sort(times, 0, count);
+    carry(new Reading(times[count - majority] - now, now));
+    return OptionalLong.of(times[count - majority]);
+  }
+
+  /** The agreed time as it was last known, carried forward; failing that, this machine's. */
+  public long estimateMillis() {
+    long own = clock.wallMillis();
+    return carried != null && isUsable(carried)
+        ? clock.monotonicMillis() + carried.offsetMillis()
+        : own;
+  }
+
+  /** Whether this machine's clock has stepped unbelieved, or is far from the agreed time. */
+  public boolean isOwnClockWrong() {
+    long errorMillis = estimateMillis() - clock.shownMillis();
+    return clock.isStepDoubted() || Math.abs(errorMillis) > 2 * SteadyClock.TOLERANCE_MILLIS;
+  }
+
+  private boolean isFresh(Reading reading, long nowMillis) {
+    return isUsable(reading) && nowMillis - reading.atMillis() < FRESH_MILLIS;
+  }
+
+  private boolean isUsable(@Nullable Reading reading) {
+    return reading != null && reading.atMillis() >= clock.wokeMillis();
   }
 }

@@ -32,6 +32,11 @@ final class Progress {
   boolean busy;
 
   boolean hasClient;
+  boolean assured;
+
+  /** Whether the last append told it that it is not in touch. */
+  boolean toldOutOfTouch;
+
   long attendedUntilMillis;
 
   /** When it may be told that it needs a copy. */
@@ -64,6 +69,7 @@ final class Progress {
 
   void forgetAnswers() {
     match = 0;
+    assured = false;
     confirmedRound = 0;
     sentRound = 0;
   }

@@ -3,7 +3,6 @@ package org.tidewater.replica.consensus;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.store.ReplicaStore;
 import org.tidewater.replica.wire.PeerSender;
 
@@ -20,7 +19,7 @@ public record RaftContext(
     int retainedEntries,
     long retainedBytes,
     boolean sharesHost,
-    Clock clock,
+    SteadyClock clock,
     Stalls stalls,
     RandomGenerator random,
     ReplicaStore store,

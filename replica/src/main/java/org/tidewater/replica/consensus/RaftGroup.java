@@ -34,6 +34,7 @@ public final class RaftGroup {
   private final Election election;
   private final LogClock logClock;
   private final SlowDiskHandover slowDiskHandover;
+  private final Currency currency = new Currency();
   private @Nullable Replication leading;
   private long committed;
   private long polled;
@@ -70,7 +71,7 @@ public final class RaftGroup {
       case PeerMessage.Append append -> follow(from, append, now);
       case PeerMessage.Appended reply -> {
         if (current && leading != null) {
-          logClock.report(from, reply.wallMillis());
+          logClock.report(from, reply.wallMillis(), reply.echo().sentMillis());
           slowDiskHandover.report(from, reply.quickDisk(), reply.stolenPercent());
           leading.receive(from, reply, now);
           committed = leading.committed();
@@ -78,7 +79,7 @@ public final class RaftGroup {
       }
       case PeerMessage.Mismatch reply -> {
         if (current && leading != null) {
-          logClock.report(from, reply.wallMillis());
+          logClock.report(from, reply.wallMillis(), reply.echo().sentMillis());
           leading.receive(from, reply, now);
           committed = leading.committed();
         }
@@ -115,11 +116,13 @@ public final class RaftGroup {
     }
     leaderCommitted = Math.max(leaderCommitted, append.committed());
     retention.leaderDropped(append.droppedThrough());
+    append.briefing().agreedMillis().ifPresent(logClock::follow);
     if (!take(run)) {
       refuse(leader, run, append.echo());
       return;
     }
     committed = Math.max(committed, Math.min(append.committed(), run.last().index()));
+    currency.heard(append, committed, nowMillis);
     if (append.wantsReply()) {
       long wallMillis = context.clock().wallMillis();
       boolean quick = context.store().health().isQuick();
@@ -135,6 +138,7 @@ public final class RaftGroup {
                   wallMillis,
                   quick,
                   hasClient(),
+                  currency.isAssured(),
                   stolen));
     }
   }
@@ -197,7 +201,7 @@ public final class RaftGroup {
   }
 
   private void lead(long nowMillis) {
-    leading = new Replication(context, log, term(), committed, nowMillis);
+    leading = new Replication(context, log, term(), committed, logClock::agreedMillis, nowMillis);
     leading.followers().forEach(follower -> follower.next = election.firstLacked(follower.peer));
     election.leaderKnown();
     // Clients at any replica may have been waiting for this election.
@@ -321,6 +325,7 @@ public final class RaftGroup {
   public long flush(long nowMillis) {
     retention.trim(leading, polled, nowMillis);
     if (leading != null) {
+      currency.led(leading.answeredMillis());
       return leading.flush(nowMillis);
     }
     return leader() == Vote.NOBODY ? election.dueMillis() : leaderWatch.dueMillis();
@@ -396,6 +401,27 @@ public final class RaftGroup {
 
   public OptionalLong agreedMillis() {
     return logClock.agreedMillis();
+  }
+
+  public LogClock clock() {
+    return logClock;
+  }
+
+  /** Whether it leads, or has lately held all that a leader which hears it had committed. */
+  public boolean isCurrent() {
+    return leading != null || currency.isCurrent(now());
+  }
+
+  /** Whether this leader and its followers show that the group has not gone back to old disks. */
+  public boolean isMajorityAssured() {
+    long followers = leading == null ? 0 : leading.assuredFollowers();
+    return followers + (currency.isAssured() ? 1 : 0) >= context.majority();
+  }
+
+  /** Hears that this leader's log is current, or says itself which parents are yet to tell. */
+  public void assure() {
+    currency.assure();
+    Objects.requireNonNull(leading).assure();
   }
 
   private long now() {

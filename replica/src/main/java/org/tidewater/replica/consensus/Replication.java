@@ -4,6 +4,8 @@ import static org.tidewater.replica.consensus.Progress.NEVER;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.tidewater.replica.log.EntryRun;
@@ -49,6 +51,9 @@ final class Replication {
   /** When a site comes back, its replicas' copies all at once would stall every leader's host. */
   private static final int COPY_SPREAD_MILLIS = 15_000;
 
+  /** A follower that has owed an answer for this long cannot be counted on. */
+  private static final int UNHEARD_MILLIS = 1_000;
+
   private static final int RESIGN_MILLIS = 1_000;
   private static final int APPEND_BYTES = 1 << 20;
   private static final int IN_FLIGHT_BYTES = 4 << 20;
@@ -58,6 +63,7 @@ final class Replication {
   private final RaftContext context;
   private final RaftLog log;
   private final int term;
+  private final Supplier<OptionalLong> agreedMillis;
 
   /** In the order in which they are preferred. */
   private final List<Progress> followers;
@@ -70,6 +76,7 @@ final class Replication {
 
   private long round;
   private boolean watchful = true;
+  private boolean assured;
 
   /** Since when an entry or a confirmation has waited with no progress. */
   private long waitingSinceMillis = NEVER;
@@ -77,8 +84,15 @@ final class Replication {
   /** Since when no majority has answered in time. */
   private long strandedSinceMillis = NEVER;
 
-  Replication(RaftContext context, RaftLog log, int term, long committed, long nowMillis) {
+  Replication(
+      RaftContext context,
+      RaftLog log,
+      int term,
+      long committed,
+      Supplier<OptionalLong> agreedMillis,
+      long nowMillis) {
     this.context = context;
+    this.agreedMillis = agreedMillis;
     this.log = log;
     this.term = term;
     this.committed = committed;
@@ -104,6 +118,23 @@ final class Replication {
 
   long distanceMillis() {
     return -reachedByMajority(follower -> -follower.quickestMillis);
+  }
+
+  /** When a majority was last heard. */
+  long answeredMillis() {
+    return reachedByMajority(follower -> follower.heardMillis);
+  }
+
+  long assuredFollowers() {
+    return followers.stream().filter(follower -> follower.assured).count();
+  }
+
+  /** Tells the followers at once, so that a failover need not wait for the parents again. */
+  void assure() {
+    if (!assured) {
+      assured = true;
+      followers.forEach(follower -> follower.dueMillis = 0);
+    }
   }
 
   /** For a while this follower gets everything at once. */
@@ -133,6 +164,10 @@ final class Replication {
     Progress follower = follower(peer);
     follower.answered(reply.echo(), nowMillis);
     follower.hasClient = reply.hasClient();
+    follower.assured = reply.assured();
+    if (follower.toldOutOfTouch) {
+      follower.dueMillis = 0;
+    }
     follower.accepted(Math.min(reply.index(), log.lastIndex()));
     promoteIfQuicker(follower, nowMillis);
     count();
@@ -297,6 +332,7 @@ final class Replication {
     EntryRun run =
         log.after(
             trimmed ? log.start().index() : follower.next - 1, bearsEntries ? APPEND_BYTES : 0);
+    follower.toldOutOfTouch = trimmed || follower.askedMillis <= nowMillis - UNHEARD_MILLIS;
     follower.probing |= trimmed;
     follower.freshProbe = false;
     if (!follower.probing) {
@@ -331,6 +367,7 @@ final class Replication {
                 log.start().index(),
                 new PeerMessage.Echo(round, nowMillis),
                 pulse,
+                new PeerMessage.Briefing(agreedMillis.get(), assured, !follower.toldOutOfTouch),
                 wantsReply,
                 trimmed && mayCopy(follower, nowMillis)));
   }

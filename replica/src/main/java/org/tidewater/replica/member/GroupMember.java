@@ -8,12 +8,12 @@ import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.consensus.RaftContext;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.consensus.Stalls;
+import org.tidewater.replica.consensus.SteadyClock;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.LogReplay;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
-import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.rejoin.Copy;
@@ -58,7 +58,7 @@ public final class GroupMember {
   private final CrossCheck crossCheck;
   private final AppliedLog log;
   private final Copies copies;
-  private final Continuity continuity = new Continuity();
+
   private Stage stage = Stage.PROBING;
   private boolean caughtUp;
   private boolean awaitsOwnDisk;
@@ -70,13 +70,14 @@ public final class GroupMember {
       HostConfig host,
       ReplicaConfig config,
       Ports ports,
+      SteadyClock clock,
       Stalls stalls,
       ReplicaStore store,
       Route route,
       Listener listener) {
     this.config = config;
     this.observer = ports.observer();
-    Clock clock = ports.clock();
+
     RandomGenerator random = ports.randomness().stream("member/" + config.name());
     int self = config.members().indexOf(host.id());
     int size = config.members().size();
@@ -210,7 +211,6 @@ public final class GroupMember {
     }
     if (readyLeader() != Vote.NOBODY) {
       standsFromMillis = 0;
-      continuity.sawLeader(nowMillis);
     }
     if (!rejoin.isVoting() && raft().leader() == Vote.NOBODY) {
       startFetch(rejoin.peerToCopy(raft().last(), nowMillis));
@@ -265,9 +265,7 @@ public final class GroupMember {
     if (stage == Stage.PROBING && rejoin.heardEnough()) {
       stage = Stage.RUNNING;
       standsFromMillis = context.self() == config.preferredLeader() ? 0 : now() + HEAD_START_MILLIS;
-      if (Math.max(raft().term(), rejoin.highestTerm()) == 0) {
-        continuity.assure();
-      }
+
       raft().start(rejoin.highestTerm());
     }
   }
@@ -372,11 +370,6 @@ public final class GroupMember {
         : Vote.NOBODY;
   }
 
-  /** Whether, for all that this replica knows, the whole group has only just been down. */
-  public boolean followsOutage() {
-    return !continuity.isAssured();
-  }
-
   public int self() {
     return context.self();
   }
@@ -417,8 +410,7 @@ public final class GroupMember {
   private final class Greetings implements Sessions.Listener {
     @Override
     public ReplicaStanding standing() {
-      return new ReplicaStanding(
-          raft().term(), raft().last(), raft().leader(), rejoin.isVoting(), continuity.isAssured());
+      return new ReplicaStanding(raft().term(), raft().last(), raft().leader(), rejoin.isVoting());
     }
 
     @Override
@@ -436,9 +428,6 @@ public final class GroupMember {
       rejoin.report(peer, round, standing, now());
       raft().locate(peer);
       crossCheck.reportSoon();
-      if (standing.assured()) {
-        continuity.assure();
-      }
     }
   }
 }

@@ -8,6 +8,11 @@ public interface Clock {
   /** Since the Unix epoch. It may be wrong, and may jump either way. */
   long wallMillis();
 
+  /** Like the monotonic clock, but it runs while the machine is suspended. It is slow to read. */
+  default long uptimeMillis() {
+    return monotonicMillis();
+  }
+
   /** How much of the processor time that a virtual machine wanted lately went to other tenants. */
   default int stolenPercent() {
     return 0;

@@ -28,7 +28,7 @@ import org.tidewater.replica.wire.LinkFrame;
  */
 public final class RollbackGuard {
   /** How long the first leader after an outage of the whole ledger waits for its parents. */
-  public static final int OUTAGE_WAIT_MILLIS = 1_000;
+  private static final int OUTAGE_WAIT_MILLIS = 1_000;
 
   private static final int HURRIED_RETRY_MILLIS = 100;
   private static final int UNHEARD_RETRY_MILLIS = 300;
@@ -98,19 +98,23 @@ public final class RollbackGuard {
   private final List<Command.Unheard> silences = new ArrayList<>();
   private final Set<Command.Unwitnessed> undecided = new LinkedHashSet<>();
   private final Set<Command.Excused> excuses = new LinkedHashSet<>();
-  private final boolean mayBeOld;
+  private final RaftGroup raft;
   private final long waitUntilMillis;
+
+  /** Until a majority is known to have stayed up, every replica may be on an old disk. */
+  private boolean mayBeOld;
+
   private long dueMillis;
 
   /** Whether this leader has seen enough to stop the ledger, though the log may not say so yet. */
   private boolean stopping;
 
-  public RollbackGuard(Ledger ledger, RaftGroup raft, boolean afterOutage, long nowMillis) {
+  public RollbackGuard(Ledger ledger, RaftGroup raft, long nowMillis) {
     this.ledger = ledger;
     this.recovery = ledger.recovery();
     this.enquiries = new Enquiries(ledger, raft, this::isWitnessTo);
-    boolean hasPast = ledger.links().all().stream().anyMatch(link -> link.received() > 0);
-    this.mayBeOld = afterOutage && hasPast;
+    this.raft = raft;
+    this.mayBeOld = !raft.isMajorityAssured();
     this.waitUntilMillis = mayBeOld ? nowMillis + OUTAGE_WAIT_MILLIS : nowMillis;
   }
 
@@ -224,7 +228,11 @@ public final class RollbackGuard {
   /** Asks and answers what is due, and returns when more will be. */
   public long step(long nowMillis) {
     enquiries.step();
-    boolean waiting = nowMillis < waitUntilMillis;
+    if (mayBeOld && raft.isMajorityAssured()) {
+      mayBeOld = false;
+      trusted.forEach(watch -> watch.awaited = false);
+    }
+    boolean waiting = mayBeOld && nowMillis < waitUntilMillis;
     if (mayBeOld && !waiting && recovery.isServing()) {
       noteSilences(nowMillis);
     }

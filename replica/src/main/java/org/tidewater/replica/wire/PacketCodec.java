@@ -11,7 +11,7 @@ import org.tidewater.replica.log.Position;
 
 /** A packet is a version and then envelopes, to its end. */
 public final class PacketCodec {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   private PacketCodec() {}
 
@@ -63,9 +63,7 @@ public final class PacketCodec {
         out.writeInt(hello.token()).writeBoolean(hello.wantsReply());
         ReplicaStanding standing = hello.standing();
         standing.last().write(out.writeInt(standing.term()));
-        out.writeInt(standing.leader())
-            .writeBoolean(standing.voting())
-            .writeBoolean(standing.assured());
+        out.writeInt(standing.leader()).writeBoolean(standing.voting());
       }
       case Frame.Peer peer ->
           PeerCodec.write(peer.message(), out.writeByte(2).writeInt(peer.token()));
@@ -83,12 +81,7 @@ public final class PacketCodec {
               Epoch.read(in),
               in.readInt(),
               in.readBoolean(),
-              new ReplicaStanding(
-                  in.readInt(),
-                  Position.read(in),
-                  in.readInt(),
-                  in.readBoolean(),
-                  in.readBoolean()));
+              new ReplicaStanding(in.readInt(), Position.read(in), in.readInt(), in.readBoolean()));
       case 2 -> new Frame.Peer(in.readInt(), PeerCodec.read(in));
       case 8 -> LinkCodec.readDetoured(in);
       default -> LinkCodec.read(tag, in);

@@ -1,6 +1,7 @@
 package org.tidewater.replica.wire;
 
 import java.util.EnumSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
@@ -17,6 +18,7 @@ import org.tidewater.replica.log.Requests;
 final class PeerCodec {
   private static final int QUICK_DISK = 1;
   private static final int HAS_CLIENT = 2;
+  private static final int ASSURED = 4;
 
   private PeerCodec() {}
 
@@ -78,12 +80,16 @@ final class PeerCodec {
         write(m.echo(), out.writeLong(m.committed()).writeLong(m.droppedThrough()));
         PeerMessage.Pulse pulse = m.pulse();
         out.writeInt(pulse.nextWithinMillis()).writeInt(pulse.patienceMillis());
-        out.writeBoolean(pulse.stranded()).writeBoolean(m.wantsReply()).writeBoolean(m.trimmed());
+        write(m.briefing(), out.writeBoolean(pulse.stranded()));
+        out.writeBoolean(m.wantsReply()).writeBoolean(m.trimmed());
       }
       case PeerMessage.Appended m -> {
         write(m.echo(), out.writeByte(2).writeInt(m.term()).writeLong(m.index()));
         out.writeLong(m.wallMillis())
-            .writeByte((m.quickDisk() ? QUICK_DISK : 0) | (m.hasClient() ? HAS_CLIENT : 0))
+            .writeByte(
+                (m.quickDisk() ? QUICK_DISK : 0)
+                    | (m.hasClient() ? HAS_CLIENT : 0)
+                    | (m.assured() ? ASSURED : 0))
             .writeByte(m.stolenPercent());
       }
       case PeerMessage.Mismatch m -> {
@@ -108,6 +114,17 @@ final class PeerCodec {
     return new PeerMessage.Echo(in.readLong(), in.readLong());
   }
 
+  private static void write(PeerMessage.Briefing briefing, ByteWriter out) {
+    out.writeBoolean(briefing.agreedMillis().isPresent());
+    briefing.agreedMillis().ifPresent(out::writeLong);
+    out.writeBoolean(briefing.assured()).writeBoolean(briefing.inTouch());
+  }
+
+  private static PeerMessage.Briefing readBriefing(ByteReader in) {
+    OptionalLong agreed = in.readBoolean() ? OptionalLong.of(in.readLong()) : OptionalLong.empty();
+    return new PeerMessage.Briefing(agreed, in.readBoolean(), in.readBoolean());
+  }
+
   static PeerMessage read(ByteReader in) {
     int tag = in.readByte();
     return switch (tag) {
@@ -119,6 +136,7 @@ final class PeerCodec {
               in.readLong(),
               readEcho(in),
               new PeerMessage.Pulse(in.readInt(), in.readInt(), in.readBoolean()),
+              readBriefing(in),
               in.readBoolean(),
               in.readBoolean());
       case 2 -> readAppended(in);
@@ -165,7 +183,7 @@ final class PeerCodec {
     PeerMessage.Echo echo = readEcho(in);
     long wallMillis = in.readLong();
     int flags = in.readByte();
-    if ((flags & ~(QUICK_DISK | HAS_CLIENT)) != 0) {
+    if ((flags & ~(QUICK_DISK | HAS_CLIENT | ASSURED)) != 0) {
       throw new MalformedException("no such flags: " + flags);
     }
     return new PeerMessage.Appended(
@@ -175,6 +193,7 @@ final class PeerCodec {
         wallMillis,
         (flags & QUICK_DISK) != 0,
         (flags & HAS_CLIENT) != 0,
+        (flags & ASSURED) != 0,
         in.readByte());
   }
 

@@ -1,6 +1,7 @@
 package org.tidewater.replica.wire;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
@@ -43,6 +44,17 @@ public sealed interface PeerMessage {
   record Pulse(int nextWithinMillis, int patienceMillis, boolean stranded) {}
 
   /**
+   * What a leader knows that its followers cannot.
+   *
+   * @param agreedMillis the agreed time, if it has heard enough clocks lately
+   * @param assured its log is known not to be one that the whole group has gone back to
+   * @param inTouch it hears this follower, and has the entries that it lacks
+   */
+  record Briefing(OptionalLong agreedMillis, boolean assured, boolean inTouch) {
+    public static final Briefing NONE = new Briefing(OptionalLong.empty(), false, false);
+  }
+
+  /**
    * Entries, a heartbeat or news of a commit.
    *
    * @param droppedThrough the leader keeps no entry up to here, so a successor need not either
@@ -55,6 +67,7 @@ public sealed interface PeerMessage {
       long droppedThrough,
       Echo echo,
       Pulse pulse,
+      Briefing briefing,
       boolean wantsReply,
       boolean trimmed)
       implements Raft {}
@@ -64,6 +77,7 @@ public sealed interface PeerMessage {
    *
    * @param quickDisk none of its recent syncs was slow
    * @param hasClient someone may be waiting on its books, if only for events
+   * @param assured since its start it has held all that an assured leader had committed
    * @param stolenPercent the processor time that its machine has lately lost to other tenants
    */
   record Appended(
@@ -73,6 +87,7 @@ public sealed interface PeerMessage {
       long wallMillis,
       boolean quickDisk,
       boolean hasClient,
+      boolean assured,
       int stolenPercent)
       implements Raft {}
 

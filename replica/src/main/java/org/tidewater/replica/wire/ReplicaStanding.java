@@ -7,7 +7,5 @@ import org.tidewater.replica.log.Position;
  *
  * @param leader the leader that it knows of, or {@link Vote#NOBODY}
  * @param voting false while it has not made up for a disk that may be old
- * @param assured whether it knows that the whole group has not just come back on old disks
  */
-public record ReplicaStanding(
-    int term, Position last, int leader, boolean voting, boolean assured) {}
+public record ReplicaStanding(int term, Position last, int leader, boolean voting) {}

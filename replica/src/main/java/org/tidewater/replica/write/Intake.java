@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.wire.PeerMessage;
 
@@ -15,7 +16,8 @@ public final class Intake {
   private static final int REMEMBERED = 65_536;
   private static final int REMEMBERED_MILLIS = 5_000;
 
-  private record Seen(long appliedIndex, long atMillis) {}
+  /** {@code horizon} is where the horizon must be once this batch is forgotten. */
+  private record Seen(long horizon, long atMillis) {}
 
   private final int term;
   private final RequestBacklog backlog;
@@ -40,10 +42,11 @@ public final class Intake {
       return new PeerMessage.Gap(batch.round());
     }
     while (!seen.isEmpty() && isForgettable(seen.firstEntry().getValue(), nowMillis)) {
-      horizon = seen.pollFirstEntry().getValue().appliedIndex();
+      horizon = Math.max(horizon, seen.pollFirstEntry().getValue().horizon());
     }
     // Neither a batch that is too old nor any before it will be taken, so the next need not wait.
-    seen.put(batch.id(), new Seen(appliedIndex, nowMillis));
+    // It makes no entry, so a horizon at the applied index would make every later batch too old.
+    seen.put(batch.id(), new Seen(tooOld ? horizon : appliedIndex, nowMillis));
     if (tooOld) {
       return null;
     }
@@ -66,6 +69,9 @@ public final class Intake {
     while (!waiting.isEmpty() && !body.isFull()) {
       PeerMessage.Forward batch = waiting.remove();
       backlog.remove(batch.requests());
+      if (batch.requests().count() == 0) {
+        body.add(new Command.Tick()); // An empty batch asks only that time pass.
+      }
       body.add(batch.id(), batch.requests());
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,7 +82,7 @@ class SpareTest {
     RaftContext context =
         new RaftContext(
             name, 0, 3, 8192, 64 << 20, sharesHost, null, new Stalls(), null, null, peers);
-    return new Replication(context, log, 1, 0, 1_000);
+    return new Replication(context, log, 1, 0, OptionalLong::empty, 1_000);
   }
 
   /** Asks both at once. The winner answers after so long, and the other just after it. */
@@ -110,6 +111,8 @@ class SpareTest {
   private void answer(Replication leader, int peer, long sentMillis, long atMillis) {
     PeerMessage.Echo echo = new PeerMessage.Echo(0, sentMillis);
     leader.receive(
-        peer, new PeerMessage.Appended(1, log.lastIndex(), echo, 0, false, hasClient, 0), atMillis);
+        peer,
+        new PeerMessage.Appended(1, log.lastIndex(), echo, 0, false, hasClient, false, 0),
+        atMillis);
   }
 }

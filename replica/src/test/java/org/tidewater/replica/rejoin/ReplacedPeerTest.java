@@ -15,14 +15,14 @@ class ReplacedPeerTest {
   @Test
   void aRejoiningReplicaWaitsForTheSuccessorAndNotForWhatItReplaced() {
     Rejoin rejoin = new Rejoin(3);
-    rejoin.report(2, 0, new ReplicaStanding(1, SHORT, Vote.NOBODY, true, false), 10);
+    rejoin.report(2, 0, new ReplicaStanding(1, SHORT, Vote.NOBODY, true), 10);
 
     rejoin.discard(2);
-    rejoin.report(1, 0, new ReplicaStanding(2, SHORT, Vote.NOBODY, true, false), 20);
+    rejoin.report(1, 0, new ReplicaStanding(2, SHORT, Vote.NOBODY, true), 20);
     rejoin.review(SHORT);
     assertThat(rejoin.isVoting()).isFalse();
 
-    rejoin.report(2, 0, new ReplicaStanding(2, LONG, Vote.NOBODY, true, false), 30);
+    rejoin.report(2, 0, new ReplicaStanding(2, LONG, Vote.NOBODY, true), 30);
     rejoin.review(SHORT);
     assertThat(rejoin.isVoting()).isFalse();
     rejoin.review(LONG);
@@ -32,8 +32,8 @@ class ReplacedPeerTest {
   @Test
   void aWholeSetOfAnswersIsVoidIfOneCameFromTheReplacedMachine() {
     Rejoin rejoin = new Rejoin(3);
-    rejoin.report(1, 0, new ReplicaStanding(1, SHORT, Vote.NOBODY, true, false), 10);
-    rejoin.report(2, 0, new ReplicaStanding(1, SHORT, Vote.NOBODY, true, false), 10);
+    rejoin.report(1, 0, new ReplicaStanding(1, SHORT, Vote.NOBODY, true), 10);
+    rejoin.report(2, 0, new ReplicaStanding(1, SHORT, Vote.NOBODY, true), 10);
 
     rejoin.discard(2);
     rejoin.review(SHORT);

@@ -70,7 +70,7 @@ class SuccessiveLossesTest {
   }
 
   private void report(int peer, Position last, boolean voting) {
-    rejoin.report(peer, round, new ReplicaStanding(1, last, Vote.NOBODY, voting, true), 0);
+    rejoin.report(peer, round, new ReplicaStanding(1, last, Vote.NOBODY, voting), 0);
   }
 
   private boolean votesWith(Position last) {

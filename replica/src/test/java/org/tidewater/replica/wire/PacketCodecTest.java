@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -37,8 +38,16 @@ class PacketCodecTest {
     Stream<Frame> peers =
         Stream.of(
                 new PeerMessage.Append(
-                    1, run, 2, 1, echo, new PeerMessage.Pulse(5, 6, true), true, false),
-                new PeerMessage.Appended(1, 2, echo, 5, true, false, 7),
+                    1,
+                    run,
+                    2,
+                    1,
+                    echo,
+                    new PeerMessage.Pulse(5, 6, true),
+                    new PeerMessage.Briefing(OptionalLong.of(8), true, false),
+                    true,
+                    false),
+                new PeerMessage.Appended(1, 2, echo, 5, true, false, true, 7),
                 new PeerMessage.Mismatch(1, 2, 5, echo, 6),
                 new PeerMessage.Doubt(2),
                 new PeerMessage.Invitation(3),
@@ -65,7 +74,7 @@ class PacketCodecTest {
                 new Epoch(2, 6),
                 3,
                 true,
-                new ReplicaStanding(4, position, Vote.NOBODY, false, true)),
+                new ReplicaStanding(4, position, Vote.NOBODY, false)),
             new LinkFrame.Messages(
                 1, 2, List.of(new Message.Wanted(new Secret(1, 2, 3, 4).hash()))),
             new Frame.Detoured(2, LinkFrame.Probe.CALL),
@@ -92,13 +101,13 @@ class PacketCodecTest {
         PacketCodec.encode(List.of(new Envelope(BANK, FUND, 2, new LinkFrame.Sync(Tree.CASH, 7))));
     assertThat(HexFormat.of().formatHex(packet))
         .isEqualTo(
-            "02" + "0000000462616e6b" + "010000000466756e64" + "02" + "05010000000000000007");
+            "03" + "0000000462616e6b" + "010000000466756e64" + "02" + "05010000000000000007");
   }
 
   @Test
   void anotherVersionIsRefusedByName() {
     assertThatThrownBy(() -> PacketCodec.decode(new byte[] {1}))
-        .hasMessage("a packet has version 1, not 2");
+        .hasMessage("a packet has version 1, not 3");
   }
 
   @Test

@@ -1,10 +1,15 @@
 package org.tidewater.server.loop;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.tidewater.replica.port.Clock;
 
 /** The machine's clocks. The monotonic one starts at zero. */
 public final class SystemClock implements Clock {
+  private static final Path UPTIME = Path.of("/proc/uptime");
+
   private final long originNanos = System.nanoTime();
   private final StolenTime stolen = new StolenTime(Path.of("/proc/stat"));
 
@@ -16,6 +21,15 @@ public final class SystemClock implements Clock {
   @Override
   public long wallMillis() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public long uptimeMillis() {
+    try {
+      return Math.round(1_000 * Double.parseDouble(Files.readString(UPTIME).split(" ", 2)[0]));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Only for the thread of the host that has this clock. */

@@ -40,7 +40,7 @@ public final class AlarmLog {
     for (Replica replica : replicas) {
       // While it catches up, its books are old and every lock in them would look overdue.
       if (replica.status().isCaughtUp()) {
-        check(replica.name(), troubles(replica.inspect().health(clock.wallMillis())));
+        check(replica.name(), troubles(replica));
       }
     }
   }
@@ -54,9 +54,11 @@ public final class AlarmLog {
     }
   }
 
-  private static SortedSet<String> troubles(Health health) {
+  private static SortedSet<String> troubles(Replica replica) {
+    Health health = replica.inspect().health(replica.agreedMillis());
     SortedSet<String> troubles = new TreeSet<>();
     health.alarms().keySet().forEach(alarm -> troubles.add(alarm.name()));
+    replica.clockAlarms().forEach(alarm -> troubles.add(alarm.name()));
     health.stalledLinks().forEach(neighbour -> troubles.add("STALLED link to " + neighbour));
     if (health.overdueLocks() > 0) {
       troubles.add("OVERDUE locks");

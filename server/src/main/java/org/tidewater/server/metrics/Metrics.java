@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.HostStats;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.port.Clock;
@@ -37,16 +39,17 @@ public record Metrics(
   /** Call it on the host's loop. */
   public String scrape(LedgerName ledger) {
     Replica replica = Objects.requireNonNull(host.replica(ledger));
-    Health health = replica.inspect().health(clock.wallMillis());
+    Health health = replica.inspect().health(replica.agreedMillis());
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     try {
       registry.config().commonTags("ledger", ledger.value());
       Scrape page = new Scrape(registry);
       addReplica(page, replica.status());
       addLedger(page, health);
+      addClockAlarms(page, replica.clockAlarms());
       addLinks(page, ledger, health);
       addHost(page, host.stats());
-      RiskMetrics.addExposure(page, replica.inspect().exposure(clock.wallMillis()));
+      RiskMetrics.addExposure(page, replica.inspect().exposure(replica.agreedMillis()));
       RiskMetrics.addClosures(page, replica.inspect());
       RiskMetrics.addMemory(page, replica.inspect());
       RiskMetrics.addGroup(page, host.vitals(ledger));
@@ -85,6 +88,13 @@ public record Metrics(
     for (Alarm alarm : Alarm.values()) {
       long raised = health.alarms().getOrDefault(alarm, 0L);
       page.gauge("alarms", raised, "alarm", alarm.name().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  private static void addClockAlarms(Scrape page, Set<ClockAlarm> raised) {
+    for (ClockAlarm alarm : ClockAlarm.values()) {
+      String name = alarm.name().toLowerCase(Locale.ROOT);
+      page.gauge("alarms", raised.contains(alarm) ? 1 : 0, "alarm", name);
     }
   }
 

@@ -39,10 +39,17 @@ public final class StatementViews {
     this.viewer = viewer;
   }
 
+  /** Whether a period ended so long ago that it is final, once the log's own time has passed it. */
+  public static boolean isOver(StatementQuery query, long nowMillis, Consistency consistency) {
+    return consistency == Consistency.FRESH && query.toMillis() <= nowMillis - PROVISIONAL_MILLIS;
+  }
+
+  /** No entry is dated before the last, so only {@code logMillis} proves that none is to come. */
   public static Statement.Heading heading(
       LedgerName ledger,
       StatementQuery query,
       long nowMillis,
+      long logMillis,
       Consistency consistency,
       @Nullable Long linkPosition) {
     return new Statement.Heading(
@@ -52,7 +59,7 @@ public final class StatementViews {
         query.asset() == null ? null : query.asset().code(),
         query.fromMillis() == 0 ? null : time(query.fromMillis()),
         time(query.toMillis()),
-        consistency != Consistency.FRESH || query.toMillis() > nowMillis - PROVISIONAL_MILLIS,
+        !isOver(query, nowMillis, consistency) || query.toMillis() > logMillis,
         consistency,
         query.toMillis() == nowMillis ? linkPosition : null);
   }

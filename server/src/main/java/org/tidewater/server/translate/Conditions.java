@@ -15,6 +15,7 @@ import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.Replica;
 
 /** A ledger's links, closures and recovery, as the API shows them. */
 public final class Conditions {
@@ -24,7 +25,8 @@ public final class Conditions {
    * Only fresh books show revisions. A control that named a stale one could succeed without raising
    * it, and leave a late copy of its opposite free to land.
    */
-  public static Condition of(Ledger ledger, Instant startedAt, Consistency consistency) {
+  public static Condition of(Replica replica, Instant startedAt, Consistency consistency) {
+    Ledger ledger = replica.inspect();
     boolean fresh = consistency == Consistency.FRESH;
     Health health = ledger.health(ledger.nowMillis());
     return new Condition(
@@ -41,7 +43,7 @@ public final class Conditions {
         },
         ledger.closures().isDraining(),
         fresh ? ledger.closures().of(null).revision().number() : null,
-        LedgerViews.alarms(health),
+        LedgerViews.alarms(health, replica.clockAlarms()),
         fresh ? ledger.alarmRevision().number() : null,
         health.openInstructions(),
         health.expects() + health.locks(),

@@ -2,6 +2,7 @@ package org.tidewater.server.translate;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.BalancePage;
@@ -15,6 +16,7 @@ import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.ReplicaStatus;
 
 /** Balances and status as the API shows them. */
@@ -33,7 +35,11 @@ public final class LedgerViews {
   }
 
   public static LedgerStatus status(
-      ReplicaStatus replica, Health health, long lastEvent, @Nullable String stateHash) {
+      ReplicaStatus replica,
+      Health health,
+      Map<String, Long> alarms,
+      long lastEvent,
+      @Nullable String stateHash) {
     return new LedgerStatus(
         replica.ledger().value(),
         replica.replica(),
@@ -44,7 +50,7 @@ public final class LedgerViews {
         replica.backlog(),
         lastEvent,
         health.isFrozen(),
-        alarms(health),
+        alarms,
         health.stalledLinks().stream().map(LedgerName::value).toList(),
         new LedgerStatus.Work(
             health.accounts(),
@@ -63,9 +69,10 @@ public final class LedgerViews {
         stateHash);
   }
 
-  static Map<String, Long> alarms(Health health) {
+  public static Map<String, Long> alarms(Health health, Set<ClockAlarm> ofClocks) {
     Map<String, Long> alarms = new TreeMap<>();
     health.alarms().forEach((alarm, count) -> alarms.put(Json.name(alarm), count));
+    ofClocks.forEach(alarm -> alarms.put(Json.name(alarm), 1L));
     return alarms;
   }
 

@@ -21,6 +21,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.backup.Backup;
@@ -66,6 +67,10 @@ final class ScriptedReplica implements Replica {
   /** Runs in each read of the books as they stand, to make it take time. */
   volatile Runnable duringRead = () -> {};
 
+  /** While true, it has caught up but knows no leader, as in any election. */
+  volatile boolean electing;
+
+  volatile Set<ClockAlarm> clockAlarms = Set.of();
   volatile int leader;
 
   private final Ledger ledger;
@@ -145,6 +150,16 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
+  public Set<ClockAlarm> clockAlarms() {
+    return clockAlarms;
+  }
+
+  @Override
+  public void tick(Consumer<Answer<List<Result>>> done) {
+    call(books -> List.of(books.apply(agreedMillis(), new Command.Tick())), done);
+  }
+
+  @Override
   public LedgerName name() {
     return ledger.config().name();
   }
@@ -160,12 +175,12 @@ final class ScriptedReplica implements Replica {
   @Override
   public ReplicaStatus status() {
     ReplicaStatus.Phase phase =
-        connected && leader == place ? ReplicaStatus.Phase.LEADER : ReplicaStatus.Phase.FOLLOWER;
+        leader == place ? ReplicaStatus.Phase.LEADER : ReplicaStatus.Phase.FOLLOWER;
     return new ReplicaStatus(
         name(),
         place,
-        phase,
-        connected ? OptionalInt.of(leader) : OptionalInt.empty(),
+        connected ? phase : ReplicaStatus.Phase.CATCHING_UP,
+        connected && !electing ? OptionalInt.of(leader) : OptionalInt.empty(),
         1,
         0,
         0,

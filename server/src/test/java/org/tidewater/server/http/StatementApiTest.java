@@ -113,6 +113,17 @@ class StatementApiTest {
   }
 
   @Test
+  void aPeriodIsFinalOnlyOnceTheLogHasPassedIt() throws Exception {
+    Instant end = Instant.now().minusSeconds(300);
+    String period = "to=" + end;
+    assertThat(json(ApiRig.DESK, period).heading().provisional()).isFalse();
+
+    Order late = new Order.Issue(new AccountPath("other"), leg(1));
+    instruct(end.minusSeconds(1).toString(), "dated by a slow clock", late);
+    assertThat(json(ApiRig.DESK, period).movements()).isEmpty();
+  }
+
+  @Test
   void aFastClockHereCallsNoOpenPeriodFinal() throws Exception {
     rig.replicas.getFirst().clockErrorMillis = 600_000;
     Statement.Heading heading =

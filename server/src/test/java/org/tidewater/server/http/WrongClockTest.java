@@ -7,11 +7,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.replica.answer.ClockAlarm;
 
 /** The serving machine's clock is a day behind its ledger's, and no answer goes by it. */
 @Timeout(120)
@@ -52,6 +54,16 @@ class WrongClockTest {
                 office.succeed("emea", "instructions/paid/hold?hold_revision=0", Map.of())))
         .map(answer -> answer.findValue("status").stringValue())
         .containsOnly("overdue");
+  }
+
+  @Test
+  void statusCountsOverdueLocksByTheLedgersTimeAndShowsClockAlarms() throws Exception {
+    Object payment = office.payment("paid", ACCOUNT, office.expectedByChild()).build();
+    office.succeed("emea", "instructions", payment);
+    office.rig.reserveReplicas.getFirst().clockAlarms = Set.of(ClockAlarm.CLOCK_WRONG);
+
+    assertThat(office.rig.send(ApiRig.RESERVE, "GET", Office.PATH + "status", "").body())
+        .contains("\"overdue_locks\":2", "\"clock_wrong\":1");
   }
 
   private String rehearse(Instant due) throws Exception {

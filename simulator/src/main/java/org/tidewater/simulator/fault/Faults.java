@@ -188,13 +188,13 @@ public final class Faults {
 
   /** Moves a wall clock, and moves it back on healing. Past the ladder's skew, it has failed. */
   public Fault shiftClock(SimulatedMachine machine, long millis) {
-    machine.setClockErrorMillis(machine.clockErrorMillis() + millis);
+    machine.shiftClock(millis);
     boolean jump = Math.abs(millis) > cluster.layout().ladder().skewMillis() / 2;
     count(jump ? FaultKind.CLOCK_JUMP : FaultKind.CLOCK_SKEW);
     return track(
         "a clock error of " + millis + " ms at " + machine,
         jump ? List.of(machine) : List.of(),
-        () -> machine.setClockErrorMillis(machine.clockErrorMillis() - millis));
+        () -> machine.shiftClock(-millis));
   }
 
   public void healAll() {

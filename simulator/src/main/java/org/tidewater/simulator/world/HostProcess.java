@@ -141,6 +141,11 @@ final class HostProcess implements Clock, Network, Background, Observer {
   }
 
   @Override
+  public long uptimeMillis() {
+    return monotonicMillis() + machine.driftMillis();
+  }
+
+  @Override
   public void send(HostId to, byte[] packet) {
     if (survives(CrashPoint.ANY)) {
       world.trace().absorb(packet);

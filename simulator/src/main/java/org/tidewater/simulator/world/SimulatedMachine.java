@@ -35,6 +35,7 @@ public final class SimulatedMachine {
   private int pauses;
   private int syncMicros;
   private long clockErrorMillis;
+  private long driftMillis;
   private int operationsLeft;
   private CrashPoint fatal = CrashPoint.ANY;
   private Runnable doom = () -> {};
@@ -143,8 +144,20 @@ public final class SimulatedMachine {
     return clockErrorMillis;
   }
 
-  public void setClockErrorMillis(long errorMillis) {
-    this.clockErrorMillis = errorMillis;
+  /** The part of the clock's error that its process cannot tell from time passing. */
+  long driftMillis() {
+    return driftMillis;
+  }
+
+  /** Moves the wall clock alone, as a time service does. */
+  public void stepClock(long millis) {
+    clockErrorMillis += millis;
+  }
+
+  /** Moves the uptime with it, so that a running process believes the error at once. */
+  public void shiftClock(long millis) {
+    clockErrorMillis += millis;
+    driftMillis += millis;
   }
 
   public int syncMicros() {

@@ -64,8 +64,8 @@ public final class Authenticator {
     if (grant == null) {
       return caller;
     }
-    if (!ledger.hasLeader()) {
-      // A replica that is cut off would not hear of a revocation.
+    if (!ledger.replica().status().isCaughtUp()) {
+      // One that is cut off would not hear of a revocation. One that awaits an election will.
       throw new ApiException(Refusals.of(Failure.UNAVAILABLE));
     }
     if (quotas.size() > Credentials.LIMIT) {

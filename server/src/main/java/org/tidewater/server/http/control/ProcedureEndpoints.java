@@ -36,12 +36,11 @@ public final class ProcedureEndpoints {
     if (request.choice("consistency", Consistency.values()) == Consistency.FRESH) {
       ReadEndpoints.fresh(
           request.caller(),
-          ledger -> Conditions.of(ledger, startedAt, Consistency.FRESH),
+          _ -> Conditions.of(request.caller().replica(), startedAt, Consistency.FRESH),
           reply,
           reply::ok);
     } else {
-      reply.ok(
-          Conditions.of(request.caller().replica().inspect(), startedAt, Consistency.AS_IT_STANDS));
+      reply.ok(Conditions.of(request.caller().replica(), startedAt, Consistency.AS_IT_STANDS));
     }
   }
 

@@ -3,7 +3,6 @@ package org.tidewater.server.http.read;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
-import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.Statement;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.AccountPath;
@@ -43,6 +42,10 @@ public final class HistoryEndpoints {
   private HistoryEndpoints() {}
 
   public static void statement(Request request, Reply reply) {
+    statement(request, reply, true);
+  }
+
+  private static void statement(Request request, Reply reply, boolean mayTick) {
     Caller caller = request.caller();
     BookRead read = new BookRead(request);
     Period period =
@@ -63,11 +66,23 @@ public final class HistoryEndpoints {
           StatementQuery query =
               period.within(
                   look.postings().keptFromMillis(), nowMillis, read.account(), read.asset());
+          if (mayTick
+              && query.toMillis() > look.logMillis()
+              && StatementViews.isOver(query, nowMillis, read.consistency())) {
+            // An idle ledger logs nothing, so its log has yet to pass the period's end.
+            caller.replica().tick(_ -> reply.guard(() -> statement(request, reply, false)));
+            return;
+          }
           LedgerName ledger = caller.replica().name();
           StatementViews views = new StatementViews(caller.subtree());
           Statement.Heading heading =
               StatementViews.heading(
-                  ledger, query, nowMillis, read.consistency(), look.linkPosition());
+                  ledger,
+                  query,
+                  nowMillis,
+                  look.logMillis(),
+                  read.consistency(),
+                  look.linkPosition());
           new DownloadReply(
                   caller,
                   reply,
@@ -81,12 +96,11 @@ public final class HistoryEndpoints {
         });
   }
 
-  /** This machine's clock may be the one wrong one, so fresh books go by the majority's. */
+  /** This machine's clock may be the one wrong one, so it counts only close to the majority's. */
   private static long nowMillis(BookRead read, long logMillis) {
     long leastMillis = Math.max(read.caller().replica().agreedMillis(), logMillis + 1);
-    long mostMillis =
-        read.consistency() == Consistency.FRESH ? leastMillis + AGREED_LAG_MILLIS : Long.MAX_VALUE;
-    return Math.clamp(System.currentTimeMillis(), leastMillis, mostMillis);
+
+    return Math.clamp(System.currentTimeMillis(), leastMillis, leastMillis + AGREED_LAG_MILLIS);
   }
 
   private static @Nullable Long linkPosition(Ledger ledger, @Nullable AccountPath account) {

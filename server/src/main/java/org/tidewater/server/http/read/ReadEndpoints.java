@@ -1,5 +1,6 @@
 package org.tidewater.server.http.read;
 
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -124,10 +125,11 @@ public final class ReadEndpoints {
     replica.keepUp();
     Ledger ledger = replica.inspect();
     ReplicaStatus status = replica.status();
-    Health health = ledger.health(System.currentTimeMillis());
+    Health health = ledger.health(replica.agreedMillis());
+    Map<String, Long> alarms = LedgerViews.alarms(health, replica.clockAlarms());
     long lastEvent = ledger.events(caller.client(), 0, 0).last();
     if (!withHash) {
-      reply.ok(LedgerViews.status(status, health, lastEvent, null));
+      reply.ok(LedgerViews.status(status, health, alarms, lastEvent, null));
       return;
     }
     Snapshot state = ledger.freeze();
@@ -137,7 +139,8 @@ public final class ReadEndpoints {
     var _ =
         new SideJob(caller, reply)
             .start(() -> {
-              LedgerStatus hashed = LedgerViews.status(status, health, lastEvent, state.hash());
+              LedgerStatus hashed =
+                  LedgerViews.status(status, health, alarms, lastEvent, state.hash());
               return () -> reply.ok(hashed);
             })
             .thenRunAsync(() -> room.leave(place), reply.loop());

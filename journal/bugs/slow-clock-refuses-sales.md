@@ -1,0 +1,21 @@
+# A slow clock refused sales on an idle network
+
+## Found by
+
+The tester of clocks.
+
+## How it showed
+
+25 s after a short stall, the slow replica refused 268 of 300 sales as `overloaded`.
+
+## Cause
+
+The overload filter compared the machine's clock with the end of a queue in the log's time.
+
+## Fix
+
+It is given the agreed time.
+
+## Test
+
+`LogTimeTest.aReplicaWithASlowClockKnowsTheTimeWithoutAFreshRead` covers the time that it is given.

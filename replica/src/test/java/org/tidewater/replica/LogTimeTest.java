@@ -1,0 +1,148 @@
+package org.tidewater.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.replica.answer.ClockAlarm;
+import org.tidewater.replica.consensus.SteadyClock;
+import org.tidewater.replica.wire.PeerMessage;
+
+/** Entries bear the right time through pauses and wrong clocks, or else an alarm says so. */
+class LogTimeTest {
+  private static final long HOUR = 3_600_000;
+
+  private final Rig rig = new Rig(1, 3, Rig.SMALL, Rig.SELLER).settled();
+  private final Machine leader = rig.leader(Rig.SELLER);
+  private final Machine first = rig.followers(Rig.SELLER).getFirst();
+  private final Machine second = rig.followers(Rig.SELLER).getLast();
+  private final List<Machine> all = List.of(leader, first, second);
+
+  @Test
+  void aReplyThatLayUnreadThroughAPauseBackdatesNothing() {
+    rig.commit(leader, Orders.open("a"));
+    second.cutPower();
+    List<Rig.Sent> unread = new ArrayList<>();
+    rig.drop =
+        frame ->
+            frame.from().equals(first) && frame.is(PeerMessage.Appended.class) && unread.add(frame);
+    rig.runUntil(() -> !unread.isEmpty());
+    rig.drop = _ -> false;
+    all.forEach(machine -> machine.paused = true);
+    rig.run(10_000);
+    all.forEach(machine -> machine.paused = false);
+    unread.forEach(Rig.Sent::deliver);
+
+    assertDatedRightly(leader);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-600_000, 600_000})
+  void oneWrongClockMovesNothingAsItTakesOverWithAnotherSilent(long errorMillis) {
+    first.driftTo(errorMillis);
+    rig.run(6_000);
+    rig.drop = frame -> frame.touches(second);
+    leader.replica().handOver(first.status().replica());
+    rig.runUntil(() -> first.status().isLeader());
+
+    assertDatedRightly(first);
+    rig.run(30_000);
+    assertDatedRightly(first);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 28800000", "3, 28800000", "2, -28800000", "3, 20000", "3, -20000", "3, -1500"})
+  void aBriefJumpOfAnyNumberOfClocksMovesNothing(int count, long errorMillis) {
+    List<Machine> wrong = all.subList(0, count);
+    wrong.forEach(machine -> machine.clockErrorMillis = errorMillis);
+    rig.run(5_000);
+    assertDatedRightly(first);
+    wrong.forEach(machine -> assertAlarms(machine, ClockAlarm.CLOCK_WRONG));
+
+    wrong.forEach(machine -> machine.clockErrorMillis = 0);
+    rig.run(5_000);
+    assertDatedRightly(first);
+    all.forEach(this::assertAlarms);
+  }
+
+  @Test
+  void aStepThatLastsIsBelievedAndItsUndoingAtOnce() {
+    rig.run(2 * SteadyClock.PROBATION_MILLIS);
+    all.forEach(machine -> machine.clockErrorMillis = HOUR);
+    rig.run(SteadyClock.PROBATION_MILLIS + 10_000);
+    rig.commit(leader, Orders.open("a"));
+    assertThat(logMillis(leader) - rig.wallMillis()).isBetween(HOUR - 10, HOUR);
+
+    all.forEach(machine -> machine.clockErrorMillis = 0);
+    rig.run(10_000);
+    all.forEach(machine -> assertAlarms(machine, ClockAlarm.LOG_AHEAD));
+  }
+
+  @Test
+  void aClockThatIsPutRightIsBelievedAtOnce() {
+    first.clockErrorMillis = -HOUR;
+    first.restartWith(first.disk);
+    rig.settled();
+    assertAlarms(first, ClockAlarm.CLOCK_WRONG);
+
+    first.clockErrorMillis = 0;
+    rig.run(10_000);
+    assertAlarms(first);
+  }
+
+  @Test
+  void aSuspensionOfEveryMachineEndsWithTheRightTime() {
+    rig.commit(leader, Orders.open("a"));
+    all.forEach(machine -> machine.driftTo(HOUR));
+
+    rig.commit(leader, Orders.open("b"));
+    assertThat(logMillis(leader) - rig.wallMillis()).isBetween(HOUR - 10, HOUR);
+  }
+
+  @Test
+  void aLongOutageEndsWithTheRightTime() {
+    rig.commit(leader, Orders.open("a"));
+    all.forEach(Machine::cutPower);
+    rig.nowMillis += 100 * HOUR;
+    all.forEach(Machine::start);
+
+    assertDatedRightly(rig.settled().leader(Rig.SELLER));
+    all.forEach(this::assertAlarms);
+  }
+
+  @Test
+  void aReplicaWithASlowClockKnowsTheTimeWithoutAFreshRead() {
+    first.driftTo(-HOUR);
+    rig.run(30_000);
+
+    assertThat(rig.wallMillis() - first.replica().agreedMillis()).isBetween(0L, 10L);
+  }
+
+  @Test
+  void aTickBringsAnIdleLogUpToDate() {
+    rig.run(70_000);
+    long askedMillis = rig.wallMillis();
+
+    assertThat(Rig.valueOf(rig.<List<Result>>await(first.replica()::tick))).isEmpty();
+    assertThat(logMillis(first)).isBetween(askedMillis - 5, rig.wallMillis());
+  }
+
+  private void assertDatedRightly(Machine at) {
+    long sentMillis = rig.wallMillis();
+    rig.commit(at, Orders.open("a" + rig.nowMillis));
+    assertThat(logMillis(at)).isBetween(sentMillis - 10, rig.wallMillis() + 10);
+  }
+
+  private void assertAlarms(Machine machine, ClockAlarm... expected) {
+    assertThat(machine.replica().clockAlarms()).containsExactly(expected);
+  }
+
+  private static long logMillis(Machine machine) {
+    return machine.replica().inspect().nowMillis();
+  }
+}
