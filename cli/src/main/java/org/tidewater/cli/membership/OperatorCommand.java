@@ -156,8 +156,8 @@ abstract class OperatorCommand extends Subcommand {
   }
 
   final boolean isCaughtUp(ProcessPlan process) throws IOException {
-    for (LoopPlan loop : process.loops()) {
-      if (ask(process, loop.ledgers().getFirst(), client -> client.status(false))
+    for (LedgerName ledger : process.ledgers()) {
+      if (ask(process, ledger, client -> client.status(false))
           .filter(LedgerStatus::isCaughtUp)
           .isEmpty()) {
         return false;

@@ -27,6 +27,9 @@ import picocli.CommandLine.Option;
 public final class UpCommand implements Callable<Integer> {
   private static final int MOST_UNPACKED_PROCESSES = 48;
 
+  /** Marks a network that this command made. No other is ever given money. */
+  private static final String UNFUNDED = "unfunded";
+
   @Mixin FolderOption folder = new FolderOption();
 
   @Option(
@@ -47,6 +50,7 @@ public final class UpCommand implements Callable<Integer> {
     } else {
       // The new network keeps its ports from other rigs until its processes have taken them.
       try (var _ = create()) {
+        WholeFile.save(files.path().resolve(UNFUNDED), "");
         start(files);
       }
     }
@@ -73,11 +77,11 @@ public final class UpCommand implements Callable<Integer> {
       // An operator that has joined has its own folder, and does not know the network's shape.
       if (Files.exists(files.topologyFile())) {
         StarterHoldings starter = new StarterHoldings(TopologyFile.read(files.topologyFile()));
-        Path funded = files.path().resolve("funded");
-        if (!Files.exists(funded)) {
-          WholeFile.save(funding, "");
+        if (Files.exists(files.path().resolve(UNFUNDED))) {
+          Files.move(files.path().resolve(UNFUNDED), funding);
+          Sync.one(files.path());
           network.fund(starter.holdings(), System.out::println);
-          Files.move(funding, funded);
+          Files.move(funding, files.path().resolve("funded"));
           Sync.one(files.path());
         }
         starter.consoles(files).forEach(System.out::println);

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -96,8 +95,6 @@ public final class LiveNetwork implements AutoCloseable {
       live.network.start();
       live.awaitWhole();
       live.fund(topology.names(LedgerKind.INSTITUTION));
-      // So that "up" only restarts what is down.
-      Files.createFile(folder.resolve("funded"));
       return live;
     } catch (IOException | InterruptedException | RuntimeException e) {
       live.close();

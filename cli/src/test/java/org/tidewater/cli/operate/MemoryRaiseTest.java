@@ -3,10 +3,12 @@ package org.tidewater.cli.operate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.cli.layout.NetworkFolder;
@@ -48,6 +50,27 @@ class MemoryRaiseTest {
       assertThat(last.lastWords()).contains("limit of " + limit + " MiB needs a heap of " + heap);
       restartWithHeap(last, heap);
       live.awaitWhole();
+
+      // It is down for the next raise, and learns of it only once it has started.
+      for (NodeProcess replica : replicas) {
+        restartWithHeap(replica, replica.equals(last) ? heap : Heap.neededMib(limit + 10));
+      }
+      live.awaitWhole();
+      last.kill();
+      live.succeed("limits --ledger alder --replica 0 --raise memory_mib=" + (limit + 10));
+      last.start();
+      Polling.KEEN.await(() ->
+          logOf(last).contains("not ready: a memory limit")
+              ? Optional.empty()
+              : Optional.of("a warning"));
+    }
+  }
+
+  private static String logOf(NodeProcess process) {
+    try {
+      return process.lastWords();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

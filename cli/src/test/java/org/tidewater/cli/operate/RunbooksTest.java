@@ -216,7 +216,6 @@ class RunbooksTest {
     assertThat(live.succeed(move, profile("growth-desk-restored"))).contains("sent before");
     assertThat(live.fail(move, profile("growth-desk"))).contains("unauthenticated");
     live.succeed(cent + "--ledger alder --from growth/b --to", LiveNetwork.ACCOUNT);
-    terminal.type("rm -r .tidewater/nodes/alder-*/data.aside");
   }
 
   @Test
@@ -226,7 +225,10 @@ class RunbooksTest {
         .contains("a whole backup of alder");
     trading.awaitMoreSettled();
 
+    // As an earlier restore leaves it.
+    terminal.type("for node in .tidewater/nodes/alder-*; do mkdir -p $node/data.aside/old; done");
     follow("restore", "Restore");
+    terminal.type("test ! -e .tidewater/nodes/alder-1/data.aside/data");
     terminal.type("./tidewater up");
     assertThat(live.fail("condition --ledger alder --wait=60"))
         .containsPattern("MISSING [1-9]\\d* sent")

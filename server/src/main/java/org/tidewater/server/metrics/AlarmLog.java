@@ -11,8 +11,13 @@ import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.port.Clock;
+import org.tidewater.server.config.Heap;
+import org.tidewater.server.config.HeapClaims;
 
-/** Logs each change in a ledger's alarms, overdue locks and stalled links. Used on the loop. */
+/**
+ * Logs each change in a ledger's alarms, overdue locks and stalled links, and a limit that has
+ * outgrown the heap. Used on the loop.
+ */
 public final class AlarmLog {
   private static final Logger LOG = LoggerFactory.getLogger(AlarmLog.class);
 
@@ -22,6 +27,7 @@ public final class AlarmLog {
   private final Clock clock;
   private final Map<LedgerName, SortedSet<String>> logged = new HashMap<>();
   private long nextCheckMillis;
+  private long loggedMib;
 
   public AlarmLog(List<Replica> replicas, Clock clock) {
     this.replicas = replicas;
@@ -38,11 +44,17 @@ public final class AlarmLog {
 
   private void check() {
     for (Replica replica : replicas) {
+      HeapClaims.note(replica.name(), replica.inspect().limits().memoryMib());
       // While it catches up, its books are old and every lock in them would look overdue.
       if (replica.status().isCaughtUp()) {
         check(replica.name(), troubles(replica));
       }
     }
+    long totalMib = HeapClaims.totalMib();
+    if (totalMib != loggedMib && !Heap.holds(totalMib)) {
+      LOG.warn("not ready: {}, and restart it", Heap.whyTooSmall(totalMib));
+    }
+    loggedMib = totalMib;
   }
 
   private void check(LedgerName ledger, SortedSet<String> troubles) {

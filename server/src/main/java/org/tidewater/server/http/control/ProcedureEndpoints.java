@@ -16,6 +16,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.Heap;
+import org.tidewater.server.config.HeapClaims;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.read.ReadEndpoints;
@@ -97,11 +98,13 @@ public final class ProcedureEndpoints {
     Limit limit =
         Fields.required("limit", raise.limit(), text -> Request.constant(text, Limit.values()));
     int value = Fields.required("value", raise.value(), Function.identity());
-    if (limit == Limit.MEMORY_MIB && !Heap.holds(value)) {
+    long totalMib =
+        limit == Limit.MEMORY_MIB ? HeapClaims.propose(caller.replica().name(), value) : 0;
+    if (!Heap.holds(totalMib)) {
       throw new ApiException(
           ErrorCode.INVALID_VALUE,
           "value",
-          Heap.whyTooSmall(value) + " of every replica, and restart them first");
+          Heap.whyTooSmall(totalMib) + " of every replica, and restart them first");
     }
     Write.submit(caller, new Command.RaiseLimit(limit, value), reply);
   }

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Done;
 import org.tidewater.api.json.ErrorCode;
+import org.tidewater.server.config.Heap;
+import org.tidewater.server.config.HeapClaims;
 import org.tidewater.server.http.connection.Reply;
 
 /**
@@ -27,7 +29,11 @@ public final class HealthChecks {
 
   /** Any answer shows that the loop is turning, since it is the loop that answers. */
   public static void serve(HttpRequest head, Router router, Reply reply) {
-    answer(head.uri().equals(LIVE_PATH) || router.isReady() ? null : NOT_READY, reply);
+    answer(
+        head.uri().equals(LIVE_PATH) || (router.isReady() && Heap.holds(HeapClaims.totalMib()))
+            ? null
+            : NOT_READY,
+        reply);
   }
 
   public static void answer(@Nullable ApiError trouble, Reply reply) {

@@ -1,0 +1,81 @@
+package org.tidewater.cli.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.api.client.ClientProfile;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.layout.Packing;
+import org.tidewater.cli.layout.Settings;
+import org.tidewater.cli.layout.Traffic;
+import org.tidewater.cli.live.CommandRun;
+import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.cli.local.NodeProcess;
+import org.tidewater.harness.generate.Networks;
+import org.tidewater.network.topology.Topology;
+import org.tidewater.protocol.value.LedgerName;
+
+/** Commands on a network whose ledgers all share three processes, and that "up" did not make. */
+@Timeout(300)
+class PackedProcessesTest {
+  @TempDir Path folder;
+  private LocalNetwork network;
+  private List<LedgerName> ledgers;
+
+  @BeforeEach
+  void start() throws IOException, InterruptedException {
+    Topology shape = Networks.tiny();
+    network =
+        LocalNetwork.create(
+            folder, shape, Packing.toFit(shape, 3, 1, Traffic.even(shape)), Settings.DEFAULT);
+    for (NodeProcess process : network.processes()) {
+      Files.writeString(
+          process.home().resolve(NetworkFolder.JVM_OPTIONS), "-Xmx4g\n", StandardOpenOption.APPEND);
+    }
+    network.startAndAwait(_ -> {});
+    ledgers = network.processes().getFirst().ledgers();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    network.close();
+  }
+
+  @Test
+  void raisesMustFitTheHeapTogether() {
+    String raise = "limits --raise memory_mib=1000 --ledger ";
+
+    assertThat(run(raise + ledgers.getFirst()).exitCode()).isZero();
+    assertThat(run(raise + ledgers.getLast()).err()).contains("a memory limit of 2000 MiB");
+  }
+
+  @Test
+  void aReplacementNeedsWordFromEveryLedger() throws IOException {
+    ClientProfile last = network.profile(ledgers.getLast());
+    new ClientProfile(last.ledger(), last.addresses(), last.caFile(), "not-its-token")
+        .write(network.folder().profileFile(ledgers.getLast()));
+
+    assertThat(run("replace --replica 0 --host 127.0.0.9 --ledger " + ledgers.getFirst()).err())
+        .contains("only 0 of the other replicas");
+  }
+
+  @Test
+  void upIssuesNothing() {
+    assertThat(run("up").exitCode()).isZero();
+
+    assertThat(run("balances --ledger alder").out()).doesNotContain("USD");
+  }
+
+  private CommandRun run(String command) {
+    return CommandRun.of(List.of((command + " --dir " + folder).split(" ", -1)));
+  }
+}
