@@ -77,17 +77,16 @@ public enum ErrorCode {
 
   /**
    * Whether every copy of a write must be refused, if one is refused with this. Any other code says
-   * nothing of a copy that went unanswered, which may have met other books, or may yet.
+   * nothing of a copy that went unanswered, which may have met other books, or may yet. Even the
+   * limits on a file differ, with the heaps of the replicas.
    */
   public boolean isLasting() {
     return switch (this) {
-      case MALFORMED_REQUEST,
-          UNKNOWN_FIELD,
+      case UNKNOWN_FIELD,
           MISSING_FIELD,
           INVALID_VALUE,
           NOT_FOUND,
           METHOD_NOT_ALLOWED,
-          REQUEST_TOO_LARGE,
           REFERENCE_CONFLICT,
           NOT_A_LEAF,
           UNDER_A_LEAF,

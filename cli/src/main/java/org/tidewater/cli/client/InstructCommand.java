@@ -226,7 +226,7 @@ public final class InstructCommand extends SettlingCommand {
       return client.files().offer(bytes, options.parameters()).join();
     } catch (CompletionException e) {
       ApiError error = ApiException.errorOf(e);
-      if (error != null && error.code() == ErrorCode.MALFORMED_REQUEST) {
+      if (error != null && (error.code() == ErrorCode.MALFORMED_REQUEST || error.isInDoubt())) {
         var _ = options.read(path, bytes); // Throws with every problem, where the error has one.
       }
       throw e;

@@ -268,20 +268,6 @@ class ConsoleDeskTest extends ConsoleFixture {
     browser.fill("#upload", "file", Files.writeString(folder.resolve(name), rows).toString());
   }
 
-  private static void startInstruction(String action, String reference, String account) {
-    browser.click("header", "New instruction");
-    browser.fill("#instruct", "action", action, "reference", reference);
-    browser.fill("#instruct", "isin", SHARES.code(), "quantity", "100");
-    browser.fill("#instruct", "securities_account", account, "currency", "usd", "amount", "2500");
-    // Today's cut-off, the default, may be seconds away.
-    if (action.equals("Sell")) {
-      browser.driver.executeScript(
-          "arguments[0].value = arguments[1]",
-          browser.find("#instruct [name=deadline]"),
-          Instant.now().plusSeconds(3_600).toString().substring(0, 19));
-    }
-  }
-
   private static void cancel() {
     browser.click("#detail", "Cancel");
     browser.driver.switchTo().alert().accept();

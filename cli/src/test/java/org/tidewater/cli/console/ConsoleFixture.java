@@ -89,6 +89,20 @@ abstract class ConsoleFixture {
     browser.sees("header", ledger.value());
   }
 
+  static void startInstruction(String action, String reference, String account) {
+    browser.click("header", "New instruction");
+    browser.fill("#instruct", "action", action, "reference", reference);
+    browser.fill("#instruct", "isin", SHARES.code(), "quantity", "100");
+    browser.fill("#instruct", "securities_account", account, "currency", "usd", "amount", "2500");
+    // Today's cut-off, the default, may be seconds away.
+    if (action.equals("Sell")) {
+      browser.driver.executeScript(
+          "arguments[0].value = arguments[1]",
+          browser.find("#instruct [name=deadline]"),
+          Instant.now().plusSeconds(3_600).toString().substring(0, 19));
+    }
+  }
+
   /** Instructs a sale that nobody will buy, as the order system of the account's group. */
   static void sell(String reference, String account, long shares) {
     String group = account.substring(0, account.indexOf('/'));

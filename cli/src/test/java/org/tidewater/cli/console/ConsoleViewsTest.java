@@ -279,6 +279,7 @@ class ConsoleViewsTest extends ConsoleFixture {
     browser.sees("#accounts", "As they stand", "background");
     browser.sees("#health", "Trades through harbor are held up");
     browser.sees("#instructions", "As they stand");
+    browser.sees("#figures", "Exceptions", "As they stand", "On course", "As they stand");
     browser.sees("#instructions tbody", "Overdue", Trading.REFERENCE);
     List<String> overdue =
         Pattern.compile("Overdue\\s+(" + Trading.REFERENCE + "[0-9a-f-]+)")

@@ -3,7 +3,6 @@ package org.tidewater.files.iso;
 import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.exc.WstxLazyException;
 import com.ctc.wstx.stax.WstxInputFactory;
-import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -59,8 +58,7 @@ public final class Messages {
   public static void read(
       byte[] bytes, String kind, String root, Problems problems, BiConsumer<Long, Element> action) {
     try {
-      new Messages(factory().createXMLStreamReader(new ByteArrayInputStream(bytes)), problems)
-          .scan(kind, root, action);
+      new Messages(new BoundedReader(factory(), bytes), problems).scan(kind, root, action);
     } catch (XMLStreamException | WstxLazyException e) {
       throw problems.stop(0, explain(e));
     }

@@ -11,6 +11,11 @@ export class ApiError extends Error {
     super(field && field !== 'Authorization' ? `${field}: ${message}` : capitalised(message));
     Object.assign(this, { code, field, reason: message, problems });
   }
+
+  /** Whether a write that failed so may have acted, or may yet. */
+  get inDoubt() {
+    return this.code === 'unknown_outcome' || this.code === 'unreachable';
+  }
 }
 
 export const instructionPath = (reference) => `instructions/${encodeURIComponent(reference)}`;
@@ -31,29 +36,38 @@ export class Ledger {
     return documentOf(await this.#call(path, query, {}, PATIENCE_MILLIS), {});
   }
 
-  async post(path, query, document) {
-    const request = { method: 'POST', body: document && JSON.stringify(document) };
+  /** `resent` says that an earlier copy is in doubt, so that the ledger calls no passing refusal final. */
+  async post(path, query, document, resent) {
+    const request = { method: 'POST', body: document && JSON.stringify(document), resent };
     return documentOf(await this.#call(path, query, request, PATIENCE_MILLIS), request);
   }
 
-  /** Fetches a file, or sends one if it is given. Returns the response. */
-  file(path, query, body) {
-    return this.#call(path, query, body ? { method: 'POST', body } : {}, FILE_PATIENCE_MILLIS);
+  /** Returns the response. */
+  file(path, query) {
+    return this.#call(path, query, {}, FILE_PATIENCE_MILLIS);
   }
 
-  async #call(path, query, request, patienceMillis) {
+  /** Sends a file of instructions, and returns its answer as CSV. */
+  async upload(query, body, resent) {
+    const request = { method: 'POST', body, resent };
+    const response = await this.#call('files', { ...query, format: 'csv' }, request, FILE_PATIENCE_MILLIS);
+    return response.text().catch(() => Promise.reject(unanswered(request)));
+  }
+
+  async #call(path, query, { resent, ...request }, patienceMillis) {
     const given = Object.entries(query ?? {}).filter(([, value]) => value || value === 0);
     let response;
     try {
       response = await fetch(this.#base + path + (given.length ? `?${new URLSearchParams(given)}` : ''), {
         ...request,
-        headers: { Authorization: `Bearer ${this.#token}` },
+        headers: { Authorization: `Bearer ${this.#token}`, ...(resent && { 'Tidewater-Resent': 'true' }) },
         signal: AbortSignal.timeout(patienceMillis),
       });
     } catch {
       throw unanswered(request);
     }
-    if (response.ok) return response;
+    // A file with rows in doubt gets 504, and yet an answer for each row.
+    if (response.ok || response.headers.has('tidewater-in-doubt')) return response;
     const { error, problems } = await documentOf(response, request);
     throw new ApiError(error, problems);
   }

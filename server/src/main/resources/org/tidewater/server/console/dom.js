@@ -36,29 +36,57 @@ export function say(place, message) {
   place.hidden = !message;
 }
 
-/** Runs `action` with the form's values, one submission at a time, and shows its error at the field. */
+/** Runs `action` with the form's values, and shows its error at the field. Meanwhile the form is locked, so a result is of what it shows. */
 export function onSubmit(form, action) {
-  const problem = form.querySelector('.problem');
   form.addEventListener('submit', async (event) => {
     event.preventDefault();
     if (form.ariaBusy === 'true') return;
-    form.ariaBusy = 'true';
-    say(problem, null);
-    for (const input of form.elements) input.ariaInvalid = null;
-    try {
-      await action(Object.fromEntries(new FormData(form)), event.submitter?.value);
-    } catch (error) {
-      const input = form.elements.namedItem(error.field?.replace(/_allocations.*/, '_account') ?? '');
-      const label = input?.labels?.[0]?.firstChild.textContent.trim();
-      say(problem, label ? `${label}: ${error.reason}` : error.message);
-      if (label) {
-        input.ariaInvalid = 'true';
-        input.focus();
-      }
-    } finally {
-      form.ariaBusy = null;
+    const typed = Object.fromEntries(new FormData(form));
+    clearProblem(form);
+    const unlock = lock(form);
+    const [{ reason: error }] = await Promise.allSettled([action(typed, event.submitter?.value)]);
+    unlock();
+    if (!error) return;
+    showResult(form);
+    const input = form.elements.namedItem(error.field?.replace(/_allocations.*/, '_account') ?? '');
+    const label = labelOf(input);
+    say(form.querySelector('.problem'), label ? `${label}: ${error.reason}` : error.message);
+    if (label) {
+      input.ariaInvalid = 'true';
+      input.focus();
     }
   });
+}
+
+export const labelOf = (input) => input?.labels?.[0]?.firstChild.textContent.trim();
+
+export function clearProblem(form) {
+  say(form.querySelector('.problem'), null);
+  for (const input of form.elements) input.ariaInvalid = null;
+}
+
+/** Opens the form's dialog if it was closed while it worked, and marks it as holding a result until it is closed. */
+export function showResult(form) {
+  const dialog = form.closest('dialog');
+  if (!dialog) return;
+  if (!dialog.open) dialog.showModal();
+  dialog.classList.add('unread');
+  dialog.addEventListener('close', () => dialog.classList.remove('unread'), { once: true });
+}
+
+/** Whether leaving the page would lose what became of something that was sent. */
+export const hasResultToShow = () => document.querySelector('dialog [aria-busy=true], dialog.unread') !== null;
+
+function lock(form) {
+  const focused = document.activeElement;
+  const controls = form.querySelectorAll(':is(input, select, button):not(.close)');
+  form.ariaBusy = 'true';
+  for (const control of controls) control.disabled = true;
+  return () => {
+    form.ariaBusy = null;
+    for (const control of controls) control.disabled = false;
+    if (document.activeElement === document.body && form.contains(focused)) focused.focus();
+  };
 }
 
 /**

@@ -6,12 +6,13 @@ const WIDTH = 120;
 const HEIGHT = 40;
 export const POINTS = 60;
 
-export function drawFigure(id, { label, value, note, alarming = false, past = [] }) {
+export function drawFigure(id, { label, value, note, mark, alarming = false, past = [] }) {
   byId(id).classList.toggle('alarming', alarming);
   redraw(byId(id),
     el('h2', {}, label),
     el('p', { class: 'value' }, value),
     el('p', { class: 'hint' }, note),
+    mark,
     past.length > 1 && line(past));
 }
 

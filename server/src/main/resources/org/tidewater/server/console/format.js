@@ -5,6 +5,9 @@ import { el } from './dom.js';
 /** Groups a decimal string's digits. It never becomes a number, which could not hold 63 bits. */
 export const grouped = (decimal) => String(decimal).replace(/^\d+/, (whole) => whole.replace(/\B(?=(\d{3})+$)/g, ','));
 
+/** The outcomes other than settling. */
+export const UNSETTLED = ['cancelled', 'expired', 'irregular'];
+
 export const isZero = (decimal) => !/[1-9]/.test(decimal ?? '');
 
 export const capitalised = (text) => text.charAt(0).toUpperCase() + text.slice(1);

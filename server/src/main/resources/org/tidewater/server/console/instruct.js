@@ -1,8 +1,9 @@
 // The form for one side of a trade or a transfer. The ledger judges the values, and its error names the field.
 
 import { ApiError } from './api.js';
-import { byId, onSubmit, say } from './dom.js';
-import { day } from './format.js';
+import { byId, clearProblem, el, onSubmit, quoted, say } from './dom.js';
+import { Doubts } from './doubts.js';
+import { day, UNSETTLED } from './format.js';
 
 const ACTIONS = {
   sell: { side: 'deliver', securities: true, cash: true },
@@ -24,13 +25,28 @@ export function offerInstructForm(session) {
   };
   startAfresh();
   form.elements.action.addEventListener('change', () => fitTo(form));
-  byId('new-instruction').addEventListener('click', () => dialog.showModal());
+  byId('new-instruction').addEventListener('click', () => {
+    clearProblem(form);
+    dialog.showModal();
+  });
+  const doubts = new Doubts(byId('instruct-doubts'), (reference) => [
+    'The instruction ', el('b', {}, quoted(reference)), ' may still take effect. Send it again under that reference, ',
+    'here or at another replica, whose form you must type it into. A new reference could trade twice.',
+  ]);
   onSubmit(form, async (typed) => {
-    const { reference } = await session.ledger.post('instructions', {}, request(typed));
-    dialog.close();
-    startAfresh();
+    const terms = request(typed);
+    const { reference } = terms;
+    const resent = doubts.has(reference);
+    const { created, status } = await doubts.during(reference, () => session.ledger.post('instructions', {}, terms, resent));
+    doubts.set(reference, false);
+    const isNew = created || (resent && !UNSETTLED.includes(status));
+    if (isNew) dialog.close();
     session.showInstruction(session.me.client, reference);
     session.changed();
+    if (!isNew) {
+      throw new ApiError({ field: 'reference', message: `this was sent before, and is ${status}. Nothing new was instructed; for that, give a new reference.` });
+    }
+    startAfresh();
   });
 }
 
@@ -83,10 +99,13 @@ function accounts(leg, text, asset) {
   return { [`${leg}_allocations`]: shares.map(([account, amount]) => ({ account, amount: plain(`${leg}_account`, amount, asset) })) };
 }
 
-/** An amount as the page prints it, such as `1,010.50 USD`, as the API takes it. No other comma is guessed at. */
+/** An amount as the page prints it, such as `1,010.50 USD`, as the API takes it. No other mark is guessed at. */
 function plain(field, typed, asset) {
   const [, number, unit] = typed?.match(/^(\S+)\s+(\S+)$/) ?? [];
   const text = unit && currencyCode(unit) === asset ? number : typed;
+  if (/^[1-9]\d{0,2}\.\d{3}$/.test(text) && decimalsOf(asset) < 3) {
+    throw new ApiError({ field, message: `${text} could be thousands or decimals; write thousands with a comma or with no mark, and no spare decimals` });
+  }
   if (!text?.includes(',')) return text;
   if (!/^[1-9]\d{0,2}(,\d{3})+(\.\d+)?$/.test(text)) {
     throw new ApiError({ field, message: 'a comma may only part thousands, as in 1,010.50' });

@@ -1,8 +1,9 @@
 // One instruction: its terms, what it waits for, its ticket, and what can still be done to it.
 
 import { instructionPath } from './api.js';
-import { download, el, link, quoted, redraw, say } from './dom.js';
-import { badge, grouped, leg, summary } from './format.js';
+import { CANCEL, Controls, HOLD, isDecided, priorityOf, RELEASE } from './controls.js';
+import { byId, download, el, link, quoted, redraw, say } from './dom.js';
+import { badge, clockTime, grouped, leg, summary } from './format.js';
 import { doubt, freshIfPossible } from './freshness.js';
 import { timeline } from './timeline.js';
 
@@ -19,14 +20,17 @@ export class InstructionView {
   #actions = el('div', { class: 'actions' });
   #ticket = el('div', { class: 'ticket' });
   #problem = el('p', { class: 'problem', role: 'alert', hidden: true });
+  #verdict = el('p', { class: 'problem verdict', role: 'alert', hidden: true });
   #timeline = el('div', {});
   #message = el('div', { class: 'actions' });
   #state;
+  #controls = new Controls();
+  #prioritiesOnTheirWay = 0;
   #holdRests = false;
   #priorityRevision = 0;
   #prioritising = Promise.resolve();
   /** Drawn apart, so that a ticking clock does not close a menu or drop a selection. */
-  parts = [this.#heading, this.#terms, this.#actions, this.#problem, this.#ticket, this.#timeline, this.#message];
+  parts = [this.#heading, this.#terms, this.#actions, this.#verdict, this.#problem, this.#ticket, this.#timeline, this.#message];
 
   constructor(session, client, reference) {
     this.#session = session;
@@ -44,26 +48,30 @@ export class InstructionView {
       !state.finished_at && el('div', { class: 'actions' }, doubt(state)), waiting(state));
     redraw(this.#terms, terms(state));
     this.#drawActions();
+    say(this.#verdict, this.#controls.report(state));
     redraw(this.#ticket, state.ticket && !state.finished_at && this.#ticketToCopy(state.ticket));
     redraw(this.#timeline, timeline(state));
     redraw(this.#message, state.instruction?.isin && this.#messageLink(state));
   }
 
   #drawActions() {
-    redraw(this.#actions, this.#session.mayTrade && !this.#state.finished_at && this.#buttons(this.#state));
+    redraw(this.#actions, this.#session.mayTrade && !isDecided(this.#state) && this.#buttons(this.#state));
+    // What a user has chosen is no attribute, so `redraw` does not see it.
+    const menu = this.#actions.querySelector('select');
+    if (menu && this.#prioritiesOnTheirWay === 0) menu.value = this.#state.priority ?? 0;
   }
 
   #messageLink({ status, client, reference }) {
     const [kind, name] = status === 'settled' ? ['confirmation', 'sese.025'] : ['advice', 'sese.024'];
     const save = () => this.#session.ledger.file(`${instructionPath(reference)}/${kind}`, { client })
       .then((response) => download(`${name}-${reference}.xml`, response))
-      .catch((error) => say(this.#problem, error.message));
+      .then(() => say(this.#problem, null), (error) => say(this.#problem, error.message));
     return link(kind, save, `Download the ${kind} (${name})`);
   }
 
   #buttons({ held, hold_revision: revision, priority, cancel_requested: cancelling }) {
-    const cancel = () => confirm(`Cancel ${this.#reference}? This cannot be undone.`) && this.#act('cancel');
-    const hold = () => this.#hold(held ? 'release' : 'hold', revision);
+    const cancel = () => confirm(`Cancel ${this.#reference}? This cannot be undone.`) && this.#act(CANCEL);
+    const hold = () => this.#hold(held ? RELEASE : HOLD, revision);
     const change = ({ target }) => this.#prioritise(Number(target.value));
     return [
       el('button', { 'data-key': 'hold', 'data-revision': revision, 'aria-disabled': String(this.#holdRests), click: hold }, held ? 'Release' : 'Hold'),
@@ -73,11 +81,11 @@ export class InstructionView {
     ];
   }
 
-  async #hold(action, revision) {
+  async #hold(control, revision) {
     if (this.#holdRests) return;
     this.#holdRests = true;
     this.#drawActions();
-    await this.#act(action, { hold_revision: revision });
+    await this.#act(control, { hold_revision: revision });
     setTimeout(() => {
       this.#holdRests = false;
       this.#drawActions();
@@ -86,22 +94,39 @@ export class InstructionView {
 
   /** Arrow keys change it several times in a row, so each waits for the revision that the last one made. */
   #prioritise(priority) {
-    this.#prioritising = this.#prioritising.then(() => this.#act('priority', { priority_revision: this.#priorityRevision }, { priority }));
+    this.#prioritiesOnTheirWay++;
+    this.#prioritising = this.#prioritising.then(async () => {
+      await this.#act(priorityOf(priority), { priority_revision: this.#priorityRevision });
+      this.#prioritiesOnTheirWay--;
+      this.#drawActions();
+    });
   }
 
   #notePriority({ priority_revision: revision = 0 }) {
     this.#priorityRevision = Math.max(this.#priorityRevision, revision);
   }
 
-  async #act(action, revision, document) {
-    try {
-      this.#notePriority(await this.#session.ledger.post(`${instructionPath(this.#reference)}/${action}`, { client: this.#client, ...revision }, document));
-      say(this.#problem, null);
-    } catch (error) {
-      say(this.#problem, error.message);
-      this.#actions.querySelectorAll('option').forEach((option) => (option.selected = option.defaultSelected));
+  async #act(control, revision) {
+    const path = `${instructionPath(this.#reference)}/${control.path}`;
+    const sent = this.#session.ledger.post(path, { client: this.#client, ...revision }, control.document, this.#controls.isInDoubt(control));
+    const [{ value: answer, reason: error }] = await Promise.allSettled([sent]);
+    if (answer) {
+      this.#state = answer;
+      this.#notePriority(answer);
     }
+    this.#controls.note(control, error);
+    const verdict = this.#controls.report(this.#state);
+    say(this.#verdict, verdict);
+    if (verdict && !this.#verdict.isConnected) this.#announce(verdict);
     this.#session.changed();
+  }
+
+  /** Something else has been opened here meanwhile, so it goes at the top of the page until it is dismissed. */
+  #announce(verdict) {
+    const show = () => this.#session.showInstruction(this.#client, this.#reference);
+    const notice = el('p', { class: 'problem' },
+      link('notice', show, quoted(this.#reference)), ` at ${clockTime(Date.now())}: ${verdict} `, link('dismiss', () => notice.remove(), 'Dismiss'));
+    byId('notices').append(notice);
   }
 
   #ticketToCopy(ticket) {

@@ -44,8 +44,8 @@ export class Instructions {
 
   #draw({ instructions, counts, next, consistency }) {
     redraw(byId('instructions-doubt'), doubt({ consistency }));
-    this.#drawCount('exceptions', 'Exceptions', EXCEPTIONS, counts);
-    this.#drawCount('open', 'On course', ON_COURSE, counts);
+    this.#drawCount('exceptions', 'Exceptions', EXCEPTIONS, counts, consistency);
+    this.#drawCount('open', 'On course', ON_COURSE, counts, consistency);
     const statuses = [...EXCEPTIONS, ...ON_COURSE].filter((status) => counts[status] > 0 || status === this.#status);
     redraw(byId('filters'),
       this.#account && link('any account', () => this.narrowTo(undefined, this.#status), `Only ${this.#account} ×`),
@@ -64,12 +64,13 @@ export class Instructions {
     return this.#session.hasChildren ? 'None of this ledger’s own. Its clients’ trades show as locks on their accounts.' : 'Nothing is open.';
   }
 
-  #drawCount(id, label, statuses, counts) {
+  #drawCount(id, label, statuses, counts, consistency) {
     const present = statuses.filter((status) => counts[status] > 0);
     drawFigure(id, {
       label: this.#account ? `${label} in ${this.#account}` : label,
       value: grouped(present.reduce((sum, status) => sum + counts[status], 0)),
       note: present.map((status) => `${grouped(counts[status])} ${status}`).join(' · ') || (this.#session.hasChildren ? 'None of this ledger’s own' : 'None'),
+      mark: doubt({ consistency }),
       alarming: statuses === EXCEPTIONS && present.length > 0,
     });
   }
@@ -82,7 +83,7 @@ export class Instructions {
   #row(state) {
     const { action, securities, cash, account } = summary(state);
     return el('tr', {},
-      el('td', {}, badge(state.status)),
+      el('td', {}, badge(state.status), request(state)),
       el('td', { class: 'clipped' }, instructionLink(this.#session, state)),
       el('td', {}, action),
       el('td', { class: 'number' }, leg(securities)),
@@ -91,6 +92,12 @@ export class Instructions {
       el('td', { title: state.waiting.text }, state.waiting.leg_to_come ? `Its ${state.waiting.leg_to_come} leg` : CAUSES[state.waiting.cause]),
       el('td', { class: 'number' }, duration(state.waiting.millis_left)));
   }
+}
+
+/** What will become of a lock if its attempt fails. */
+function request({ status, held, cancel_requested: cancelling, waiting }) {
+  const text = cancelling ? 'Cancel requested' : held && status !== 'held' && 'Hold requested';
+  return text && !waiting.leg_to_come && el('div', { class: 'hint' }, text);
 }
 
 export function instructionLink(session, { client, reference }) {

@@ -4,7 +4,7 @@ import { Accounts } from './accounts.js';
 import { Activity } from './activity.js';
 import { Ledger } from './api.js';
 import { Detail } from './detail.js';
-import { byId, ignoreRepeats, onSubmit, say } from './dom.js';
+import { byId, hasResultToShow, ignoreRepeats, onSubmit, say } from './dom.js';
 import { watchHealth } from './health.js';
 import { offerInstructForm } from './instruct.js';
 import { Instructions } from './instructions.js';
@@ -50,7 +50,8 @@ function openDesk(ledger, me) {
     me,
     mayTrade: me.role === 'trader' || me.role === 'operator',
     hasChildren: false,
-    end: () => location.replace(`${home}&ended`),
+    // Each part calls it again at its next refresh.
+    end: () => hasResultToShow() || location.replace(`${home}&ended`),
     showInstruction: (client, reference) => detail.showInstruction(client, reference),
     showAccount: (account) => detail.showAccount(account),
     listInstructionsOf: (account) => instructions.narrowTo(account),

@@ -1,8 +1,9 @@
 // The form that checks or sends a file of instructions.
 
 import { ApiError } from './api.js';
-import { byId, download, el, onSubmit, quoted, redraw } from './dom.js';
-import { grouped } from './format.js';
+import { byId, clearProblem, download, el, labelOf, onSubmit, quoted, redraw, showResult } from './dom.js';
+import { Doubts } from './doubts.js';
+import { grouped, UNSETTLED } from './format.js';
 
 const ERRORS_SHOWN = 100;
 
@@ -10,15 +11,28 @@ export function offerUploadForm(session) {
   const dialog = byId('upload');
   const form = dialog.querySelector('form');
   const report = byId('upload-report');
-  byId('upload-file').addEventListener('click', () => dialog.showModal());
-  form.addEventListener('change', () => redraw(report));
+  const doubts = new Doubts(byId('upload-doubts'), (name) =>
+    ['Rows of ', el('b', {}, quoted(name)), ' may still take effect. Send the same file again, with the same references.']);
+  const clear = () => {
+    if (form.ariaBusy) return;
+    clearProblem(form);
+    redraw(report);
+  };
+  byId('upload-file').addEventListener('click', () => {
+    clear();
+    dialog.showModal();
+  });
+  form.addEventListener('change', clear);
   onSubmit(form, async ({ file, ...conventions }, action) => {
     redraw(report, 'Working…');
     try {
       await requireUnchanged(form.elements.file);
-      redraw(report, await (action === 'send' ? send : check)(session, file, conventions));
+      const [summary, errors] = await (action === 'send' ? send(session, file, conventions, doubts) : check(session, file, conventions));
+      redraw(report, quoted(file.name), ': ', summary, errorTable(form, errors));
+      showResult(form);
     } catch (error) {
-      redraw(report, errorTable(error.problems ?? []));
+      redraw(report, errorTable(form, error.problems ?? []));
+      error.message = inOwnWords(form, error.message);
       throw error;
     }
   });
@@ -37,27 +51,60 @@ async function requireUnchanged(input) {
 }
 
 async function check(session, file, conventions) {
-  const response = await session.ledger.file('files', { ...conventions, dry_run: 'true' }, file);
-  const { accepted, refused, rows } = await response.json();
-  return [
-    el('b', {}, `${grouped(accepted)} would be accepted, and ${grouped(refused)} refused.`),
-    errorTable(rows.filter(({ error }) => error).map(({ row, error }) => ({ row, ...error }))),
-  ];
+  const rows = rowsOf(await session.ledger.upload({ ...conventions, dry_run: 'true' }, file));
+  return [tally(rows, 'would be accepted'), errorsOf(rows)];
 }
 
-async function send(session, file, conventions) {
-  const response = await session.ledger.file('files', { ...conventions, format: 'csv' }, file);
-  await download(`${file.name.replace(/\.[^.]*$/, '')}-answer.csv`, response);
+async function send(session, file, conventions, doubts) {
+  const answer = await doubts.during(file.name, (resent) => session.ledger.upload(conventions, file, resent));
+  const rows = rowsOf(answer);
+  doubts.set(file.name, rows.some(isInDoubt));
+  await download(`${file.name.replace(/\.[^.]*$/, '')}-answer.csv`, new Response(answer));
   session.changed();
-  const [accepted, refused] = ['accepted', 'refused'].map((count) => grouped(response.headers.get(`tidewater-${count}`)));
-  return [el('b', {}, `${accepted} accepted, and ${refused} refused.`), ' The answer is in your downloads.'];
+  return [[tally(rows, 'accepted'), ' The answer is in your downloads.'], errorsOf(rows)];
 }
 
-function errorTable(errors) {
+/** The ledger's own CSV, as an object for each row. Every line of it ends in a line feed. */
+function rowsOf(csv) {
+  const lines = [[]];
+  for (const [, inQuotes, bare, end] of csv.matchAll(/(?:"((?:[^"]|"")*)"|([^,\n]*))([,\n])/g)) {
+    lines.at(-1).push(inQuotes?.replaceAll('""', '"') ?? bare);
+    if (end === '\n') lines.push([]);
+  }
+  return lines.slice(1, -1).map((cells) => Object.fromEntries(lines[0].map((title, i) => [title, cells[i]])));
+}
+
+const isInDoubt = (row) => row.error_code === 'unknown_outcome';
+
+function tally(rows, accepted) {
+  const count = (test) => rows.filter(test).length;
+  const ended = count(({ result, status }) => result === 'sent_before' && UNSETTLED.includes(status));
+  const inDoubt = count(isInDoubt);
+  const others = [
+    [count(({ result }) => result === 'sent_before') - ended, 'sent before'],
+    [ended, 'sent before and ended unsettled'],
+    [inDoubt, 'in doubt'],
+    [count(({ result }) => result === 'send_again') - inDoubt, 'not taken yet'],
+  ].filter(([number]) => number > 0);
+  const parts = [[count(({ result }) => result === 'accepted' || result === 'acceptable'), accepted], ...others]
+    .map(([number, what]) => `${grouped(number)} ${what}`);
+  const advice = rows.some(({ result }) => result === 'send_again') ? ' Send the file again.' : '';
+  return el('b', {}, `${parts.join(', ')}, and ${grouped(count(({ result }) => result === 'refused'))} refused.${advice}`);
+}
+
+const errorsOf = (rows) => rows.filter((row) => row.error_code)
+  .map(({ row, error_field: field, error_message: message }) => ({ row, field, message }));
+
+/** The ledger names a command's option and the API's parameter, where this form has a field. */
+const inOwnWords = (form, message) =>
+  message.replace(/--[a-z-]+( '.*?')? \((\w+) in the API\)/g, (whole, value = '', name) =>
+    (form.elements[name] ? `“${labelOf(form.elements[name])}”${value}` : whole));
+
+function errorTable(form, errors) {
   return errors.length > 0 && el('div', { class: 'scroll', tabindex: 0 }, el('table', {},
     el('thead', {}, el('tr', {}, ['Row', 'Field', 'Error'].map((name) => el('th', {}, name)))),
     el('tbody', {},
       errors.slice(0, ERRORS_SHOWN).map(({ row, field, message }) =>
-        el('tr', {}, el('td', {}, row || ''), el('td', {}, quoted(field)), el('td', {}, quoted(message)))),
+        el('tr', {}, el('td', {}, row || ''), el('td', {}, quoted(field)), el('td', {}, quoted(inOwnWords(form, message))))),
       errors.length > ERRORS_SHOWN && el('tr', {}, el('td', { colspan: 3 }, `and ${grouped(errors.length - ERRORS_SHOWN)} more`)))));
 }

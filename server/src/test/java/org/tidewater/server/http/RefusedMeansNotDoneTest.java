@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.FileClient;
+import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.FileReport;
 import org.tidewater.api.json.InstructionRequest;
@@ -68,6 +69,13 @@ class RefusedMeansNotDoneTest extends WithClient {
     assertThat(report.rows().get(1).error().code()).isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
     assertThat(report.error().code()).isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
     assertThat(report.accepted() + report.refused() + report.inDoubt()).isEqualTo(3);
+  }
+
+  @Test
+  void aFileThatOneReplicaFindsTooLongMayHaveActedAtAnother() {
+    assertThat(List.of(ErrorCode.MALFORMED_REQUEST, ErrorCode.REQUEST_TOO_LARGE))
+        .map(code -> ApiError.of(code, null, "too long for this heap").afterDoubt().code())
+        .containsOnly(ErrorCode.UNKNOWN_OUTCOME);
   }
 
   @Test

@@ -398,6 +398,24 @@ class Sese023Test {
         .hasMessageContaining("16384");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"<n%d/>", "<a n%d=''/>", "<a xmlns:p%d='u'/>", "<a xmlns='u%d'/>", "<?n%d?>"})
+  void boundsTheNamesOfAWrapper(String each) {
+    String names = IntStream.range(0, 10_000).mapToObj(each::formatted).collect(joining());
+
+    assertThatThrownBy(() -> read("<All>" + SALE + names + "</All>"))
+        .isInstanceOf(FileException.class)
+        .hasMessageContaining("different names");
+  }
+
+  @Test
+  void boundsOneTag() {
+    assertThatThrownBy(() -> read(SALE + "<" + "n".repeat(1 << 20) + "/>"))
+        .isInstanceOf(FileException.class)
+        .hasMessageContaining("a tag or a comment has at most");
+  }
+
   @Test
   void aLongFileKeepsItsOrderAndReportsEveryProblemBeforeABreak() {
     List<String> references = IntStream.rangeClosed(1, 3_000).mapToObj(i -> "T" + i + ".").toList();

@@ -1,7 +1,5 @@
 package org.tidewater.server.http.upload;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,6 +26,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.http.caller.Caller;
@@ -43,7 +42,10 @@ final class FileSubmission {
   /** So that preparing, replicating, applying and answering all overlap. */
   private static final int BATCHES_IN_FLIGHT = 4;
 
-  private record Flight(List<Integer> places, CompletableFuture<Answer<List<Result>>> answer) {}
+  private record Flight(
+      List<Integer> places,
+      List<Command.Request> requests,
+      CompletableFuture<Answer<List<Result>>> answer) {}
 
   private static final ApiError NOT_SENT =
       ApiError.of(ErrorCode.UNAVAILABLE, null, "this row was not tried; send the file again");
@@ -60,8 +62,8 @@ final class FileSubmission {
   /** The rows of which some copy went unanswered, and may yet arrive. */
   private final BitSet unanswered = new BitSet();
 
-  /** The ledger's time when the first batch left. */
-  private volatile long startMillis = Long.MAX_VALUE;
+  /** Of the secrets in this upload's unanswered batches. They tell its own copy from a repeat. */
+  private final Set<HashLock> ownHashes = new HashSet<>();
 
   /** The ledger's time at its latest answer. Only the loop may ask for it. */
   private volatile long nowMillis;
@@ -122,7 +124,7 @@ final class FileSubmission {
     Deque<Flight> flights = new ArrayDeque<>();
     for (List<Integer> batch : batches(places)) {
       List<Command.Request> requests = requests(batch);
-      flights.add(new Flight(batch, sideJob.visit(done -> submit(requests, done))));
+      flights.add(new Flight(batch, requests, sideJob.visit(done -> submit(requests, done))));
       if (flights.size() == BATCHES_IN_FLIGHT && !land(flights.remove())) {
         break;
       }
@@ -131,7 +133,6 @@ final class FileSubmission {
   }
 
   private void submit(List<Command.Request> requests, Consumer<Answer<List<Result>>> done) {
-    startMillis = Math.min(startMillis, noteTime());
     caller.submit(
         requests,
         answer -> {
@@ -155,6 +156,9 @@ final class FileSubmission {
       }
       case Answer.Failed<List<Result>>(Failure failure) -> {
         places.forEach(place -> refuse(place, Refusals.of(failure)));
+        if (failure == Failure.UNKNOWN_OUTCOME) {
+          flight.requests.forEach(this::noteOwnHash);
+        }
         yield false;
       }
     };
@@ -166,17 +170,18 @@ final class FileSubmission {
       case Result.Accepted(var instruction, var created) -> {
         InstructionState state = InstructionViews.state(caller.client(), instruction, nowMillis);
         verdicts.set(
-            place, new RowVerdict.Accepted(row, state, created || isOwnCopy(place, state)));
+            place,
+            new RowVerdict.Accepted(row, state, created || ownHashes.contains(instruction.hash())));
       }
       case Result.Refused refused -> refuse(place, Refusals.of(refused));
       case Result.Done _ -> verdicts.set(place, new RowVerdict.Acceptable(row));
     }
   }
 
-  /** Whether the row is there already only because its unanswered copy arrived. */
-  private boolean isOwnCopy(int place, InstructionState state) {
-    return unanswered.get(place)
-        && requireNonNull(state.timeline()).instructedAt().toEpochMilli() >= startMillis;
+  private void noteOwnHash(Command.Request request) {
+    if (request instanceof Command.Instruct instruct && instruct.secret() != null) {
+      ownHashes.add(instruct.secret().hash());
+    }
   }
 
   private void refuse(int place, ApiError error) {

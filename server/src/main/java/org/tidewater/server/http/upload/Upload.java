@@ -198,13 +198,17 @@ public final class Upload implements Body {
     };
   }
 
-  private static Malformed malformed(List<Problem> problems) {
+  private Malformed malformed(List<Problem> problems) {
     String more = problems.size() == 1 ? "" : " (and " + (problems.size() - 1) + " more)";
     return new Malformed(
         ApiError.of(
             ErrorCode.MALFORMED_REQUEST,
             null,
-            "nothing in the file was carried out: " + problems.getFirst() + more),
+            (reply.isResent()
+                    ? "this copy of the file was refused: "
+                    : "nothing in the file was carried out: ")
+                + problems.getFirst()
+                + more),
         problems);
   }
 

@@ -1,0 +1,315 @@
+package org.tidewater.cli.console;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.cli.live.LiveNetwork.ALDER;
+import static org.tidewater.cli.live.LiveNetwork.SHARES;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Keys;
+import org.tidewater.api.client.DeskClient;
+import org.tidewater.api.json.CredentialRole;
+import org.tidewater.cli.local.NodeProcess;
+
+/**
+ * The console says what became of all that it sent. Where a moment matters, the page's own calls
+ * are held back or spoilt, and the ledger behind them is real.
+ */
+class ConsoleDoubtTest extends ConsoleFixture {
+  private static final String NO_LEADER =
+      """
+      new Response('{"error": {"code": "unavailable", "message": "no leader; try another"}}', {status: 503})\
+      """;
+  private static final String LOST = "send().then(() => Promise.reject(new TypeError()))";
+
+  private final Instant deadline = Instant.now().plusSeconds(3_600);
+
+  @Test
+  void rowsThatMayStillActAreNotCalledRefused() throws IOException {
+    fund(ALDER, "doubt/main");
+    signIn(ALDER, live.network().profile(ALDER).token());
+    choose("doubt.csv", "doubt/main", "doubt/not-yet");
+    intercept("/files", LOST);
+    browser.click("#upload", "Send");
+    browser.sees("#upload-doubts", "doubt.csv", "may still take effect");
+
+    browser.click("#upload", "Send");
+
+    browser.sees("#upload-report", "1 sent before, 1 in doubt, and 0 refused. Send the file again");
+    browser.sees("#upload-doubts", "doubt.csv");
+  }
+
+  @Test
+  void aFileSentWithoutAMajorityIsNotCalledRefused() throws IOException, InterruptedException {
+    fund(ALDER, "alone/main");
+    signIn(ALDER, live.network().profile(ALDER).token());
+    choose("alone.csv", "alone/main");
+    List<NodeProcess> others = live.network().processesOf(ALDER).subList(1, 3);
+    try {
+      for (NodeProcess process : others) {
+        process.pause();
+      }
+      browser.click("#upload", "Send");
+      browser.sees("#upload-report", "0 accepted, 1 ", "and 0 refused. Send the file again");
+    } finally {
+      for (NodeProcess process : others) {
+        process.resume();
+      }
+      live.awaitWhole();
+    }
+  }
+
+  @Test
+  void aLaterErrorDoesNotHideThatAnInstructionMayAct() {
+    desk("twice");
+    startInstruction("Sell", "keep-me", "twice/main");
+    intercept("/instructions$", LOST);
+    browser.click("#instruct", "Instruct");
+    browser.sees("#instruct .problem", "did not answer");
+    intercept("/instructions$", NO_LEADER);
+    browser.click("#instruct", "Instruct");
+    browser.sees("#instruct", "No leader", "keep-me", "may still take effect", "trade twice");
+
+    browser.click("#instruct", "Close");
+    browser.click("header", "New instruction");
+    assertThat(browser.text("#instruct")).contains("keep-me").doesNotContain("No leader");
+    browser.click("#instruct", "Instruct");
+    browser.sees("#detail", "keep-me", "Pending");
+    browser.click("header", "New instruction");
+    assertThat(browser.text("#instruct")).doesNotContain("keep-me");
+  }
+
+  @Test
+  void aPointBeforeThreeDigitsIsNotGuessedAt() {
+    desk("points");
+    startInstruction("Sell", "pointed", "points/main");
+    browser.fill("#instruct", "quantity", "1.000" + Keys.ENTER);
+    browser.sees("#instruct .problem", "Quantity: 1.000 could be thousands");
+    browser.fill("#instruct", "quantity", "1", "amount", "25.000" + Keys.ENTER);
+    browser.sees("#instruct .problem", "Amount: 25.000 could be thousands");
+    browser.fill("#instruct", "currency", "KWD" + Keys.ENTER);
+    browser.sees("#detail", "pointed", "25.000 KWD");
+  }
+
+  @Test
+  void aFormIsLockedWhileItWorksAndItsResultNamesItsFile() throws IOException {
+    desk("locked");
+    choose("first.csv", "locked/main");
+    holdBack("/files");
+    browser.click("#upload", "Send");
+    browser.sees("#upload-report", "Working");
+    assertThat(browser.find("#upload [name=file]").isEnabled()).isFalse();
+    browser.click("#upload", "Close");
+
+    letGo();
+
+    browser.sees("#upload-report", "first.csv: 1 accepted");
+  }
+
+  @Test
+  void whatAFileDidIsShownEvenIfItsTokenIsRevokedMeanwhile() throws IOException {
+    desk("revoked");
+    choose("half.csv", "revoked/main");
+    holdBack("/files");
+    browser.click("#upload", "Send");
+    browser.sees("#instructions", "half.csv-revoked/main");
+    live.client(ALDER).credentials().revoke("revoked-trader").join();
+    browser.sees("#instructions .problem", "not valid");
+
+    letGo();
+
+    browser.sees("#upload-report", "half.csv: 1 accepted");
+    browser.click("#upload", "Close");
+    browser.sees("body", "The token is no longer valid");
+  }
+
+  @Test
+  void repeatsAreToldFromNewRows() throws IOException {
+    desk("again");
+    choose("again.csv", "again/main", "again/absent");
+    browser.click("#upload", "Send");
+    browser.sees("#upload-report", "1 accepted, and 1 refused", "3", "securities_account");
+    browser.click("#upload", "Send");
+    browser.sees("#upload-report", "0 accepted, 1 sent before, and 1 refused");
+    live.client(ALDER).desk().of("again").cancel("again.csv-again/main").join();
+    browser.click("#upload", "Send");
+    browser.sees("#upload-report", "0 accepted, 1 sent before and ended unsettled");
+    browser.click("#upload", "Close");
+
+    startInstruction("Sell", "once", "again/main");
+    Object typed = browser.find("#instruct [name=deadline]").getDomProperty("value");
+    browser.click("#instruct", "Instruct");
+    browser.sees("#detail", "once", "Pending");
+    live.client(ALDER).desk().of("again").cancel("once").join();
+    startInstruction("Sell", "once", "again/main");
+    browser.driver.executeScript(
+        "arguments[0].value = arguments[1]", browser.find("#instruct [name=deadline]"), typed);
+    browser.click("#instruct", "Instruct");
+    browser.sees("#instruct .problem", "sent before, and is cancelled");
+  }
+
+  @Test
+  void aFilesErrorUsesTheFormsWordsAndGoesWithTheFile() throws IOException {
+    desk("words");
+    browser.click("header", "Upload a file");
+    String text = rows("w", "words/main").replace(",10,", ",1.000,").replace(".00,", ",");
+    browser.fill("#upload", "file", Files.writeString(folder.resolve("bad.csv"), text).toString());
+    browser.click("#upload", "Check");
+    browser.sees("#upload", "Nothing in the file", "“Decimal mark”");
+    assertThat(browser.text("#upload")).doesNotContain("--decimal-mark");
+
+    browser.fill("#upload", "file", Files.writeString(folder.resolve("next.csv"), "").toString());
+
+    browser.eventually(() -> assertThat(browser.text("#upload")).doesNotContain("Nothing in"));
+  }
+
+  @Test
+  void aCancelThatFailsIsToldEvenIfAnotherInstructionIsOpen() {
+    open("silent", "first");
+    sell("second", "silent/main", 1);
+    intercept("/cancel", "gate.then(() => " + NO_LEADER + ")");
+    cancel();
+    browser.click("#instructions", "second");
+    browser.sees("#detail", "second");
+
+    letGo();
+
+    browser.sees("#notices", "first", "Cancel was not carried out");
+  }
+
+  @Test
+  void anErrorGoesOnceItsControlHasActed() {
+    DeskClient desk = open("stale", "late");
+    intercept("/cancel", "Promise.reject(new TypeError())");
+    cancel();
+    browser.sees("#detail", "Cancel is in doubt");
+    intercept("/cancel", NO_LEADER);
+    cancel();
+    browser.sees("#detail", "Cancel is in doubt", "no leader");
+
+    desk.cancel("late").join();
+
+    browser.sees("#detail", "Cancelled");
+    assertThat(browser.text("#detail")).doesNotContain("no leader");
+  }
+
+  @Test
+  void aControlThatComesTooLateSaysSo() {
+    DeskClient desk = open("tardy", "gone");
+    intercept("/hold", "gate.then(send)");
+    browser.click("#detail", "Hold");
+    desk.cancel("gone").join();
+
+    letGo();
+
+    browser.sees("#detail", "Hold had no effect: the instruction is cancelled");
+  }
+
+  @Test
+  void aTradeThatIsDecidedOffersNoControl() {
+    open("decided", "half");
+    browser.driver.executeScript(
+        """
+        const real = window.fetch;
+        window.fetch = async (url, options) => {
+          const response = await real(url, options);
+          if (!url.includes('/instructions/half')) return response;
+          const state = await response.json();
+          return Response.json({...state, waiting: {...state.waiting, text: 'Decided', leg_to_come: 'cash'}});
+        };
+        """);
+    browser.sees("#detail", "Decided");
+
+    assertThat(browser.count("#detail [data-key=cancel]")).isZero();
+  }
+
+  @Test
+  void thePriorityMenuShowsWhatTheLedgerHas() {
+    DeskClient desk = open("menu", "ranked");
+    // No read shows the 5, so the page draws the same menu before and after.
+    intercept("/instructions/ranked\\?", "gate.then(send)", Integer.MAX_VALUE);
+    browser.find("[data-key=priority]").sendKeys("5");
+    browser.eventually(() -> assertThat(desk.lookUp("ranked").join().priority()).isEqualTo(5));
+    desk.prioritise("ranked", 0).join();
+
+    letGo();
+
+    browser.eventually(() ->
+        assertThat(browser.find("[data-key=priority]").getDomProperty("value")).isEqualTo("0"));
+  }
+
+  private static void desk(String group) {
+    fund(ALDER, group + "/main");
+    signIn(ALDER, token(ALDER, CredentialRole.TRADER, group));
+  }
+
+  /** Shows a new sale, and gives another client's controls of it. */
+  private static DeskClient open(String group, String reference) {
+    desk(group);
+    sell(reference, group + "/main", 1);
+    browser.click("#instructions", reference);
+    browser.sees("#detail", reference, "Cancel");
+    return live.client(ALDER).desk().of(group);
+  }
+
+  private static void cancel() {
+    browser.click("#detail", "Cancel");
+    browser.driver.switchTo().alert().accept();
+  }
+
+  private void choose(String name, String... accounts) throws IOException {
+    browser.click("header", "Upload a file");
+    browser.fill(
+        "#upload",
+        "file",
+        Files.writeString(folder.resolve(name), rows(name, accounts)).toString());
+  }
+
+  private String rows(String name, String... accounts) {
+    return Stream.of(accounts)
+        .map(account ->
+            "%s-%s,sell,%s,10,250.00,USD,%s,%2$s\n".formatted(name, account, SHARES, deadline))
+        .collect(
+            joining(
+                "",
+                "reference,side,isin,quantity,amount,currency,deadline,securities_account\n",
+                ""));
+  }
+
+  private static void holdBack(String pattern) {
+    intercept(pattern, "send().then((response) => gate.then(() => response))");
+  }
+
+  private static void intercept(String pattern, String answer) {
+    intercept(pattern, answer, 1);
+  }
+
+  /**
+   * Answers the next calls that match with an expression, in which {@code send()} makes the real
+   * call, and {@code gate} resolves at {@link #letGo}.
+   */
+  private static void intercept(String pattern, String answer, int calls) {
+    browser.driver.executeScript(
+        """
+        const [pattern, real] = [new RegExp(arguments[0]), window.fetch];
+        const gate = new Promise((resolve) => (window.letGo = resolve));
+        let left = arguments[1];
+        window.fetch = async (url, options) => {
+          const send = () => real(url, options);
+          return pattern.test(url) && left-- > 0 ? %s : send();
+        };
+        """
+            .formatted(answer),
+        pattern,
+        calls);
+  }
+
+  private static void letGo() {
+    browser.driver.executeScript("window.letGo()");
+  }
+}
