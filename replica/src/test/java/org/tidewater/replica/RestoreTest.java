@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ClientId;
@@ -87,6 +89,25 @@ class RestoreTest {
     rig.run(10_000);
     assertThat(recovery(Rig.CSD).stage()).isEqualTo(Recovery.Stage.BEHIND);
     assertThat(recovery(Rig.SELLER).stage()).isEqualTo(Recovery.Stage.CONFIRMING);
+  }
+
+  /** At the backup the seller has used its link to the depository, and the buyer has not. */
+  @ParameterizedTest
+  @ValueSource(strings = {"seller", "buyer"})
+  void aChildThatStartsOnEmptyDisksConfirmsNothing(String name) throws IOException {
+    LedgerName emptied = new LedgerName(name);
+    byte[] backup = backUp(Rig.CSD);
+    trade();
+    // The other root would show the gap at once.
+    rig.drop = frame -> frame.is(LinkFrame.class) && frame.from().ledger().equals(Rig.RESERVE);
+    rig.group(Rig.SELLER).forEach(Machine::kill);
+    rig.group(Rig.BUYER).forEach(Machine::kill);
+
+    restore(Rig.CSD, backup);
+    rig.group(emptied).forEach(machine -> machine.restartWith(new MemoryDisk()));
+    rig.run(10_000);
+
+    assertThat(recovery(Rig.CSD).isUnwitnessed(emptied)).isTrue();
   }
 
   @Test

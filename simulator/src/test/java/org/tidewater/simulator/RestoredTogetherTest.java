@@ -142,6 +142,18 @@ class RestoredTogetherTest {
     assertThat(sim.cluster().books(sim.ledger("alice")).links().find(FUND)).isNotNull();
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aFundThatHasOnlyRestartedConfirmsItsInstitution(int seed) throws IOException {
+    start(withFund(), seed);
+    Map<String, byte[]> current = backUp("alice");
+
+    restore(current, List.of(), sim.faults().cutPower(FUND));
+
+    await(Stage.SERVING, "alice", "fund");
+    subscribe();
+  }
+
   private static Layout withFund() {
     return Layout.of(TopologyBuilder.ofInstitutions("alice").fund("fund", "alice"));
   }
@@ -177,9 +189,10 @@ class RestoredTogetherTest {
     return backups;
   }
 
-  private void restore(Map<String, byte[]> backups, List<Newcomer> admitted) throws IOException {
+  private void restore(Map<String, byte[]> backups, List<Newcomer> admitted, Fault... alsoDown)
+      throws IOException {
     Layout layout = sim.cluster().layout();
-    List<Fault> outages = new ArrayList<>();
+    List<Fault> outages = new ArrayList<>(List.of(alsoDown));
     for (Map.Entry<String, byte[]> backup : backups.entrySet()) {
       LedgerName ledger = sim.ledger(backup.getKey());
       outages.add(sim.faults().cutPower(ledger));

@@ -135,7 +135,10 @@ class ShutOutTest {
   @Test
   @Order(Integer.MAX_VALUE)
   void aRestoreWaitsForAChildThatJoinedAfterTheBackup() throws Exception {
+    Path former = folder.resolve("former.json");
+    live.succeed("credential issue --ledger alder former --role operator --out", former.toString());
     Path backup = backUp();
+    live.succeed("credential revoke --ledger alder former");
     Path introduction =
         Files.writeString(folder.resolve("alder.json"), live.succeed("introduce --ledger alder"));
     Path fund = folder.resolve("fund");
@@ -159,6 +162,7 @@ class ShutOutTest {
     await(
         "it waits for the fund alone",
         () -> live.run("condition --ledger alder").out().contains("their links: fund\n"));
+    assertThat(live.fail("peers --profile", former.toString())).contains("frozen");
     live.succeed("excuse --ledger alder --child fund --timeout 60");
     live.succeed("condition --ledger alder --wait");
   }

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.consensus.RaftGroup;
@@ -17,11 +19,11 @@ import org.tidewater.replica.wire.LinkFrame;
  * each waits until a majority has confirmed that this leader is not a deposed one.
  */
 final class Enquiries {
-  private record Asker(LinkEnd end, int replica, long nonce) {}
+  private record Asker(LinkEnd end, int replica, LinkFrame.Enquiry enquiry) {}
 
   private final Ledger ledger;
   private final RaftGroup raft;
-  private final Predicate<LedgerName> isWitnessTo;
+  private final BooleanSupplier isOpen;
 
   /** Only each neighbour's latest, so that none can fill it. */
   private final Map<LedgerName, Asker> arrived = new LinkedHashMap<>();
@@ -29,14 +31,14 @@ final class Enquiries {
   private final List<Asker> confirming = new ArrayList<>();
   private boolean confirmed;
 
-  Enquiries(Ledger ledger, RaftGroup raft, Predicate<LedgerName> isWitnessTo) {
-    this.isWitnessTo = isWitnessTo;
+  Enquiries(Ledger ledger, RaftGroup raft, BooleanSupplier isOpen) {
+    this.isOpen = isOpen;
     this.ledger = ledger;
     this.raft = raft;
   }
 
   void add(LinkEnd end, int replica, LinkFrame.Enquiry enquiry) {
-    arrived.put(end.link().neighbour(), new Asker(end, replica, enquiry.nonce()));
+    arrived.put(end.link().neighbour(), new Asker(end, replica, enquiry));
   }
 
   void step() {
@@ -55,10 +57,32 @@ final class Enquiries {
   private void answer(Asker asker) {
     if (ledger.recovery().stage() != Recovery.Stage.FROM_BACKUP) {
       LinkEnd end = asker.end();
-      boolean witness = isWitnessTo.test(end.link().neighbour());
+      boolean witness = isWitness(end.link(), asker.enquiry().restored());
       end.reply(
           asker.replica(),
-          new LinkFrame.Positions(asker.nonce(), end.held(), end.acknowledged(), witness));
+          new LinkFrame.Positions(
+              asker.enquiry().nonce(), end.held(), end.acknowledged(), witness));
     }
+  }
+
+  private boolean isWitness(Link link, boolean toRestored) {
+    Recovery recovery = ledger.recovery();
+    if (!recovery.isWitnessTo(link.neighbour())) {
+      return false;
+    }
+    boolean unconfirmed = !isOpen.getAsBoolean() || (toRestored && recovery.awaitsParent());
+    if (!recovery.isServing() || !unconfirmed) {
+      return true;
+    }
+    // It has restarted, and has yet to hear its parents. One of them may be waiting for it in turn.
+    return ledger.config().trusts(link.neighbour()) && !(toRestored && mayBeEmpty(link));
+  }
+
+  /** Replicas that start on empty disks look like a new ledger, which has taken no request yet. */
+  private boolean mayBeEmpty(Link link) {
+    return link.sent() == 0
+        && link.received() == 0
+        && ledger.accounts(null, null, ledger.links().all().size() + 1).stream()
+            .allMatch(AccountPath::isOmnibus);
   }
 }

@@ -46,6 +46,10 @@ public final class RollbackGuard {
     final long sentAtElection;
 
     long nonce;
+
+    /** A neighbour that now holds fewer messages than this has gone back in time itself. */
+    long acknowledgedAtEnquiry;
+
     long askAtMillis;
     long retryMillis;
     boolean heard;
@@ -73,6 +77,7 @@ public final class RollbackGuard {
 
     void enquire() {
       nonce = nonces.nextLong();
+      acknowledgedAtEnquiry = end.link().acknowledged();
       answered = false;
       retryMillis = RETRY_MILLIS;
       askAtMillis = 0;
@@ -112,7 +117,7 @@ public final class RollbackGuard {
   public RollbackGuard(Ledger ledger, RaftGroup raft, long nowMillis) {
     this.ledger = ledger;
     this.recovery = ledger.recovery();
-    this.enquiries = new Enquiries(ledger, raft, this::isWitnessTo);
+    this.enquiries = new Enquiries(ledger, raft, this::isOpen);
     this.raft = raft;
     this.mayBeOld = !raft.isMajorityAssured();
     this.waitUntilMillis = mayBeOld ? nowMillis + OUTAGE_WAIT_MILLIS : nowMillis;
@@ -134,12 +139,6 @@ public final class RollbackGuard {
       }
     }
     return recovery.isServing() && !stopping;
-  }
-
-  /** While it checks its own books it confirms no child's. A parent may be waiting for it. */
-  private boolean isWitnessTo(LedgerName asker) {
-    return recovery.isWitnessTo(asker)
-        && (!recovery.isServing() || isOpen() || (ledger.config().trusts(asker) && !stopping));
   }
 
   /** Sees each frame first, and returns whether the link may go on to act on it. */
@@ -190,7 +189,8 @@ public final class RollbackGuard {
     long unapplied = Math.max(0, positions.acknowledged() - watch.end.link().received());
     var comparison =
         new Command.Compared(watch.neighbour, watch.excess(positions.held()), unapplied);
-    if (!positions.witness() && !comparison.isGap()) {
+    boolean witness = positions.witness() && positions.held() >= watch.acknowledgedAtEnquiry;
+    if (!witness && !comparison.isGap()) {
       // Anyone can show a gap. It is asked again, since it may yet become a witness.
       if (recovery.stage() == Recovery.Stage.CONFIRMING
           && recovery.awaits(watch.neighbour)
@@ -259,7 +259,7 @@ public final class RollbackGuard {
 
   private long ask(Watch watch, boolean waiting, long nowMillis) {
     if (nowMillis >= watch.askAtMillis) {
-      watch.end.broadcast(new LinkFrame.Enquiry(watch.nonce));
+      watch.end.broadcast(new LinkFrame.Enquiry(watch.nonce, !recovery.isServing()));
       watch.askAtMillis =
           nowMillis + (waiting && watch.trusted ? HURRIED_RETRY_MILLIS : watch.retryMillis);
       if (watch.unheard) {

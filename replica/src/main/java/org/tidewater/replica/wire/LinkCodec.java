@@ -22,7 +22,7 @@ final class LinkCodec {
               .writeBoolean(m.wantsReply());
       case LinkFrame.Sync m -> out.writeByte(5).writeEnum(m.tree()).writeLong(m.nonce());
       case LinkFrame.Synced m -> out.writeByte(6).writeLong(m.nonce()).writeLong(m.position());
-      case LinkFrame.Enquiry m -> out.writeByte(20).writeLong(m.nonce());
+      case LinkFrame.Enquiry m -> out.writeByte(m.restored() ? 23 : 20).writeLong(m.nonce());
       case LinkFrame.Positions m ->
           out.writeByte(m.witness() ? 21 : 22)
               .writeLong(m.nonce())
@@ -39,7 +39,7 @@ final class LinkCodec {
       case 5 -> new LinkFrame.Sync(Tree.read(in), in.readLong());
       case 6 -> new LinkFrame.Synced(in.readLong(), position(in));
       case 7 -> in.readEnum(LinkFrame.Probe.values());
-      case 20 -> new LinkFrame.Enquiry(in.readLong());
+      case 20, 23 -> new LinkFrame.Enquiry(in.readLong(), tag == 23);
       case 21, 22 -> new LinkFrame.Positions(in.readLong(), position(in), position(in), tag == 21);
       default -> throw new MalformedException("no such frame: " + tag);
     };

@@ -25,8 +25,12 @@ public sealed interface LinkFrame extends Frame {
 
   record Synced(long nonce, long position) implements LinkFrame {}
 
-  /** Asks for the receiver's end of the link, to see whether the sender has gone back in time. */
-  record Enquiry(long nonce) implements LinkFrame {}
+  /**
+   * Asks for the receiver's end of the link, to see whether the sender has gone back in time.
+   *
+   * @param restored whether it knows that it has, and so needs a surer witness
+   */
+  record Enquiry(long nonce, boolean restored) implements LinkFrame {}
 
   /**
    * The answer, from a leader that a majority has just confirmed.
