@@ -180,6 +180,32 @@ class RestoreTest {
   }
 
   @Test
+  void aChildThatIsResumedWhileStillAheadIsShutAgain() {
+    Machine root = rig.leader(Rig.CSD);
+    Machine child = rig.leader(Rig.BUYER);
+    rig.drop = frame -> frame.is(LinkFrame.Positions.class) && frame.from().equals(child);
+    say(child, root, new LinkFrame.Resume(9_999, 9_999, false));
+    claimToHaveSentMore(child, root);
+
+    rig.commit(root, new Command.Restrict(Rig.BUYER, false, Revision.ANY));
+    say(child, root, new LinkFrame.Resume(0, 0, false));
+    claimToHaveSentMore(child, root);
+
+    assertThat(root.replica().inspect().health(0).alarms()).containsKey(Alarm.CHILD_AHEAD);
+  }
+
+  /** Answers the enquiry that follows, if one does. */
+  private void claimToHaveSentMore(Machine child, Machine parent) {
+    rig.run(1);
+    for (var frame : List.copyOf(rig.sentSince(rig.nowMillis - 1))) {
+      if (frame.content() instanceof LinkFrame.Enquiry enquiry) {
+        say(child, parent, new LinkFrame.Positions(enquiry.nonce(), 0, 9_999, true));
+      }
+    }
+    rig.run(100);
+  }
+
+  @Test
   void noDamageToABackupGoesUnnoticed() throws IOException {
     byte[] backup = backUp(Rig.SELLER);
     read(backup).verify();

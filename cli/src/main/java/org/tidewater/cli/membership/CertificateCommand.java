@@ -2,6 +2,7 @@ package org.tidewater.cli.membership;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,9 +14,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.operator.Edition;
 import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.server.pki.Authority;
+import org.tidewater.server.pki.Identity;
 import org.tidewater.server.trust.Cards;
 import org.tidewater.server.trust.Certificates;
 import picocli.CommandLine.Command;
@@ -34,7 +37,8 @@ import picocli.CommandLine.Parameters;
       CertificateCommand.Revoke.class,
       CertificateCommand.NewAuthority.class,
       CertificateCommand.RetireAuthority.class,
-      CertificateCommand.Publish.class
+      CertificateCommand.Publish.class,
+      CertificateCommand.ForBrowsers.class
     })
 public final class CertificateCommand {
   private CertificateCommand() {}
@@ -251,6 +255,19 @@ public final class CertificateCommand {
       }
       keyring.retireOldAuthorities(processes());
       return publish(keyring, null);
+    }
+  }
+
+  @Command(
+      name = "for-browsers",
+      description = "Writes a CA file that a browser trusts only for the ledger's own machines.")
+  static final class ForBrowsers extends OperatorCommand {
+    @Override
+    boolean run(Keyring keyring) throws IOException {
+      Path file = folder().clients().resolve(processes().getFirst().operator() + ".browser.crt");
+      WholeFile.save(file, Identity.pem(List.of(keyring.authorityFor(processes()))));
+      say("wrote " + file);
+      return true;
     }
   }
 

@@ -60,6 +60,11 @@ final class Keyring {
     return authority.identity().certificate();
   }
 
+  /** The authority, for these processes' machines and no other site. */
+  X509Certificate authorityFor(List<ProcessPlan> processes) {
+    return authority.limitedTo(processes.stream().map(ProcessPlan::machine).distinct().toList());
+  }
+
   /** The latest edition or, if there is none, what the first would start from. */
   Edition edition() {
     return card.latest()

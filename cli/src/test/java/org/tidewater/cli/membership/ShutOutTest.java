@@ -18,6 +18,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,11 +28,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.api.json.CredentialRole;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Edition;
 import org.tidewater.api.operator.Introduction;
 import org.tidewater.api.operator.PublicFiles;
+import org.tidewater.api.text.Tokens;
 import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.live.LiveNetwork;
 import org.tidewater.cli.local.NodeProcess;
@@ -112,6 +116,44 @@ class ShutOutTest {
       int asked = replica;
       await("a neighbour has shown it its own card", () -> heldBy(asked).revoked().contains(after));
     }
+  }
+
+  @Test
+  void aTokenThatWasIssuedAfterTheBackupCannotBeIssuedAgain() throws Exception {
+    Path backup = backUp();
+    String token = Tokens.draw();
+    var credentials = live.client(ALDER).credentials();
+    credentials.issue("late", null, CredentialRole.READER, null, token).join();
+    live.succeed("credential revoke --ledger alder late");
+    long mark = Long.parseUnsignedLong(Tokens.sha256(token).substring(48), 16);
+    for (NodeProcess process : replicas()) {
+      await("it has noted the token", () -> tokensAt(process).contains(mark));
+    }
+
+    loseDisks();
+    restore(backup);
+    startAlder();
+    live.succeed("condition --ledger alder --wait");
+
+    assertThat(credentials.issue("late", null, CredentialRole.READER, null, token))
+        .failsWithin(Duration.ofMinutes(1))
+        .withThrowableThat()
+        .withMessageContaining("credential_conflict");
+  }
+
+  @Test
+  void aBackupIsNotRestoredIntoAReplacedFolder() throws Exception {
+    Path backup = backUp();
+    NetworkFolder own = new NetworkFolder(copyOf(office));
+    Keyring keyring = new Keyring(own, "alder");
+    ProcessPlan old = replicas().getFirst().plan();
+    keyring.move(old, List.of());
+    keyring.hand(old);
+
+    String config = own.node(old).resolve(NetworkFolder.CONFIG).toString();
+    assertThat(
+            live.fail("restore --accept-local-loss --config", config, "--from", backup.toString()))
+        .contains("successor's folder");
   }
 
   @Test
@@ -270,6 +312,14 @@ class ShutOutTest {
           .filter(card -> card.operator().equals(operator))
           .flatMap(card -> card.editions().getLast().revoked().stream())
           .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Set<Long> tokensAt(NodeProcess process) {
+    try {
+      return new Known(process.home()).tokensOf(ALDER);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

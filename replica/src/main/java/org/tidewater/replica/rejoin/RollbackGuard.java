@@ -58,6 +58,9 @@ public final class RollbackGuard {
     /** A frame claimed too much. Only the answer to a fresh enquiry can prove it. */
     boolean suspect;
 
+    /** A child that is ahead, until its link is opened again. */
+    boolean disputed;
+
     /** After an outage the ledger stays shut until this parent answers, or is logged as unheard. */
     boolean awaited;
 
@@ -144,6 +147,11 @@ public final class RollbackGuard {
   /** Sees each frame first, and returns whether the link may go on to act on it. */
   public boolean admits(LedgerName neighbour, int replica, LinkFrame frame, long nowMillis) {
     Watch watch = requireNonNull(watches.get(neighbour));
+    if (watch.disputed && isInUse(watch)) {
+      // Only an answer shows what this ledger has forgotten that it received.
+      watch.disputed = false;
+      watch.enquire();
+    }
     switch (frame) {
       case LinkFrame.Enquiry enquiry -> enquiries.add(watch.end, replica, enquiry);
       case LinkFrame.Positions positions -> compare(watch, positions);
@@ -202,6 +210,7 @@ public final class RollbackGuard {
     watch.answered = true;
     watch.suspect = false;
     watch.awaited = false;
+    watch.disputed = comparison.isGap() && !watch.trusted;
     stopping |= comparison.isGap() && watch.trusted;
     if (comparison.isGap() || !recovery.isServing() || stopping || watch.unheard) {
       findings.merge(watch.neighbour, comparison, Command.Compared::widest);

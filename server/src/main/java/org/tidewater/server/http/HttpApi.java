@@ -51,6 +51,7 @@ public final class HttpApi {
 
   private final Router router;
   private final MembershipEndpoints membership;
+  private final CredentialEndpoints issuing;
   private final Function<LedgerName, String> metrics;
   private final Writes writes = new Writes();
   private final byte[] openApi = readOpenApi();
@@ -72,6 +73,7 @@ public final class HttpApi {
       long descriptors) {
     this.room = new ConnectionRoom(Math.clamp(descriptors, 1, MAX_CONNECTIONS));
     this.membership = new MembershipEndpoints(knownOperators);
+    this.issuing = new CredentialEndpoints(knownOperators);
     this.router = new Router(replicas, credentials);
     this.metrics = metrics;
   }
@@ -139,7 +141,7 @@ public final class HttpApi {
       case LOCKS -> DeskEndpoints.locks(request, reply);
       case WHO_AM_I -> CredentialEndpoints.whoAmI(caller, reply);
       case CREDENTIALS -> CredentialEndpoints.list(caller, reply);
-      case ISSUE_CREDENTIAL -> CredentialEndpoints.issue(caller, body, reply);
+      case ISSUE_CREDENTIAL -> issuing.issue(caller, body, reply);
       case REVOKE_CREDENTIAL -> CredentialEndpoints.revoke(caller, body, reply);
       case CONDITION -> procedures.condition(request, reply);
       case BACKUP -> membership.backUp(caller, reply);

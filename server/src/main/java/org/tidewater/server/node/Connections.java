@@ -1,13 +1,16 @@
 package org.tidewater.server.node;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -19,14 +22,17 @@ import org.tidewater.api.operator.Contact;
 import org.tidewater.api.operator.JoinRequest;
 import org.tidewater.api.operator.Peers;
 import org.tidewater.api.operator.PublicFiles;
+import org.tidewater.ledger.command.Grant;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Host;
+import org.tidewater.replica.Replica;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.config.ConfigException;
 import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.FixedSettings;
+import org.tidewater.server.config.LedgerEntry;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.disk.DataDirectory;
 import org.tidewater.server.http.control.KnownOperators;
@@ -55,6 +61,7 @@ final class Connections implements KnownOperators {
   private final Directory directory;
   private final NodeTls tls;
   private final PeerNetwork network;
+  private final Map<LedgerName, SeenTokens> tokens = new HashMap<>();
 
   /** Null until the host listens. Before that there is no connection to review. */
   private @Nullable Host host;
@@ -75,6 +82,9 @@ final class Connections implements KnownOperators {
       take(learned, Cards.read(learned), directory::restore);
     }
     known.keep(self, directory.cards());
+    for (LedgerEntry ledger : config.ledgers()) {
+      tokens.put(ledger.name(), new SeenTokens(known, ledger.name()));
+    }
     take(givenCards, Cards.read(givenCards), this::offer);
     tls = new NodeTls(files.config(), self, files.folder(), directory);
     FixedSettings fixed = FixedSettings.of(files.config(), config);
@@ -98,6 +108,23 @@ final class Connections implements KnownOperators {
   void listen(Address address, Host recovered) throws IOException {
     loop.executor().execute(() -> host = recovered);
     network.listen(address, recovered::receive);
+    var _ = loop.executor().scheduleWithFixedDelay(() -> noteTokens(recovered), 0, 1, SECONDS);
+  }
+
+  private void noteTokens(Host running) {
+    try {
+      for (Replica replica : running.replicas()) {
+        requireNonNull(tokens.get(replica.name())).note(replica.inspect().credentials());
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      // The executor would only end the task.
+      onHalt.accept(e);
+    }
+  }
+
+  @Override
+  public boolean hasSeenToken(LedgerName ledger, Grant grant) {
+    return requireNonNull(tokens.get(ledger)).contains(grant);
   }
 
   /** Reads the cards, the certificate and the key again. It blocks, so call it off the loop. */

@@ -27,7 +27,13 @@ import org.tidewater.server.trust.Known;
 
 /** Reads a backup by the configuration of a process that is not running. */
 public final class Restore {
-  private record Place(HostId host, LedgerConfig ledger, Path dataDirectory, Path authority) {}
+  private record Place(
+      HostId host,
+      LedgerConfig ledger,
+      Path dataDirectory,
+      Path authority,
+      Path certificate,
+      String operator) {}
 
   private Restore() {}
 
@@ -44,9 +50,24 @@ public final class Restore {
           backup.enclosures().cards().stream()
               .map(json -> PublicFiles.readerFor(Card.class).<Card>readValue(json));
       List<Card> kept = Cards.read(known.cardsFile(place.host()));
-      known.keep(place.host(), Cards.newest(Stream.concat(kept.stream(), enclosed)));
+      List<Card> cards = Cards.newest(Stream.concat(kept.stream(), enclosed));
+      checkNotReplaced(place, cards);
+      checkNotReplaced(place, Cards.read(configFile.resolveSibling(Cards.GIVEN)));
+      known.keep(place.host(), cards);
       Ledger restored = backup.restore(place.ledger(), data.disk(place.host()), admitted);
       return restored.recovery().forgotten().stream().map(Newcomer::name).toList();
+    }
+  }
+
+  /** Its process would never start, and the others would start as a new ledger. */
+  private static void checkNotReplaced(Place place, List<Card> cards) throws IOException {
+    int issuedAt = Certificates.edition(Certificates.read(place.certificate()).getFirst());
+    if (cards.stream()
+        .filter(card -> card.operator().equals(place.operator()))
+        .flatMap(card -> card.latest().flatMap(last -> last.moveOf(place.host().value())).stream())
+        .anyMatch(move -> move.edition() > issuedAt)) {
+      throw new IOException(
+          "another machine has replaced " + place.host() + "; restore into its successor's folder");
     }
   }
 
@@ -81,7 +102,9 @@ public final class Restore {
               replica.ledger(),
               configFile.toAbsolutePath().resolveSibling(config.dataDirectory()),
               configFile.resolveSibling(
-                  requireNonNull(config.operators().get(config.operator())).authority()));
+                  requireNonNull(config.operators().get(config.operator())).authority()),
+              configFile.resolveSibling(config.certificate()),
+              config.operator());
         }
       }
     }

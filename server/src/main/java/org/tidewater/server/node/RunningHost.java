@@ -125,8 +125,7 @@ final class RunningHost implements AutoCloseable {
     connections.network().onLost(host::lost);
     open("peerListen", () -> connections.listen(config.peerListen(), host));
     NodeTls tls = connections.tls();
-    Consumer<Channel> serveClient =
-        channel -> api.configure(channel.pipeline().addLast(tls.api().newHandler(channel.alloc())));
+    Consumer<Channel> serveClient = channel -> api.configure(tls.secure(channel));
     open("apiListen", () -> loop.listen(config.apiListen(), serveClient));
   }
 

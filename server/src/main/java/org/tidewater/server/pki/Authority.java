@@ -13,9 +13,11 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Date;
 import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
@@ -24,8 +26,10 @@ import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.GeneralSubtree;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.NameConstraints;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -69,15 +73,43 @@ public final class Authority {
     return certifyAuthority(successor.keys.getPublic());
   }
 
+  /**
+   * This authority, limited to these host names and IP addresses. A browser that trusts it does so
+   * for no other site.
+   */
+  public X509Certificate limitedTo(Collection<String> hostNames) {
+    List<GeneralSubtree> permitted = new ArrayList<>();
+    // A kind of name that is not listed is not limited, so each gets one that no site has. Some
+    // verifiers take a process's common name for a host name, so that serves.
+    for (String host : Stream.concat(Stream.of("node", "0.0.0.0"), hostNames.stream()).toList()) {
+      byte[] address = NetUtil.createByteArrayFromIpAddressString(host);
+      permitted.add(
+          new GeneralSubtree(
+              address == null
+                  ? name(host)
+                  : new GeneralName(
+                      GeneralName.iPAddress,
+                      NetUtil.bytesToIpAddress(address) + "/" + Byte.SIZE * address.length)));
+    }
+    NameConstraints limits = new NameConstraints(permitted.toArray(GeneralSubtree[]::new), null);
+    return certifyAuthority(
+        keys.getPublic(), builder -> builder.addExtension(Extension.nameConstraints, true, limits));
+  }
+
   private X509Certificate certifyAuthority(PublicKey key) {
+    return certifyAuthority(key, _ -> {});
+  }
+
+  private X509Certificate certifyAuthority(PublicKey key, Extensions more) {
     return sign(
         distinguishedName("authority").build(),
         key,
         AUTHORITY_LIFE,
         builder ->
-            builder
-                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
+            more.addTo(
+                builder
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))));
   }
 
   /** Signs an edition of this operator's card. */

@@ -1,25 +1,31 @@
 package org.tidewater.server.trust;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.tidewater.api.disk.Sync;
 import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.JoinRequest;
 import org.tidewater.api.operator.PublicFiles;
+import org.tidewater.ledger.command.Grant;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.disk.PrivateFiles;
 
 /**
- * What a process has learned of other operators, kept beside its configuration. A restore replaces
- * the data directory, and must forget neither who was shut out nor who has joined.
+ * What a process has learned, kept beside its configuration. A restore replaces the data directory,
+ * and must not forget who was shut out, who has joined or which tokens have been used.
  *
  * @param home the configuration's folder
  */
@@ -45,7 +51,7 @@ public record Known(Path home) {
 
   public void keep(HostId host, List<Card> cards) throws IOException {
     if (!cards.equals(Cards.read(cardsFile(host)))) {
-      save(cardsFile(host), Cards.toJson(cards));
+      save(cardsFile(host), Cards.toJson(cards).getBytes(UTF_8));
     }
   }
 
@@ -55,7 +61,7 @@ public record Known(Path home) {
         childrenOf(new LedgerName(admitted.parent()))
             .resolve(new LedgerName(admitted.ledger()) + ".json");
     if (!Files.exists(file)) {
-      save(file, PublicFiles.toJson(admitted));
+      save(file, PublicFiles.toJson(admitted).getBytes(UTF_8));
     }
   }
 
@@ -73,13 +79,35 @@ public record Known(Path home) {
     return all;
   }
 
+  /** The {@link Grant#tokenMark} of each token that this process has seen issued at a ledger. */
+  public Set<Long> tokensOf(LedgerName ledger) throws IOException {
+    Set<Long> marks = new HashSet<>();
+    if (Files.exists(tokensFile(ledger))) {
+      ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(tokensFile(ledger)));
+      while (file.remaining() >= Long.BYTES) {
+        marks.add(file.getLong());
+      }
+    }
+    return marks;
+  }
+
+  public void keepTokens(LedgerName ledger, Collection<Long> marks) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(marks.size() * Long.BYTES);
+    marks.forEach(bytes::putLong);
+    save(tokensFile(ledger), bytes.array());
+  }
+
+  private Path tokensFile(LedgerName ledger) {
+    return home.resolve(FOLDER).resolve(ledger + ".tokens");
+  }
+
   private Path childrenOf(LedgerName parent) {
     return home.resolve(FOLDER).resolve(parent + ".children");
   }
 
-  private void save(Path file, String text) throws IOException {
+  private void save(Path file, byte[] content) throws IOException {
     PrivateFiles.createDirectories(requireNonNull(file.getParent()));
-    WholeFile.save(file, text);
+    WholeFile.save(file, out -> out.write(content));
     Sync.one(home.resolve(FOLDER));
     Sync.one(home);
   }

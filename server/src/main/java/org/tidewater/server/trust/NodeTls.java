@@ -1,6 +1,7 @@
 package org.tidewater.server.trust;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -119,9 +120,11 @@ public final class NodeTls {
     return contexts.dialling();
   }
 
-  /** For the API port, where a client proves itself by its credential. */
-  public SslContext api() {
-    return contexts.api();
+  /** For the API port. The connection ends when the certificate that it was shown does. */
+  public ChannelPipeline secure(Channel client) {
+    Contexts now = contexts;
+    closeAt(client, now.certificate().getNotAfter().toInstant());
+    return client.pipeline().addLast(now.api().newHandler(client.alloc()));
   }
 
   /** The one that this process presents now. */
@@ -141,7 +144,10 @@ public final class NodeTls {
 
   /** TLS looks at a certificate's dates only in the handshake, and a connection can last years. */
   public static void closeAtExpiry(Channel channel) {
-    Instant expiry = peerChain(channel).getFirst().getNotAfter().toInstant();
+    closeAt(channel, peerChain(channel).getFirst().getNotAfter().toInstant());
+  }
+
+  private static void closeAt(Channel channel, Instant expiry) {
     long leftMillis = Duration.between(Instant.now(), expiry).toMillis();
     Runnable close =
         () -> {

@@ -30,6 +30,7 @@ import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.PriorityChange;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Grant;
@@ -52,6 +53,24 @@ class DeskApiTest {
   @AfterEach
   void stop() {
     office.close();
+  }
+
+  @Test
+  void aTokenInTheFileCannotTradeAsAClientThatIsADesks() throws Exception {
+    // As if the file's entry had been added after this.
+    Grant desk =
+        new Grant(
+            new CredentialName("narrow"),
+            new ClientId("desk"),
+            Rights.TRADER,
+            new Subtree(new AccountPath("narrow")),
+            "a".repeat(64));
+    office.rig.csd.apply(office.rig.csd.nowMillis(), new Access.Issue(desk));
+
+    var answer = office.rig.send(ApiRig.DESK, "POST", "accounts", "{\"account\": \"wide\"}");
+
+    assertThat(answer.statusCode()).isEqualTo(403);
+    assertThat(answer.body()).contains("credentials.json");
   }
 
   @Test

@@ -10,6 +10,7 @@ import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Contact;
 import org.tidewater.api.operator.JoinRequest;
 import org.tidewater.api.operator.Peers;
+import org.tidewater.ledger.command.Grant;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
@@ -69,6 +70,11 @@ final class LoneOperator implements KnownOperators {
   @Override
   public Backup.Enclosures enclosures(LedgerName ledger) {
     return Backup.Enclosures.NONE;
+  }
+
+  @Override
+  public boolean hasSeenToken(LedgerName ledger, Grant grant) {
+    return false;
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.tidewater.server.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -31,6 +32,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedKeyManager;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Edition;
@@ -147,6 +150,65 @@ class PeerNetworkTest {
     }
     assertThat(Instant.now().plusMillis(100))
         .isAfter(details.certificate().getNotAfter().toInstant());
+  }
+
+  @Test
+  void aClientsConnectionEndsWhenTheProcessesCertificateDoes() throws Exception {
+    try (SSLSocket client = clientOf(HARBOR.issue(LOOPBACK, 0, Duration.ofSeconds(6)))) {
+      client.startHandshake();
+      client.setSoTimeout(30_000);
+      awaitClosed(client);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "clients-ignore-revocation", withExceptions = AssertionError.class)
+  void aClientRefusesARevokedCertificate() throws Exception {
+    Identity stolen = HARBOR.issue(LOOPBACK);
+    shown.add(
+        card(HARBOR, "harbor", List.of(), List.of(Certificates.serial(stolen.certificate()))));
+    try (Socket _ = connect(HARBOR.issue(LOOPBACK), "harbor-1", "harbor-0")) {
+      received.take();
+    }
+
+    try (SSLSocket client = clientOf(stolen)) {
+      assertThatThrownBy(client::startHandshake).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "revocation-unheard", withExceptions = AssertionError.class)
+  void aNeighbourThatNoSoundProcessReachesRefusesARevokedCertificate() throws Exception {
+    Identity stolen = ALDER.issue(LOOPBACK);
+    var _ = card(ALDER, "alder", List.of(), List.of(Certificates.serial(stolen.certificate())));
+
+    assertRefused(stolen, "alder-1", "harbor-0");
+  }
+
+  /** A connection to the API port of a process that presents this. */
+  private SSLSocket clientOf(Identity presented) throws Exception {
+    Files.writeString(folder.resolve("node.key"), presented.keyPem());
+    Files.writeString(folder.resolve("node.crt"), presented.certificatePem());
+    NodeConfig config = ConfigFiles.readNode(folder.resolve("node.json"));
+    Directory directory =
+        new Directory(config, config.loops().getFirst(), folder, listener(_ -> {}));
+    NodeTls tls = new NodeTls(config, new HostId("harbor-0"), folder, directory);
+    Address api = freePort();
+    newLoop().listen(api, tls::secure);
+    return (SSLSocket) context(presented).getSocketFactory().createSocket(api.host(), api.port());
+  }
+
+  private Directory.Listener listener(Consumer<Operator> onChange) {
+    return new Directory.Listener() {
+      @Override
+      public void save(List<Card> cards) {}
+
+      @Override
+      public void changed(Operator operator, Set<HostId> hosts) {
+        replaced.add(hosts);
+        onChange.accept(operator);
+      }
+    };
   }
 
   @Test
@@ -343,17 +405,7 @@ class PeerNetworkTest {
             .replaceAll("\"" + listening + "\": \"[^\"]+", "\"" + listening + "\": \"" + port);
     NodeConfig config = ConfigFiles.readNode(Files.writeString(folder.resolve("node.json"), text));
     AtomicReference<PeerNetwork> network = new AtomicReference<>();
-    Directory.Listener listener =
-        new Directory.Listener() {
-          @Override
-          public void save(List<Card> cards) {}
-
-          @Override
-          public void changed(Operator operator, Set<HostId> hosts) {
-            replaced.add(hosts);
-            network.get().review(operator);
-          }
-        };
+    Directory.Listener listener = listener(operator -> network.get().review(operator));
     Directory directory = new Directory(config, config.loops().getFirst(), folder, listener);
     HostId self = new HostId(name);
     NodeTls tls = new NodeTls(config, self, folder, directory);

@@ -86,6 +86,15 @@ public record Caller(
       String whose = needed == Rights.OPERATOR ? "an operator's" : "a " + Json.name(needed) + "'s";
       throw new ApiException(ErrorCode.FORBIDDEN, field, "this needs " + whose + " credential");
     }
+    // That desk would be told of every instruction, whichever accounts it named.
+    if (needed == Rights.TRADER
+        && issued == null
+        && !replica().inspect().credentials().subtreeOf(client).isWhole()) {
+      throw new ApiException(
+          ErrorCode.FORBIDDEN,
+          field,
+          "this token's client is a desk's; give it another client in credentials.json");
+    }
   }
 
   public void requireOperator(@Nullable String field) {

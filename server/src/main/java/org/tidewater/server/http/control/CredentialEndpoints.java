@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -34,10 +35,21 @@ import org.tidewater.server.translate.Refusals;
 /** Issues, revokes and lists credentials, and tells a caller what its own allows. */
 public final class CredentialEndpoints {
 
-  private CredentialEndpoints() {}
+  private final KnownOperators knownOperators;
 
-  public static void issue(Caller caller, ByteBuf body, Reply reply) {
+  public CredentialEndpoints(KnownOperators knownOperators) {
+    this.knownOperators = knownOperators;
+  }
+
+  /** The default client and the checks depend on the books, which may lag at a follower. */
+  public void issue(Caller caller, ByteBuf body, Reply reply) {
     CredentialRequest request = Documents.read(CredentialRequest.class, body);
+    caller
+        .replica()
+        .readFresh(Set.of(), _ -> true, reply.onAnswer(_ -> issue(caller, request, reply)));
+  }
+
+  private void issue(Caller caller, CredentialRequest request, Reply reply) {
     String token = request.tokenSha256() == null ? Tokens.draw() : null;
     Credentials known = caller.replica().inspect().credentials();
     Grant grant =
@@ -60,6 +72,10 @@ public final class CredentialEndpoints {
     }
     if (caller.ledger().authenticator().isInFile(grant.tokenSha256())) {
       throw new ApiException(Refusals.of(Refusal.CREDENTIAL_CONFLICT, Field.TOKEN_SHA256));
+    }
+    if (known.findByToken(grant.tokenSha256()) == null
+        && knownOperators.hasSeenToken(caller.replica().name(), grant)) {
+      throw new ApiException(Refusals.of(Refusal.TOKEN_USED, Field.TOKEN_SHA256));
     }
     change(caller, new Access.Issue(grant), grant.name(), token, reply);
   }

@@ -4,6 +4,7 @@ import java.util.Optional;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Contact;
 import org.tidewater.api.operator.Peers;
+import org.tidewater.ledger.command.Grant;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.backup.Backup;
 
@@ -27,6 +28,9 @@ public interface KnownOperators {
 
   /** What a backup of that ledger must hold beside its books. */
   Backup.Enclosures enclosures(LedgerName ledger);
+
+  /** Whether the ledger has ever had that token here, even in books that a restore replaced. */
+  boolean hasSeenToken(LedgerName ledger, Grant grant);
 
   Peers peers(LedgerName ledger);
 
