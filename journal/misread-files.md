@@ -47,8 +47,8 @@ a cell out, and the split's tail has the very length of the numbers in that colu
 | Refuse all but one spelling | Refuses ordinary text that 0.1.0 took. |
 | Keep every character, and refuse only what some interface must trim or has already lost | Chosen. The ledger looks a reference up before it judges it, so stored ones still answer. |
 
-0.1.0 stored a CSV row's no-break space as a plain one. An upload therefore falls back to that spelling, if only that one is held.
-The cost is that a file cannot add the no-break twin of a held reference: it gets that instruction, or a conflict. Composed and decomposed accents remain two references.
+0.1.0 stored a CSV row's no-break space as a plain one. An upload therefore falls back to that spelling, if only that one is held, and from before the upgrade.
+A reference whose accents are composed otherwise than one in use is [refused](bugs/accents-book-twice.md).
 
 ## A term sent again
 

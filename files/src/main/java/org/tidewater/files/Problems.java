@@ -9,7 +9,8 @@ public final class Problems {
   /** Reading stops once this many are known. */
   public static final int MAX = 1_000;
 
-  private static final int MAX_QUOTED = 40;
+  /** A longer value is cut short in a message. */
+  public static final int MAX_QUOTED = 40;
 
   private final String source;
   private final Runnable catchUp;

@@ -152,6 +152,11 @@ public final class Ledger {
     return parts.context.alarmRevision();
   }
 
+  /** The time of the last entry that an earlier release applied, or 0. */
+  public long upgradedMillis() {
+    return parts.context.upgradedMillis();
+  }
+
   /** A child's open EXPECTs and locks, in both trees. */
   public int recordsOf(LedgerName child) {
     return parts.trees.recordsOf(child);

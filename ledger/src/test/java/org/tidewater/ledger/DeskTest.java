@@ -197,6 +197,24 @@ class DeskTest {
   }
 
   @Test
+  void aReferenceWithItsAccentsComposedTheOtherWayBooksNothingTwice() {
+    net.fund("alpha", EURO, 10);
+    net.apply("alpha", new Command.Open(OTHER));
+    Order move = new Order.Move(MAIN, OTHER, leg(EURO, 1));
+
+    for (String text :
+        List.of("Z\u00fcrich", "Zu\u0308rich", "Gene\u0300ve", "Gen\u00e8ve", "\u00e9te\u0301")) {
+      net.apply("alpha", new Command.Instruct(CLIENT, new Reference(text), move, null));
+    }
+
+    assertThat(net.balance("alpha", EURO)).isEqualTo(8);
+    assertThat(
+            net.apply(
+                "alpha", new Command.Instruct(CLIENT, new Reference("Zu\u0308rich"), move, null)))
+        .isEqualTo(new Result.Refused(Refusal.TWIN_REFERENCE, Field.REFERENCE));
+  }
+
+  @Test
   void eventsHaveNoGapsAndExpireOnlyAfterTheKeepingTime() {
     Ledger root = net.ledgers.get("C");
     Order issue = new Order.Issue(MAIN, leg(EURO, 1));

@@ -280,20 +280,19 @@ class ClientCommandsTest {
     String deadline = Instant.now().plusSeconds(3_600).toString();
     String sell = "instruct --ledger alder --side sell --account income/equities" + TERMS;
     succeed(sell + " --deadline " + deadline + " --reference", "kept\u00a01");
-    // What 0.1.0 stored for the file's second row.
-    succeed(sell + " --deadline " + deadline + " --reference", "old 1");
+    succeed(sell + " --deadline " + deadline + " --reference", "other 1");
     String row = ",sell,XS0000000017,100,2500.00,USD," + deadline + ",income/equities,New\n";
     Path file =
         Files.writeString(
             folder.resolve("spaces.csv"),
             "reference,side,isin,quantity,amount,currency,deadline,securities_account,Status\n"
-                + String.join(row, "kept\u00a01", "old\u00a01", "new\u00a01", ""));
+                + String.join(row, "kept\u00a01", "other\u00a01", "new\u00a01", ""));
     assertThat(fail("instruct --ledger alder", file.toString())).contains("--ignore-columns");
 
     assertThat(succeed("instruct --ledger alder --ignore-columns status", file.toString()).lines())
         .satisfiesExactly(
             line -> assertThat(line).contains("kept\u00a01", "sent before"),
-            line -> assertThat(line).contains("old 1", "sent before"),
+            line -> assertThat(line).contains("other\u00a01").doesNotContain("sent before"),
             line -> assertThat(line).contains("new\u00a01").doesNotContain("sent before"));
   }
 

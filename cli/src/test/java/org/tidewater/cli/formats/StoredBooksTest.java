@@ -88,6 +88,12 @@ class StoredBooksTest {
   }
 
   @Test
+  void upgradedBooksKnowWhichInstructionsAreOlder() throws IOException {
+    Ledger alder = recover("alder");
+    assertThat(alder.upgradedMillis()).isPositive().isEqualTo(alder.nowMillis());
+  }
+
+  @Test
   void theComparisonCanFail() throws IOException {
     Ledger birch = recover("birch");
     assertThatThrownBy(() -> assertSaysTheSame("alder", birch)).hasMessageContaining("balances");

@@ -68,7 +68,10 @@ final class ColumnLayout {
     this.problems = problems;
     Set<String> skipped = keys(ignored);
     for (int position = 0; position < header.width(); position++) {
-      boolean skip = skipped.contains(Titles.key(name(position)));
+      boolean skip =
+          skipped.contains(Titles.key(name(position)))
+              || (ColumnSynonyms.column(name(position)) == null
+                  && skipped.contains(Titles.key(place(position))));
       columns.add(skip ? null : ColumnSynonyms.column(name(position)));
       uses.add(skip ? Use.IGNORED : Use.UNKNOWN);
     }
@@ -141,11 +144,12 @@ final class ColumnLayout {
             new Problem(
                 row.getStartingLineNumber(),
                 "",
-                "the column %s holds %s, %s give --ignore-columns %1$s (ignore_columns in the API)"
+                "the column %s holds %s, %s give --ignore-columns %s (ignore_columns in the API)"
                     .formatted(
                         Problems.quote(name(position)),
                         Problems.quote(CsvRow.text(row, position)),
-                        fault)));
+                        fault,
+                        asOption(position))));
       }
     }
     return true;
@@ -202,7 +206,17 @@ final class ColumnLayout {
   /** A column with no title goes by its place, from 1. */
   private String name(int position) {
     String title = header.titles().get(position);
-    return Titles.key(title).isEmpty() ? "column " + (position + 1) : title.strip();
+    return Titles.key(title).isEmpty() ? place(position) : title.strip();
+  }
+
+  /** A comma would part it in two, and a long title would be quoted only in part. */
+  private String asOption(int position) {
+    String title = name(position).replace(",", "");
+    return Problems.quote(title.length() > Problems.MAX_QUOTED ? place(position) : title);
+  }
+
+  private static String place(int position) {
+    return "column " + (position + 1);
   }
 
   private @Nullable String fault(CsvRecord row, int position) {

@@ -1,5 +1,8 @@
 package org.tidewater.ledger.command;
 
+import java.text.Normalizer;
+import java.text.Normalizer.Form;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -26,12 +29,40 @@ public record Reference(String value) implements Comparable<Reference> {
   /**
    * Whether it is fit for a new instruction. Files and forms trim their cells, and a wrong encoding
    * makes U+FFFD of many characters, so either would let two references stand for one trade, or one
-   * for two. One that is already stored may be unclear.
+   * for two. A mix of composed and loose accents would have more than one {@link #twin}. One that
+   * is already stored may be unclear.
    */
   public boolean isClear() {
     return !isUnseen(value.charAt(0))
         && !isUnseen(value.charAt(value.length() - 1))
-        && value.indexOf('\ufffd') < 0;
+        && value.indexOf('\ufffd') < 0
+        && (isAscii()
+            || Normalizer.isNormalized(value, Form.NFC)
+            || Normalizer.isNormalized(value, Form.NFD));
+  }
+
+  /**
+   * The same text with its accents composed the other way, or null if there is none. Unicode never
+   * changes how a character that it has assigned is composed, so replicas agree on it.
+   */
+  public @Nullable Reference twin() {
+    if (isAscii()) {
+      return null;
+    }
+    String twin =
+        Normalizer.normalize(value, Normalizer.isNormalized(value, Form.NFC) ? Form.NFD : Form.NFC);
+    boolean fits =
+        twin.length() <= MAX_LENGTH && twin.chars().noneMatch(c -> Character.isSurrogate((char) c));
+    return fits && !twin.equals(value) ? new Reference(twin) : null;
+  }
+
+  private boolean isAscii() {
+    for (int i = 0; i < value.length(); i++) {
+      if (value.charAt(i) >= 0x80) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Listed here, because the JDK's tables change with its version and replicas must agree. */

@@ -35,6 +35,7 @@ public final class Context {
   private Revision alarmRevision = Revision.FIRST;
   private Runnable onRaise = () -> {};
   private long nowMillis;
+  private long upgradedMillis;
   private long messagePosition;
 
   /** Not stored: it follows from the state of recovery. */
@@ -148,6 +149,11 @@ public final class Context {
     return new EnumMap<>(alarms);
   }
 
+  /** The time of the last entry that an earlier release applied, or 0. */
+  public long upgradedMillis() {
+    return upgradedMillis;
+  }
+
   public Revision alarmRevision() {
     return alarmRevision;
   }
@@ -179,6 +185,7 @@ public final class Context {
     out.writeList(
         alarms.entrySet(), (alarm, to) -> to.writeEnum(alarm.getKey()).writeLong(alarm.getValue()));
     recentCredits.write(out);
+    out.writeLong(upgradedMillis);
   }
 
   public void restore(ByteReader in) {
@@ -192,5 +199,6 @@ public final class Context {
     if (!in.isBefore(2)) {
       recentCredits.restore(in);
     }
+    upgradedMillis = in.isBefore(3) ? nowMillis : in.readLong();
   }
 }

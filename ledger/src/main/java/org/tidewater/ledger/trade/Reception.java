@@ -173,6 +173,10 @@ public final class Reception {
     if (!request.reference().isClear()) {
       return new Result.Refused(Refusal.UNCLEAR_REFERENCE, Field.REFERENCE);
     }
+    Reference twin = request.reference().twin();
+    if (twin != null && isHeld(request.client(), twin, enough)) {
+      return new Result.Refused(Refusal.TWIN_REFERENCE, Field.REFERENCE);
+    }
     if (context.isFrozen()) {
       return new Result.Refused(Refusal.FROZEN, Field.NONE);
     }
@@ -180,6 +184,11 @@ public final class Reception {
       return new Result.Refused(Refusal.DRAINING, Field.NONE);
     }
     return null;
+  }
+
+  private boolean isHeld(ClientId client, Reference reference, Abridgement enough) {
+    return parties.table().find(client, reference) != null
+        || archive.find(client, reference, enough) != null;
   }
 
   private Result instruct(Command.Instruct request) {

@@ -4,14 +4,14 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.files.instruct.ApiRules;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
 
 /** Holds a file's rows to the same rules as the API's JSON. */
 public final class FileRules implements ApiRules {
   @Override
   public void checkReference(String text) {
     if (!new Reference(text).isClear()) {
-      throw new IllegalArgumentException(
-          "a reference cannot start or end with an unseen character");
+      throw new IllegalArgumentException(Refusal.UNCLEAR_REFERENCE.explanation());
     }
   }
 

@@ -72,7 +72,7 @@ public final class Refusals {
       case NOT_A_ROOT -> ErrorCode.NOT_A_ROOT;
       case INSUFFICIENT_BALANCE -> ErrorCode.INSUFFICIENT_BALANCE;
       case TOO_LARGE -> ErrorCode.AMOUNT_TOO_LARGE;
-      case REFERENCE_CONFLICT -> ErrorCode.REFERENCE_CONFLICT;
+      case REFERENCE_CONFLICT, TWIN_REFERENCE -> ErrorCode.REFERENCE_CONFLICT;
       case UNCLEAR_REFERENCE -> ErrorCode.INVALID_VALUE;
       case UNKNOWN_REFERENCE -> ErrorCode.UNKNOWN_REFERENCE;
       case DEADLINE_TOO_NEAR -> ErrorCode.DEADLINE_TOO_NEAR;

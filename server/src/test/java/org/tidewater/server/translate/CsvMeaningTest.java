@@ -71,6 +71,19 @@ class CsvMeaningTest {
     assertThat(only(HEADER + "," + title, A + ",")).isEqualTo(only(HEADER, A));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "Fees, other|Fees other",
+        "What the desk that entered this trade thinks of it|column 9"
+      })
+  void theAdviceToIgnoreAColumnCanBeFollowedAsPrinted(String title, String advised) {
+    String[] lines = {HEADER + ",\"" + title + "\"", A + ",x"};
+    refused("--ignore-columns '" + advised + "'", lines);
+    assertThat(read(ignoring(advised), lines)).isEqualTo(read(HEADER, A));
+  }
+
   @Test
   void aColumnWithNoTitleGoesByItsPlace() {
     refused("the column 'column 9' holds 'HOLD'", HEADER + ",", A + ",HOLD");

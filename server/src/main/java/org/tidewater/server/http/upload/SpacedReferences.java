@@ -7,13 +7,16 @@ import java.util.List;
 import java.util.Set;
 import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.side.SideJob;
 
 /**
  * Version 0.1.0 stored a CSV row's reference with plain spaces for its no-break ones. Such a row,
- * sent again, must find that instruction and not open another.
+ * sent again, must find that instruction and not open another. Instructions since the upgrade are
+ * compared exactly.
  */
 final class SpacedReferences {
   private static final int LOOK_UPS_AT_A_TIME = 200;
@@ -35,8 +38,8 @@ final class SpacedReferences {
       stored.addAll(
           sideJob.read(ledger ->
               some.stream()
-                  .filter(
-                      text -> !holds(ledger, caller, text) && holds(ledger, caller, spaced(text)))
+                  .filter(text ->
+                      isStoredSpaced(ledger, caller.client(), text, ledger.upgradedMillis()))
                   .toList()));
     }
     return rows.stream()
@@ -44,8 +47,13 @@ final class SpacedReferences {
         .toList();
   }
 
-  private static boolean holds(Ledger ledger, Caller caller, String reference) {
-    return ledger.lookUpBriefly(caller.client(), new Reference(reference)) != null;
+  static boolean isStoredSpaced(
+      Ledger ledger, ClientId client, String reference, long upgradedMillis) {
+    Instruction twin = ledger.lookUpBriefly(client, new Reference(spaced(reference)));
+    return twin != null
+        && twin.timeline() != null
+        && twin.timeline().instructedMillis() <= upgradedMillis
+        && ledger.lookUpBriefly(client, new Reference(reference)) == null;
   }
 
   private static String reference(InstructionRow row) {
