@@ -14,7 +14,7 @@ The tester of replicas.
 
 ## Fix
 
-It refuses only once the replica has ceased to be caught up, which takes 2.5 s more than an election normally does. Writes and fresh reads wait for the new leader, and check the credential there. No queue is needed.
+It refuses only once the replica has ceased to be caught up, which takes at least 2.5 s. An election is much shorter. Writes and fresh reads wait for the new leader, and check the credential there. No queue is needed.
 
 ## Test
 

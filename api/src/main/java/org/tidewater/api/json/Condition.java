@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param startedAt when this replica's process began to serve
  * @param booksAt the time of the last entry that the books reflect
+ * @param lagging true if this replica has not caught up, so that the rest may be far from the
+ *     truth, and otherwise absent
  * @param drainRevision rises with each drain, and each resumption of the whole ledger
  * @param alarms how often each has been raised since they were last cleared
  * @param alarmRevision rises when they are cleared, and when one is raised that was not
@@ -21,6 +23,7 @@ public record Condition(
     String ledger,
     Instant startedAt,
     Instant booksAt,
+    @Nullable Boolean lagging,
     Stage stage,
     boolean draining,
     @Nullable Long drainRevision,

@@ -38,11 +38,11 @@ abstract class ClosingCommand extends LedgerCommand {
     String done = close(operator);
     if (waitSeconds != null) {
       Polling polling = new Polling(Duration.ofSeconds(waitSeconds));
-      polling.await(() -> openWork(operator.condition().join()));
+      polling.await(() -> openWork(operator.freshCondition().join()));
       awaitDelivery(operator, polling);
       done += ", and nothing is open";
     }
-    print(operator.condition().join(), done);
+    print(operator.freshCondition().join(), done);
     return true;
   }
 
@@ -50,7 +50,7 @@ abstract class ClosingCommand extends LedgerCommand {
   private void awaitDelivery(OperatorClient operator, Polling polling) throws IOException {
     Map<String, Long> sent = new HashMap<>();
     polling.await(() ->
-        operator.condition().join().links().stream()
+        operator.freshCondition().join().links().stream()
             .filter(this::covers)
             .filter(link ->
                 link.acknowledged() < sent.computeIfAbsent(link.neighbour(), _ -> link.sent()))

@@ -5,8 +5,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Condition;
 import org.tidewater.cli.client.DocumentText;
 import org.tidewater.cli.client.LedgerCommand;
@@ -36,13 +39,26 @@ public final class ConditionCommand extends LedgerCommand {
       new Polling(Duration.ofSeconds(waitSeconds))
           .await(() -> {
             Condition now = client.operator().condition().join();
-            return now.stage() == Condition.Stage.UNCONFIRMED
-                    || !client.status(false).join().isCaughtUp()
+            return now.stage() == Condition.Stage.UNCONFIRMED || now.lagging() != null
                 ? Optional.of(verdict(now))
                 : Optional.empty();
           });
     }
     Condition now = client.operator().condition().join();
+    ApiError unproved = null;
+    if (now.stage() == Condition.Stage.SERVING) {
+      // One replica's books say that too while it is alone, or on an empty disk.
+      try {
+        now = client.operator().freshCondition().join();
+      } catch (CompletionException e) {
+        unproved = ApiException.errorOf(e);
+        if (unproved == null) {
+          throw e;
+        }
+      }
+    }
+    String verdict =
+        unproved == null ? verdict(now) : now.ledger() + " does not serve: " + unproved.message();
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("NEIGHBOUR", "STATE", "SENT", "ACKNOWLEDGED", "RECEIVED"));
     for (Condition.LinkCondition link : now.links()) {
@@ -54,8 +70,12 @@ public final class ConditionCommand extends LedgerCommand {
               Long.toString(link.acknowledged()),
               Long.toString(link.received())));
     }
-    print(now, DocumentText.table(rows, 2) + "\n" + verdict(now) + alarms(now));
-    return now.stage() == Condition.Stage.SERVING;
+    print(now, DocumentText.table(rows, 2) + "\n" + verdict + alarms(now));
+    return unproved == null && now.stage() == Condition.Stage.SERVING && !isMismatched(now);
+  }
+
+  private static boolean isMismatched(Condition now) {
+    return now.alarms().containsKey("omnibus_mismatch");
   }
 
   static String openWork(Condition now) {
@@ -82,6 +102,11 @@ public final class ConditionCommand extends LedgerCommand {
   }
 
   private static String verdict(Condition now) {
+    if (now.lagging() != null && now.stage() != Condition.Stage.BEHIND) {
+      return "the replica of " + now.ledger() + " that answered has not caught up";
+    } else if (now.stage() == Condition.Stage.SERVING && isMismatched(now)) {
+      return now.ledger() + " is frozen until its omnibus is reconciled; see docs/operations.md";
+    }
     return now.ledger()
         + switch (now.stage()) {
           case SERVING ->

@@ -45,10 +45,11 @@ public final class ExcuseCommand extends LedgerCommand {
 
   private boolean isDone(OperatorClient operator) {
     Condition now = operator.condition().join();
-    return now.links().stream()
-        .filter(link -> link.neighbour().equals(child) && link.suspended() != null)
-        .anyMatch(link ->
-            now.stage() == Condition.Stage.SERVING
-                || (now.stage() == Condition.Stage.UNCONFIRMED && link.excused() != null));
+    return now.lagging() == null
+        && now.links().stream()
+            .filter(link -> link.neighbour().equals(child) && link.suspended() != null)
+            .anyMatch(link ->
+                now.stage() == Condition.Stage.SERVING
+                    || (now.stage() == Condition.Stage.UNCONFIRMED && link.excused() != null));
   }
 }

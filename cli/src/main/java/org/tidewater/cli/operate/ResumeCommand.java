@@ -18,7 +18,7 @@ public final class ResumeCommand extends LedgerCommand {
   @Override
   protected boolean run(LedgerClient client) {
     client.operator().resume(child).join();
-    Condition now = client.operator().condition().join();
+    Condition now = client.operator().freshCondition().join();
     List<String> suspended =
         now.links().stream()
             .filter(link -> Boolean.TRUE.equals(link.suspended()))

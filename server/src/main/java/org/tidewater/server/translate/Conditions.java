@@ -33,6 +33,7 @@ public final class Conditions {
         ledger.config().name().value(),
         startedAt,
         Instant.ofEpochMilli(ledger.nowMillis()),
+        replica.status().isCaughtUp() ? null : true,
         switch (ledger.recovery().stage()) {
           case SERVING ->
               ledger.recovery().awaitsParent()
