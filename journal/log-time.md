@@ -23,4 +23,11 @@ Capping the log's own step fails: an idle ledger and an honest outage both need 
 - The monotonic clock stops while a machine is suspended, so `/proc/uptime` is read, but only when the wall clock seems to have stepped.
 - The first version confirmed a step by comparing a new reading with the agreed time, and then believed the reading before it. A clock that had just come back was so set to its error. `LogTimeTest` caught that in two of six cases.
 
+## Clocks that stay wrong
+
+A group whose clocks were all wrong at its start has no evidence of its own, and would doubt their correction for ten minutes. So a leader asks its parents for their time. A difference raises an alarm, and a step that lands
+on a parent's time is believed at once. A parent's time never sets a clock, or one operator's error would spread down the tree.
+
+What is left: a majority that is ahead at its start, or for over ten minutes, takes the log with it. That looks exactly like an honest outage, and the log cannot go back, since refunds have followed it.
+
 The simulator's older clock faults move the uptime too, so that they still reach the log.

@@ -14,7 +14,7 @@ The log followed any majority of clocks, and never goes back.
 
 ## Fix
 
-`SteadyClock` goes on from its earlier time after a step of over 1 s, until the step has lasted ten minutes or is borne out. The alarms `clock_wrong` and `log_ahead` tell of what is left. [The log's time](../log-time.md) has the options.
+`SteadyClock` goes on from its earlier time after a step of over 1 s, until the step has lasted ten minutes or is borne out. The alarms `clock_wrong`, `log_ahead` and `neighbour_time_differs` tell of what is left. [The log's time](../log-time.md) has the options.
 
 ## Test
 

@@ -14,7 +14,7 @@ A reply that had lain in the socket was taken for a fresh reading of a slow cloc
 
 ## Fix
 
-A reply that took over 100 ms only bounds its sender's clock, between the append's departure and the reply's arrival. `LogClock` keeps what it thought before, within those bounds.
+A reply that took over 10 ms only bounds its sender's clock, between the append's departure and the reply's arrival. `LogClock` keeps what it thought before, within those bounds. Replies that are merely slow had dated entries some tens of milliseconds early in the same way.
 
 ## Test
 

@@ -22,4 +22,4 @@ Appends carry the agreed time. Each replica carries it forward, and a leader cou
 
 ## Cost
 
-An append is 11 bytes longer, and packets have version 3.
+An append is 12 to 20 bytes longer, and packets have version 3.

@@ -16,7 +16,6 @@ import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.consensus.LogClock;
-import org.tidewater.replica.consensus.SteadyClock;
 import org.tidewater.replica.log.Requests;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.read.FreshReads;
@@ -138,7 +137,7 @@ final class ClientCalls {
     if (clock.isOwnClockWrong()) {
       alarms.add(ClockAlarm.CLOCK_WRONG);
     }
-    if (member.ledger().nowMillis() - clock.estimateMillis() > 2 * SteadyClock.TOLERANCE_MILLIS) {
+    if (member.ledger().nowMillis() - clock.estimateMillis() > LogClock.ALARMING_MILLIS) {
       alarms.add(ClockAlarm.LOG_AHEAD);
     }
     return alarms;

@@ -286,7 +286,11 @@ final class HostedReplica implements Replica {
 
   @Override
   public Set<ClockAlarm> clockAlarms() {
-    return clients.clockAlarms();
+    Set<ClockAlarm> alarms = clients.clockAlarms();
+    if (leadership != null && leadership.differsFromNeighbours()) {
+      alarms.add(ClockAlarm.NEIGHBOUR_TIME_DIFFERS);
+    }
+    return alarms;
   }
 
   @Override

@@ -17,6 +17,7 @@ import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.link.LinkCarrier;
 import org.tidewater.replica.link.LinkEnd;
 import org.tidewater.replica.link.LinkEnds;
+import org.tidewater.replica.link.NeighbourClocks;
 import org.tidewater.replica.link.Path;
 import org.tidewater.replica.link.Uplink;
 import org.tidewater.replica.log.EntryBody;
@@ -43,6 +44,7 @@ final class Leadership {
   private final LinkEnds links;
   private final Intake intake;
   private final Barriers barriers;
+  private final NeighbourClocks neighbourClocks;
   private final Handover handover;
   private final RollbackGuard guard;
   private final Uplink uplink;
@@ -69,6 +71,7 @@ final class Leadership {
     this.intake = new Intake(term, loop.config().tuning().backlogRequests());
     this.barriers = new Barriers(ledger, raft, links, uplink::noncesFor);
     this.pace = new Pace(place(ledger, loop), depth(ledger.config()), raft::distanceMillis);
+    this.neighbourClocks = new NeighbourClocks(ledger, raft, links, loop.nowMillis());
     this.handover = new Handover(raft);
     this.guard = new RollbackGuard(ledger, raft, loop.nowMillis());
     uplink.carriers().keySet().forEach(this::watch);
@@ -122,6 +125,10 @@ final class Leadership {
     guard.excuse(child);
   }
 
+  boolean differsFromNeighbours() {
+    return neighbourClocks.differ();
+  }
+
   boolean isOver() {
     return member.readyLeader() != member.self() || member.raft().term() != term;
   }
@@ -139,6 +146,8 @@ final class Leadership {
       case LinkFrame.Probe probe -> end.receive(path, replica, probe, nowMillis);
       case LinkFrame.Sync sync -> barriers.receive(end, replica, sync);
       case LinkFrame.Synced synced -> barriers.receive(end, synced);
+      case LinkFrame.TimeQuery query -> neighbourClocks.receive(end, replica, query);
+      case LinkFrame.Time time -> neighbourClocks.receive(end, time, nowMillis);
       case LinkFrame.Enquiry _, LinkFrame.Positions _ -> {}
     }
   }
@@ -172,6 +181,7 @@ final class Leadership {
       return due;
     }
     raft.assure();
+    neighbourClocks.step(nowMillis);
     due = Math.min(due, links.step(nowMillis));
     queuedMillis = hasWork() ? Math.min(queuedMillis, nowMillis) : Long.MAX_VALUE;
     if (!handover.isUnderWay() && !guard.needsEntry() && member.appliedIndex() >= findingsIndex) {

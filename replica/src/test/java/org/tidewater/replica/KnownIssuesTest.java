@@ -25,6 +25,37 @@ class KnownIssuesTest {
   }
 
   @Test
+  @ExpectedToFail(value = "old-directories-unnoticed", withExceptions = AssertionError.class)
+  void oldDirectoriesThatLackOnlyLocalWorkAreNotServedFrom() {
+    Rig rig = Orders.funded(Rig.network(1));
+    rig.run(5_000);
+    List<Machine> group = rig.group(Rig.SELLER);
+    List<MemoryDisk> old = group.stream().map(machine -> machine.disk.backup()).toList();
+    rig.commit(rig.leader(Rig.SELLER), Orders.open("local"));
+    group.forEach(machine -> machine.restartWith(old.get(group.indexOf(machine))));
+    rig.run(10_000);
+
+    assertThat(rig.<Integer>read(group.getFirst(), books -> books.accounts(null, null, 9).size()))
+        .isNotEqualTo(new Answer.Ok<>(1));
+  }
+
+  @Test
+  @ExpectedToFail(value = "clocks-stay-ahead", withExceptions = AssertionError.class)
+  void aGroupThatStartedWithItsClocksAheadHasTheRightTimeOnceTheyDo() {
+    Rig rig = Orders.funded(Rig.network(1));
+    for (Machine machine : rig.group(Rig.RESERVE)) {
+      machine.clockErrorMillis = 3_600_000;
+      machine.restartWith(machine.disk);
+    }
+    rig.run(5_000);
+    rig.group(Rig.RESERVE).forEach(machine -> machine.clockErrorMillis = 0);
+    rig.run(30_000);
+
+    assertThat(rig.leader(Rig.RESERVE).replica().inspect().nowMillis())
+        .isLessThanOrEqualTo(rig.wallMillis());
+  }
+
+  @Test
   @ExpectedToFail(value = "restart-needs-parents", withExceptions = AssertionError.class)
   void aGroupThatRestartsWholeServesWhileAParentIsDown() {
     Rig rig = Orders.funded(Rig.network(1));

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.consensus.SteadyClock;
 import org.tidewater.replica.wire.PeerMessage;
@@ -62,6 +63,7 @@ class LogTimeTest {
     wrong.forEach(machine -> machine.clockErrorMillis = errorMillis);
     rig.run(5_000);
     assertDatedRightly(first);
+    assertThat(rig.wallMillis() - first.replica().agreedMillis()).isBetween(0L, 10L);
     wrong.forEach(machine -> assertAlarms(machine, ClockAlarm.CLOCK_WRONG));
 
     wrong.forEach(machine -> machine.clockErrorMillis = 0);
@@ -93,6 +95,26 @@ class LogTimeTest {
     first.clockErrorMillis = 0;
     rig.run(10_000);
     assertAlarms(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR, -20_000, 5_000})
+  void aGroupWhoseClocksAreAllWrongSaysSoAndSettlesOnceTheyAreRight(long errorMillis) {
+    Rig network = Orders.funded(Rig.network(1));
+    for (Machine machine : network.group(Rig.RESERVE)) {
+      machine.clockErrorMillis = errorMillis;
+      machine.restartWith(machine.disk);
+    }
+    network.run(20_000);
+    assertThat(network.leader(Rig.RESERVE).replica().clockAlarms())
+        .contains(ClockAlarm.NEIGHBOUR_TIME_DIFFERS);
+
+    network.group(Rig.RESERVE).forEach(machine -> machine.clockErrorMillis = 0);
+    network.run(15_000);
+    network.group(Rig.RESERVE).forEach(this::assertAlarms);
+    assertThat(network.wallMillis() - logMillis(network.leader(Rig.RESERVE))).isBetween(0L, 1_000L);
+    Orders.trade(network, "trade");
+    Orders.awaitStatus(network, Rig.SELLER, "trade", Status.SETTLED);
   }
 
   @Test

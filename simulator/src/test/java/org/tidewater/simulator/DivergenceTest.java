@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
@@ -80,6 +81,17 @@ class DivergenceTest {
     Scripts.sell(sim);
 
     assertThatThrownBy(() -> sim.runFor(1_000)).hasMessageContaining("running digest differs");
+  }
+
+  @Test
+  @ExpectedToFail(value = "diverged-answers-first", withExceptions = AssertionError.class)
+  void theOneThatDiffersGivesNoAnswerFirst() {
+    start(3);
+    sim.oracle().expectDigestsToDiffer();
+    SimulatedMachine odd = sim.leader(ALICE);
+    tamperWith(odd);
+
+    assertThat(sim.read(ALICE, odd).page()).isEmpty();
   }
 
   private void start(int replicas) {

@@ -6,5 +6,8 @@ public enum ClockAlarm {
   CLOCK_WRONG,
 
   /** A majority's clocks are behind the log, whose time stands still until they reach it. */
-  LOG_AHEAD
+  LOG_AHEAD,
+
+  /** At a leader: a parent or the other root agrees on another time, so one group is wrong. */
+  NEIGHBOUR_TIME_DIFFERS
 }

@@ -10,11 +10,14 @@ import org.jspecify.annotations.Nullable;
  * no minority's clocks can move it, even across an election or while another replica is down.
  */
 public final class LogClock {
+  /** Twice what clocks may differ by, so that no delay in hearing one looks like an error. */
+  public static final int ALARMING_MILLIS = 2 * SteadyClock.TOLERANCE_MILLIS;
+
   /** An older reading is dropped, or a dead replica's wrong clock would keep its say for ever. */
   private static final int FRESH_MILLIS = 3_000;
 
   /** An answer that comes this soon is taken as just written, which errs only on the slow side. */
-  private static final int PROMPT_MILLIS = 100;
+  private static final int PROMPT_MILLIS = 10;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -24,6 +27,7 @@ public final class LogClock {
   private final SteadyClock clock;
   private final @Nullable Reading[] peers;
   private @Nullable Reading carried;
+  private @Nullable Reading neighbour;
   private long slowerSinceMillis = NEVER;
 
   LogClock(SteadyClock clock, int size) {
@@ -64,6 +68,21 @@ public final class LogClock {
     carried = agreed;
     slowerSinceMillis = NEVER;
     clock.confirm(agreed.atMillis() + agreed.offsetMillis());
+  }
+
+  /** A neighbour's time sets no clock here. It only bears out a step that has landed on it. */
+  public void hearNeighbour(long itsMillis) {
+    long now = clock.monotonicMillis();
+    neighbour = new Reading(itsMillis - now, now);
+    clock.confirm(itsMillis);
+  }
+
+  /** For a leader to pass on. Empty unless one has been heard lately. */
+  OptionalLong neighbourMillis() {
+    long now = clock.monotonicMillis();
+    return neighbour != null && isFresh(neighbour, now)
+        ? OptionalLong.of(now + neighbour.offsetMillis())
+        : OptionalLong.empty();
   }
 
   /** A peer's wall clock less this machine's, if it has reported lately. */
@@ -111,7 +130,7 @@ public final class LogClock {
   /** Whether this machine's clock has stepped unbelieved, or is far from the agreed time. */
   public boolean isOwnClockWrong() {
     long errorMillis = estimateMillis() - clock.shownMillis();
-    return clock.isStepDoubted() || Math.abs(errorMillis) > 2 * SteadyClock.TOLERANCE_MILLIS;
+    return clock.isStepDoubted() || Math.abs(errorMillis) > ALARMING_MILLIS;
   }
 
   private boolean isFresh(Reading reading, long nowMillis) {

@@ -34,6 +34,7 @@ public final class RaftGroup {
   private final Election election;
   private final LogClock logClock;
   private final SlowDiskHandover slowDiskHandover;
+  private final CommitMark commitMark;
   private final Currency currency = new Currency();
   private @Nullable Replication leading;
   private long committed;
@@ -50,6 +51,7 @@ public final class RaftGroup {
     election = new Election(context, log, leaderWatch);
     logClock = new LogClock(context.clock(), context.size());
     slowDiskHandover = new SlowDiskHandover(context);
+    commitMark = new CommitMark(context.store(), applied, log.lastIndex());
     committed = applied;
     polled = applied;
   }
@@ -117,6 +119,7 @@ public final class RaftGroup {
     leaderCommitted = Math.max(leaderCommitted, append.committed());
     retention.leaderDropped(append.droppedThrough());
     append.briefing().agreedMillis().ifPresent(logClock::follow);
+    append.briefing().neighbourMillis().ifPresent(context.clock()::confirm);
     if (!take(run)) {
       refuse(leader, run, append.echo());
       return;
@@ -164,7 +167,7 @@ public final class RaftGroup {
 
   private void append(EntryRun run) {
     run.entries().forEach(log::add);
-    context.store().save(run, committed);
+    commitMark.save(run, committed);
   }
 
   private void refuse(int leader, EntryRun run, PeerMessage.Echo echo) {
@@ -201,7 +204,7 @@ public final class RaftGroup {
   }
 
   private void lead(long nowMillis) {
-    leading = new Replication(context, log, term(), committed, logClock::agreedMillis, nowMillis);
+    leading = new Replication(context, log, term(), committed, logClock, nowMillis);
     leading.followers().forEach(follower -> follower.next = election.firstLacked(follower.peer));
     election.leaderKnown();
     // Clients at any replica may have been waiting for this election.
@@ -324,11 +327,12 @@ public final class RaftGroup {
   /** Ends a turn, and returns when {@link #runTimers} is next due. */
   public long flush(long nowMillis) {
     retention.trim(leading, polled, nowMillis);
+    long due = commitMark.step(log.last(), committed, nowMillis);
     if (leading != null) {
       currency.led(leading.answeredMillis());
-      return leading.flush(nowMillis);
+      return Math.min(due, leading.flush(nowMillis));
     }
-    return leader() == Vote.NOBODY ? election.dueMillis() : leaderWatch.dueMillis();
+    return Math.min(due, leader() == Vote.NOBODY ? election.dueMillis() : leaderWatch.dueMillis());
   }
 
   /** Keeps what follows a copy for its taker, unless that grows larger than another copy. */

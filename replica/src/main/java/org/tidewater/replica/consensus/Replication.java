@@ -4,8 +4,6 @@ import static org.tidewater.replica.consensus.Progress.NEVER;
 
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.tidewater.replica.log.EntryRun;
@@ -63,7 +61,7 @@ final class Replication {
   private final RaftContext context;
   private final RaftLog log;
   private final int term;
-  private final Supplier<OptionalLong> agreedMillis;
+  private final LogClock clock;
 
   /** In the order in which they are preferred. */
   private final List<Progress> followers;
@@ -85,14 +83,9 @@ final class Replication {
   private long strandedSinceMillis = NEVER;
 
   Replication(
-      RaftContext context,
-      RaftLog log,
-      int term,
-      long committed,
-      Supplier<OptionalLong> agreedMillis,
-      long nowMillis) {
+      RaftContext context, RaftLog log, int term, long committed, LogClock clock, long nowMillis) {
     this.context = context;
-    this.agreedMillis = agreedMillis;
+    this.clock = clock;
     this.log = log;
     this.term = term;
     this.committed = committed;
@@ -367,7 +360,11 @@ final class Replication {
                 log.start().index(),
                 new PeerMessage.Echo(round, nowMillis),
                 pulse,
-                new PeerMessage.Briefing(agreedMillis.get(), assured, !follower.toldOutOfTouch),
+                new PeerMessage.Briefing(
+                    clock.agreedMillis(),
+                    clock.neighbourMillis(),
+                    assured,
+                    !follower.toldOutOfTouch),
                 wantsReply,
                 trimmed && mayCopy(follower, nowMillis)));
   }

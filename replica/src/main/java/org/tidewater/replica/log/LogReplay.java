@@ -38,6 +38,9 @@ public final class LogReplay {
     EntryBody.checkRules(run, ledger);
     boolean taken = false;
     Position previous = run.previous();
+    if (run.entries().isEmpty() && previous.equals(last())) {
+      applyThrough(committed);
+    }
     for (Entry entry : run.entries()) {
       while (!unapplied.isEmpty() && unapplied.getLast().index() >= entry.index()) {
         unapplied.removeLast();

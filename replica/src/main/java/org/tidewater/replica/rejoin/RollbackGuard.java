@@ -157,7 +157,11 @@ public final class RollbackGuard {
       case LinkFrame.Positions positions -> compare(watch, positions);
       case LinkFrame.Messages messages -> check(watch, messages.acknowledged(), nowMillis);
       case LinkFrame.Resume resume -> check(watch, resume.held(), nowMillis);
-      case LinkFrame.Sync _, LinkFrame.Synced _, LinkFrame.Probe _ -> {}
+      case LinkFrame.Sync _,
+          LinkFrame.Synced _,
+          LinkFrame.Probe _,
+          LinkFrame.TimeQuery _,
+          LinkFrame.Time _ -> {}
     }
     return isInUse(watch);
   }

@@ -144,6 +144,11 @@ public final class ReplicaStore {
     }
   }
 
+  /** Notes that the whole log, which ends there, is committed. */
+  public void saveCommitted(Position last) {
+    log(new LogRecord.Entries(last.index(), EntryRun.emptyAfter(last)));
+  }
+
   /**
    * Replaces the snapshot and the log with a peer's, whose pages are on the shelf already, and then
    * hands over the result.

@@ -28,6 +28,9 @@ final class LinkCodec {
               .writeLong(m.nonce())
               .writeLong(m.held())
               .writeLong(m.acknowledged());
+      case LinkFrame.TimeQuery m -> out.writeByte(30).writeLong(m.ownMillis());
+      case LinkFrame.Time m ->
+          out.writeByte(31).writeLong(m.askedMillis()).writeLong(m.agreedMillis());
       case LinkFrame.Probe probe -> out.writeByte(7).writeEnum(probe);
     }
   }
@@ -41,6 +44,8 @@ final class LinkCodec {
       case 7 -> in.readEnum(LinkFrame.Probe.values());
       case 20, 23 -> new LinkFrame.Enquiry(in.readLong(), tag == 23);
       case 21, 22 -> new LinkFrame.Positions(in.readLong(), position(in), position(in), tag == 21);
+      case 30 -> new LinkFrame.TimeQuery(in.readLong());
+      case 31 -> new LinkFrame.Time(in.readLong(), in.readLong());
       default -> throw new MalformedException("no such frame: " + tag);
     };
   }

@@ -115,14 +115,22 @@ final class PeerCodec {
   }
 
   private static void write(PeerMessage.Briefing briefing, ByteWriter out) {
-    out.writeBoolean(briefing.agreedMillis().isPresent());
-    briefing.agreedMillis().ifPresent(out::writeLong);
+    write(briefing.agreedMillis(), out);
+    write(briefing.neighbourMillis(), out);
     out.writeBoolean(briefing.assured()).writeBoolean(briefing.inTouch());
   }
 
   private static PeerMessage.Briefing readBriefing(ByteReader in) {
-    OptionalLong agreed = in.readBoolean() ? OptionalLong.of(in.readLong()) : OptionalLong.empty();
-    return new PeerMessage.Briefing(agreed, in.readBoolean(), in.readBoolean());
+    return new PeerMessage.Briefing(readTime(in), readTime(in), in.readBoolean(), in.readBoolean());
+  }
+
+  private static void write(OptionalLong millis, ByteWriter out) {
+    out.writeBoolean(millis.isPresent());
+    millis.ifPresent(out::writeLong);
+  }
+
+  private static OptionalLong readTime(ByteReader in) {
+    return in.readBoolean() ? OptionalLong.of(in.readLong()) : OptionalLong.empty();
   }
 
   static PeerMessage read(ByteReader in) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,11 +11,24 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.log.Entry;
 import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.Position;
+import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.PeerSender;
 
 /** Which follower a leader counts on, and when the other gets its entries. */
 class SpareTest {
+  private static final Clock STOPPED =
+      new Clock() {
+        @Override
+        public long monotonicMillis() {
+          return 0;
+        }
+
+        @Override
+        public long wallMillis() {
+          return 0;
+        }
+      };
   private static final int FIRST = 1;
   private static final int SECOND = 2;
 
@@ -82,7 +94,7 @@ class SpareTest {
     RaftContext context =
         new RaftContext(
             name, 0, 3, 8192, 64 << 20, sharesHost, null, new Stalls(), null, null, peers);
-    return new Replication(context, log, 1, 0, OptionalLong::empty, 1_000);
+    return new Replication(context, log, 1, 0, new LogClock(new SteadyClock(STOPPED), 3), 1_000);
   }
 
   /** Asks both at once. The winner answers after so long, and the other just after it. */

@@ -44,7 +44,7 @@ class PacketCodecTest {
                     1,
                     echo,
                     new PeerMessage.Pulse(5, 6, true),
-                    new PeerMessage.Briefing(OptionalLong.of(8), true, false),
+                    new PeerMessage.Briefing(OptionalLong.of(8), OptionalLong.empty(), true, false),
                     true,
                     false),
                 new PeerMessage.Appended(1, 2, echo, 5, true, false, true, 7),
@@ -77,6 +77,8 @@ class PacketCodecTest {
                 new ReplicaStanding(4, position, Vote.NOBODY, false)),
             new LinkFrame.Messages(
                 1, 2, List.of(new Message.Wanted(new Secret(1, 2, 3, 4).hash()))),
+            new LinkFrame.TimeQuery(1),
+            new LinkFrame.Time(1, 2),
             new Frame.Detoured(2, LinkFrame.Probe.CALL),
             new LinkFrame.Resume(1, 2, true),
             new LinkFrame.Sync(Tree.CASH, 1),

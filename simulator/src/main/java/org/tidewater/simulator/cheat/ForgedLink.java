@@ -50,7 +50,13 @@ final class ForgedLink {
               nonce, forgedEnds.get((int) Math.min(position, forgedEnds.size() - 1)));
       case LinkFrame.Positions(long nonce, long held, _, boolean witness) ->
           new LinkFrame.Positions(nonce, held, forgedAcknowledged, witness);
-      case LinkFrame.Resume _, LinkFrame.Sync _, LinkFrame.Probe _, LinkFrame.Enquiry _ -> frame;
+      case LinkFrame.Resume _,
+          LinkFrame.Sync _,
+          LinkFrame.Probe _,
+          LinkFrame.Enquiry _,
+          LinkFrame.TimeQuery _,
+          LinkFrame.Time _ ->
+          frame;
     };
   }
 
@@ -63,7 +69,13 @@ final class ForgedLink {
           new LinkFrame.Resume(acknowledge(acknowledged), honestPosition(held), wantsReply);
       case LinkFrame.Positions(long nonce, long held, long acknowledged, boolean witness) ->
           new LinkFrame.Positions(nonce, honestPosition(held), acknowledged, witness);
-      case LinkFrame.Sync _, LinkFrame.Synced _, LinkFrame.Probe _, LinkFrame.Enquiry _ -> frame;
+      case LinkFrame.Sync _,
+          LinkFrame.Synced _,
+          LinkFrame.Probe _,
+          LinkFrame.Enquiry _,
+          LinkFrame.TimeQuery _,
+          LinkFrame.Time _ ->
+          frame;
     };
   }
 

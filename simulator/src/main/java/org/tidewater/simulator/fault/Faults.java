@@ -197,6 +197,16 @@ public final class Faults {
         () -> machine.shiftClock(-millis));
   }
 
+  /** Steps running processes' wall clocks. None of them has failed, however many they are. */
+  public Fault stepClocks(List<SimulatedMachine> machines, long millis) {
+    count(FaultKind.CLOCK_STEP);
+    List<Runnable> cures = machines.stream().map(machine -> machine.stepClock(millis)).toList();
+    return track(
+        "a step of " + millis + " ms at " + machines,
+        List.of(),
+        () -> cures.forEach(Runnable::run));
+  }
+
   public void healAll() {
     faults.forEach(Fault::heal);
     faults.clear();

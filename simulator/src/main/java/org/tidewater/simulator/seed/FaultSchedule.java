@@ -126,6 +126,22 @@ final class FaultSchedule {
     return lastDeadlineMillis;
   }
 
+  /** Brief jumps of any size at any number of clocks, on top of any other fault. */
+  void stepClocks(Dice lots, int busyMillis) {
+    for (int left = lots.nextInt(4); left > 0; left--) {
+      List<SimulatedMachine> among =
+          lots.shuffled(
+              lots.percent(20)
+                  ? cluster.machines()
+                  : cluster.group(lots.pick(cluster.topology().names())));
+      List<SimulatedMachine> wrong = among.subList(0, lots.between(1, among.size()));
+      long millis = lots.anyScale(3_000, 100_000_000_000L) * (lots.nextBoolean() ? 1 : -1);
+      long forMillis = lots.anyScale(100, 30_000);
+      simulation.after(
+          lots.nextInt(busyMillis), () -> healAfter(faults.stepClocks(wrong, millis), forMillis));
+    }
+  }
+
   /** Strikes one ledger's replicas as they recover, on top of any other fault. */
   void causeRelapses(LedgerName ledger, int busyMillis) {
     new RecoveryFaults(simulation, draws, ledger, dice).strikeFor(2 * busyMillis);

@@ -122,6 +122,7 @@ public final class SeedRun {
   /** Returns how long they last. */
   private int unleashFaults(ClientTraffic traffic) {
     FaultSchedule faultSchedule = new FaultSchedule(simulation, dice.fork("nemesis"));
+    faultSchedule.stepClocks(dice.fork("clock steps"), ClientTraffic.BUSY_MILLIS);
     if (minorityOnly) {
       simulation.oracle().demandDeadlines();
       return faultSchedule.strikeMinorities(ClientTraffic.LAST_DEADLINE_MILLIS);

@@ -32,6 +32,7 @@ final class HostProcess implements Clock, Network, Background, Observer {
   private boolean haltExpected;
   private boolean inTurn;
   private long busyUntilMicros;
+  private long clockStepMillis;
 
   /** A turn takes no time on the timeline, but its host must see how long its syncs took. */
   private long syncedMicros;
@@ -137,7 +138,11 @@ final class HostProcess implements Clock, Network, Background, Observer {
 
   @Override
   public long wallMillis() {
-    return timeline.wallMillis() + machine.clockErrorMillis();
+    return timeline.wallMillis() + machine.clockErrorMillis() + clockStepMillis;
+  }
+
+  void stepClock(long millis) {
+    clockStepMillis += millis;
   }
 
   @Override

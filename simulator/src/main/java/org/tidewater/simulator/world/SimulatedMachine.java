@@ -149,9 +149,17 @@ public final class SimulatedMachine {
     return driftMillis;
   }
 
-  /** Moves the wall clock alone, as a time service does. */
-  public void stepClock(long millis) {
-    clockErrorMillis += millis;
+  /**
+   * Moves the wall clock alone, as a time service does, and returns how to move it back. The next
+   * process starts without the error, which it could not tell from an outage.
+   */
+  public Runnable stepClock(long millis) {
+    HostProcess running = process;
+    if (running == null) {
+      return () -> {};
+    }
+    running.stepClock(millis);
+    return () -> running.stepClock(-millis);
   }
 
   /** Moves the uptime with it, so that a running process believes the error at once. */

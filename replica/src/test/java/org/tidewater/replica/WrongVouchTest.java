@@ -1,0 +1,42 @@
+package org.tidewater.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.tidewater.replica.answer.ReplicaStatus.Phase;
+
+/** An operator vouches for an old disk, and the last holder of a write then comes back. */
+class WrongVouchTest {
+  private final Rig rig = Rig.alone(3);
+
+  @Test
+  void theHolderOfALostLastWriteStops() {
+    assertThat(returnAfterRunningOnFor(1_500)).isEqualTo(Phase.DIVERGED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "returning-peer-forgets-write", withExceptions = AssertionError.class)
+  void itStopsEvenIfItDiedAtOnce() {
+    assertThat(returnAfterRunningOnFor(0)).isEqualTo(Phase.DIVERGED);
+  }
+
+  private Phase returnAfterRunningOnFor(long millis) {
+    Machine leader = rig.leader(Rig.CSD);
+    List<Machine> others = rig.followers(Rig.CSD);
+    MemoryDisk old = others.getFirst().disk.backup();
+    others.getLast().cutPower();
+    rig.commit(leader, Orders.open("acknowledged"));
+    rig.run(millis);
+    leader.cutPower();
+
+    others.getFirst().restartWith(old);
+    others.getLast().start();
+    others.forEach(machine -> machine.replica().vouchForDisk());
+    rig.settled();
+    leader.start();
+    rig.run(5_000);
+    return leader.status().phase();
+  }
+}
