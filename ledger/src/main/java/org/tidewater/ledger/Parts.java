@@ -48,7 +48,7 @@ final class Parts {
     journal = new Journal(context, book, shelf);
     trees = new Trees(context, links, lag, book, this::owner);
     archive = new Archive(context, shelf);
-    parties = new Parties(context, book, archive, trees::relay, lag::millis, this::hasDesks);
+    parties = new Parties(context, book, archive, trees::relay, lag, this::hasDesks);
     roster =
         new Roster(config, links, (tree, child) -> trees.relay(tree).addChild(links.get(child)));
     recovery = new Recovery(context, links, trees, roster, this::confirmed);

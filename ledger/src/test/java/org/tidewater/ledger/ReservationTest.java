@@ -82,6 +82,51 @@ class ReservationTest {
     assertWins(high, low);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void soDoesOneWhoseBidIsRefusedByAStallFurtherUp(long seed) {
+    net.entropy = new Random(seed);
+    net.fund("alpha", EURO, 100);
+    stallTheCashRoot(true);
+    Handle high = instruct(purchase(split(EURO, 100), 9));
+    net.pass(2_000);
+    Handle low = instruct(purchase(split(EURO, 100), 0));
+    net.pass(14_500);
+    net.restoreTwin("alpha");
+    stallTheCashRoot(false);
+    assertWins(high, low);
+  }
+
+  @Test
+  void evenInAFundThatHearsOfItAtSecondHand() {
+    net.fund("fund1", EURO, 100);
+    stallTheCashRoot(true);
+    Handle high = net.instruct("fund1", purchase(split(EURO, 100), 9));
+    net.pass(2_000);
+    Handle low = net.instruct("fund1", purchase(split(EURO, 100), 0));
+    for (int second = 0; second < 14; second++) {
+      net.pass(1_000);
+      net.restoreTwin("fund1");
+      assertThat(low.status()).isEqualTo(SHORT);
+    }
+    stallTheCashRoot(false);
+    assertWins(high, low);
+  }
+
+  @Test
+  void butOnlyUntilItsSellerHasHadTimeToComeBack() {
+    net.fund("alpha", EURO, 100);
+    stallTheCashRoot(true);
+    Handle absent = instruct(Orders.purchase(split(EURO, 100), offer(100, 60_000, true), 9));
+    Handle low = instruct(purchase(split(EURO, 100), 0));
+    net.pass(5_000);
+    stallTheCashRoot(false);
+    net.pass(10_000);
+    assertThat(low.status()).isNotEqualTo(SHORT);
+    net.pass(15_000);
+    assertThat(List.of(low.status(), absent.status())).containsExactly(SETTLED, PENDING);
+  }
+
   @Test
   void butNotOnceTheAccountCannotPayIt() {
     net.fund("alpha", EURO, 100);
@@ -209,6 +254,12 @@ class ReservationTest {
 
   private void move(AccountPath from, AccountPath to, long cents) {
     instruct(new Order.Move(from, to, new Leg(EURO, new Amount(cents))));
+  }
+
+  private void stallTheCashRoot(boolean stalled) {
+    for (String bank : List.of("bank1", "bank2")) {
+      net.apply(bank, new Command.LinkState(new LedgerName("C"), stalled));
+    }
   }
 
   private void stall(boolean stalled) {

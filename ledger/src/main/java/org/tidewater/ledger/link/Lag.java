@@ -25,11 +25,17 @@ public final class Lag {
   /** So pings add little to a busy link, and nothing to one that is nearly idle. */
   private static final int MESSAGES_A_PING = 64;
 
+  /**
+   * A lag of so many margins is a stall, and a link that has stalled is reported as at least that.
+   */
+  private static final int MARGINS_OF_A_STALL = 8;
+
   private final Context context;
   private final long marginMillis;
   private final List<Hop> hops;
   private long belowMillis;
   private long belowUntilMillis;
+  private long stalledMillis;
 
   public Lag(Context context, Links links) {
     this.context = context;
@@ -54,6 +60,34 @@ public final class Lag {
       millis = Math.max(millis, hop.millis());
     }
     return millis;
+  }
+
+  /** When a stall on the way to the cash root was last known of. */
+  public long stalledMillis() {
+    return reportedMillis() >= MARGINS_OF_A_STALL * marginMillis
+        ? context.nowMillis()
+        : stalledMillis;
+  }
+
+  public void noteStall() {
+    stalledMillis = context.nowMillis();
+  }
+
+  /** A quiet link has no PING open, so its stall would not show as lag. */
+  private long reportedMillis() {
+    boolean isStalled = hops.stream().anyMatch(hop -> hop.link.isStalled());
+    return Math.max(millis(), isStalled ? MARGINS_OF_A_STALL * marginMillis : 0);
+  }
+
+  /** Asks the parents of their lag though there is no work to send, at most twice in a margin. */
+  public void probe() {
+    for (Hop hop : hops) {
+      if (!hop.isAwaited()
+          && !hop.link.isCongested(context.limits())
+          && context.nowMillis() - hop.heardAtMillis >= marginMillis / 2) {
+        hop.ping();
+      }
+    }
   }
 
   /** The longest that a child has lately said its messages queue on their way here. */
@@ -83,7 +117,9 @@ public final class Lag {
         if (!sender.neighbour().equals(context.config().otherRoot())) {
           hearFromBelow(ping.lagMillis());
         }
-        sender.send(new Message.Pong(Math.clamp(millis(), 0, Integer.MAX_VALUE)));
+        sender.send(new Message.Pong(Math.clamp(reportedMillis(), 0, Integer.MAX_VALUE)));
+        // So that the next answer is fresh, though no work goes up.
+        probe();
       }
       case Message.Pong pong when above != null -> above.heard(pong);
       default -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
@@ -93,6 +129,7 @@ public final class Lag {
   public void write(ByteWriter out) {
     out.writeLong(belowMillis).writeLong(belowUntilMillis);
     hops.forEach(hop -> hop.write(out));
+    out.writeLong(stalledMillis);
   }
 
   public void restore(ByteReader in) {
@@ -104,6 +141,7 @@ public final class Lag {
       // A PING for all the past would move the links of a drained ledger, and so spoil its backup.
       hops.forEach(hop -> hop.pingedPosition = hop.link.sent());
     }
+    stalledMillis = in.isBefore(3) ? 0 : in.readLong();
   }
 
   /** One link towards the cash root. */
@@ -146,15 +184,19 @@ public final class Lag {
           (keen || heardMillis >= marginMillis / 2)
               && context.nowMillis() - heardAtMillis + queuedMillis >= oftenMillis;
       if (link.sent() - pingedPosition >= (queueing ? 1 : MESSAGES_A_PING) && !isAwaited()) {
-        // An institution never speaks of its children, since its parent must not know of them.
-        long lagMillis =
-            Math.max(
-                isFresh() ? queuedMillis : 0,
-                context.config().role() == Role.BANK ? belowMillis() : 0);
-        link.send(new Message.Ping(Math.clamp(lagMillis, 0, Integer.MAX_VALUE)));
-        pingedPosition = link.sent();
-        pingedMillis = context.nowMillis();
+        ping();
       }
+    }
+
+    void ping() {
+      // An institution never speaks of its children, since its parent must not know of them.
+      long lagMillis =
+          Math.max(
+              isFresh() ? queuedMillis : 0,
+              context.config().role() == Role.BANK ? belowMillis() : 0);
+      link.send(new Message.Ping(Math.clamp(lagMillis, 0, Integer.MAX_VALUE)));
+      pingedPosition = link.sent();
+      pingedMillis = context.nowMillis();
     }
 
     void heard(Message.Pong pong) {
@@ -168,6 +210,9 @@ public final class Lag {
         heardMillis = Math.max(queuedMillis, pong.lagMillis());
         heardAtMillis = nowMillis;
         pingedMillis = NONE;
+        if (heardMillis >= MARGINS_OF_A_STALL * marginMillis) {
+          noteStall();
+        }
       }
     }
 

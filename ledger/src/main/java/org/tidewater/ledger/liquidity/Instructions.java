@@ -21,6 +21,9 @@ public interface Instructions {
   /** How many plain instructions' work it is to look at all its accounts. */
   int weight(long number);
 
+  /** Its lien is due to lapse. Returns how much longer it keeps it, to wait out a stall, or 0. */
+  long renewLien(long number);
+
   /** Tells it that it has something to do. */
   void wake(long number);
 }

@@ -280,9 +280,16 @@ final class Lines {
   void runTimers() {
     long nowMillis = room.nowMillis();
     Liens liens = room.liens();
-    while (liens.nextLapseMillis() <= nowMillis
-        && room.pace().step(nowMillis, room.instructions().weight(liens.nextToLapse()))) {
-      dropLien(liens.nextToLapse());
+    while (liens.nextLapseMillis() <= nowMillis && room.pace().allowsStep(nowMillis)) {
+      long number = liens.nextToLapse();
+      long renewalMillis = room.instructions().renewLien(number);
+      if (renewalMillis > 0) {
+        room.pace().step(nowMillis);
+        liens.limit(number, nowMillis + renewalMillis);
+      } else {
+        room.pace().step(nowMillis, room.instructions().weight(number));
+        dropLien(number);
+      }
     }
     timers.fire(nowMillis, () -> room.pace().allowsStep(nowMillis), this::runTimers);
     if (!backlogs.isEmpty() && fundingPace.allowsStep(nowMillis)) {

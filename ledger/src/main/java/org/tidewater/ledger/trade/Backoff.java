@@ -8,6 +8,8 @@ final class Backoff {
   private static final int MAX_DOUBLINGS = 10;
   private static final int MAX_COUNTED_FAILURES = 200;
 
+  static final long LONGEST_MILLIS = FIRST_MILLIS << MAX_DOUBLINGS;
+
   private Backoff() {}
 
   static void failed(PartyRow row, Context context) {

@@ -12,11 +12,13 @@ import org.tidewater.protocol.value.Leg;
 final class EnrolledParties implements Instructions {
   private final PartyTable table;
   private final Book book;
+  private final StallWatch stalls;
   private final LongConsumer advance;
 
-  EnrolledParties(PartyTable table, Book book, LongConsumer advance) {
+  EnrolledParties(PartyTable table, Book book, StallWatch stalls, LongConsumer advance) {
     this.table = table;
     this.book = book;
+    this.stalls = stalls;
     this.advance = advance;
   }
 
@@ -43,6 +45,11 @@ final class EnrolledParties implements Instructions {
   @Override
   public int weight(long number) {
     return table.get(number).weight();
+  }
+
+  @Override
+  public long renewLien(long number) {
+    return stalls.renewalMillis(table.get(number));
   }
 
   @Override

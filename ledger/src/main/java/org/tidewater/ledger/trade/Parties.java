@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.Ending;
@@ -23,6 +22,7 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.liquidity.WaitingRoom;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.relay.Relay;
@@ -72,7 +72,7 @@ public final class Parties {
       Book book,
       Archive archive,
       Function<Tree, Relay> relays,
-      LongSupplier lagMillis,
+      Lag lag,
       BooleanSupplier hasDesks) {
     this.context = context;
     this.book = book;
@@ -84,16 +84,9 @@ public final class Parties {
 
     this.waits =
         new WaitingParties(
-            context,
-            table,
-            book,
-            relays,
-            lagMillis,
-            hasDesks,
-            advance,
-            row -> party(row).withdraw());
+            context, table, book, relays, lag, hasDesks, advance, row -> party(row).withdraw());
     this.views = new PartyViews(this, context);
-    this.pacer = new Pacer(context, lagMillis);
+    this.pacer = new Pacer(context, lag::millis);
   }
 
   PartyRow start(Command.Instruct request, HashLock hash, boolean shadowed, HoldState hold) {

@@ -7,12 +7,12 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
+import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.liquidity.WaitingRoom;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.table.Frozen;
@@ -30,6 +30,7 @@ final class WaitingParties {
   private final PartyTable table;
   private final Function<Tree, Relay> relays;
   private final LongConsumer advance;
+  private final StallWatch stalls;
   private final WaitingRoom room;
   private final StrandedParties stranded;
 
@@ -49,7 +50,7 @@ final class WaitingParties {
       PartyTable table,
       Book book,
       Function<Tree, Relay> relays,
-      LongSupplier lagMillis,
+      Lag lag,
       BooleanSupplier hasDesks,
       LongConsumer advance,
       Consumer<PartyRow> withdraw) {
@@ -58,11 +59,13 @@ final class WaitingParties {
     this.relays = relays;
     this.advance = advance;
     this.withdraw = withdraw;
-    this.room = new WaitingRoom(context, new EnrolledParties(table, book, advance), hasDesks);
+    this.stalls = new StallWatch(context, lag);
+    this.room =
+        new WaitingRoom(context, new EnrolledParties(table, book, stalls, advance), hasDesks);
     this.crowd =
         new Crowd(
             context,
-            lagMillis,
+            lag::millis,
             number -> context.ladder().expiryMillis(table.get(number).deadline()));
     this.stranded = new StrandedParties(tree -> relay(tree).isParentCongested());
     this.noRoomInSecurities = new CrowdedOut(context, table);
@@ -130,6 +133,7 @@ final class WaitingParties {
   /** A party sends its EXPECT. */
   void asks(PartyRow row) {
     answered(row);
+    stalls.begins(row);
     if (isLate(row) && row.scope().stepsUp() != 0) {
       crowdedOut(row.tree(IN)).asks(row);
     }
@@ -192,6 +196,10 @@ final class WaitingParties {
     return room;
   }
 
+  StallWatch stalls() {
+    return stalls;
+  }
+
   Crowd crowd() {
     return crowd;
   }
@@ -202,6 +210,7 @@ final class WaitingParties {
   }
 
   void runTimers() {
+    stalls.runTimers();
     room.runTimers();
     while (stranded.canResume() && hasPace()) {
       resume(stranded.removeNext());
@@ -241,7 +250,8 @@ final class WaitingParties {
         Math.min(noRoomInSecurities.nextRoundMillis(), noRoomInCash.nextRoundMillis());
     return Math.min(
         Math.min(canResume ? pace.nextMillis(nowMillis, nowMillis) : Timers.NEVER, roundMillis),
-        Math.min(crowd.nextTimerMillis(), room.nextTimerMillis()));
+        Math.min(
+            Math.min(crowd.nextTimerMillis(), room.nextTimerMillis()), stalls.nextTimerMillis()));
   }
 
   /** A snapshot has the pacing state in the middle of this. */
@@ -253,7 +263,8 @@ final class WaitingParties {
         Frozen.copyOf(noRoomInSecurities::write),
         Frozen.copyOf(noRoomInCash::write),
         Frozen.copyOf(crowd::write),
-        Frozen.copyOf(pace::write));
+        Frozen.copyOf(pace::write),
+        Frozen.copyOf(stalls::write));
   }
 
   void restore(ByteReader in, Book book, Runnable restorePacing) {
@@ -269,6 +280,7 @@ final class WaitingParties {
       table.rows().slots().mapToObj(table::at).filter(this::mayHaveAskedLate).forEach(this::asks);
     } else {
       pace.restore(in);
+      stalls.restore(in);
     }
   }
 
