@@ -14,7 +14,7 @@ Each credential could hold 32 MiB, and nothing bounded the sum.
 
 ## Fix
 
-All quotas draw on one `RequestRoom` for the process. Credentials that hold much are refused first, so a flood does not shut out a quiet desk or the operator. A body is counted whole at its first piece, or a full room would refuse every body half way.
+All quotas draw on one `RequestRoom` for the process. Credentials that hold much are refused first, so a flood does not shut out a quiet desk or the operator. A request that has begun is [not refused for its own size](full-page-always-refused.md).
 
 ## Test
 

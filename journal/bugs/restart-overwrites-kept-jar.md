@@ -14,7 +14,7 @@ The launcher overwrote the folder's jar at any launch. Only `up` checked the rel
 
 ## Fix
 
-The launcher checks, for every command, and `restart` asks it before it kills anything. The jar is replaced in one step, and only if it differs.
+The launcher never replaces the jar while any process has old data, and `restart` refuses before it kills anything. The jar is replaced in one step, and only if it differs.
 
 ## Test
 

@@ -80,6 +80,18 @@ class AbridgementTest {
   }
 
   @Test
+  void aBlockThatWasLookedUpIsForgottenLikeAnyOther() {
+    Reference reference = instructBlock(true);
+    assertThat(root.lookUpBriefly(CLIENT, reference)).isNotNull();
+    net.idle("C", 2 * Limits.DEFAULT.keepMillis());
+    Order small = order(null, split(EURO, accounts.subList(0, 1)));
+    net.instruct("C", small);
+
+    assertThat(root.lookUpBriefly(CLIENT, reference)).isNull();
+    assertThat(net.apply("C", instruct(reference, small))).isInstanceOf(Result.Accepted.class);
+  }
+
+  @Test
   void theSameSubtreesCoverABlockAndItsAbridgement() {
     Random random = new Random(1);
     List<String> tops = List.of("f", "f/x", "f/x/y", "f/xy", "f/x/y/n3", "g");

@@ -201,6 +201,7 @@ class RecoveryTest {
     net.restoreTwin("beta");
     assertThat(((Result.Accepted) net.apply("beta", first)).created()).isFalse();
 
+    // The funding before it is kept from its deadline, a minute on, and holds up the rest.
     net.idle("beta", Limits.DEFAULT.keepMillis() + Limits.DEFAULT.keepMillis() / 24 + 60_001);
     net.instruct("beta", move);
     assertThat(net.ledgers.get("beta").lookUp(CLIENT, new Reference("first"))).isNull();

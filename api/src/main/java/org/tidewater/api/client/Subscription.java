@@ -24,6 +24,10 @@ import tools.jackson.databind.ObjectReader;
 public final class Subscription implements AutoCloseable {
   private static final ByteBuf DATA =
       Unpooled.unreleasableBuffer(Unpooled.copiedBuffer("data: ", UTF_8));
+
+  /** Numbers jump at a restore, to the time in microseconds. */
+  private static final long LEAST_AFTER_A_RESTORE = 1_000_000_000_000_000L;
+
   private static final int MAX_LINE_BYTES = 4 << 10;
   private static final ObjectReader OUTCOME = Json.MAPPER.readerFor(Outcome.class);
 
@@ -178,8 +182,8 @@ public final class Subscription implements AutoCloseable {
 
     private void deliver(Outcome outcome) {
       try {
-        // Numbers jump at a restore.
-        if (outcome.event() <= last) {
+        if (outcome.event() != last + 1
+            && outcome.event() <= Math.max(last, LEAST_AFTER_A_RESTORE)) {
           throw new IllegalStateException("event " + outcome.event() + " followed event " + last);
         }
         listener.accept(outcome);

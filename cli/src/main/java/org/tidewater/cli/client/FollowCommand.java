@@ -1,6 +1,7 @@
 package org.tidewater.cli.client;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.client.Subscription;
@@ -30,6 +31,7 @@ public final class FollowCommand extends LedgerCommand {
     }
     client.ready().join(); // A subscription would try a wrong address for ever, in silence.
     long start = after != null ? after : client.credentials().whoAmI().join().lastEvent();
+    AtomicLong printed = new AtomicLong();
     CompletableFuture<Void> enough = new CompletableFuture<>();
     try (Subscription subscription =
         client.follow(
@@ -39,7 +41,7 @@ public final class FollowCommand extends LedgerCommand {
                 print(outcome, DocumentText.of(outcome));
                 out().flush();
                 // Only the stream underneath knows of a pipe whose reader has gone.
-                if (System.out.checkError() || outcome.event() - start >= count) {
+                if (System.out.checkError() || printed.incrementAndGet() >= count) {
                   enough.complete(null);
                 }
               }

@@ -46,7 +46,9 @@ final class Launcher implements Closeable {
     if (closed) {
       throw new IOException("the network is being stopped");
     }
-    String code = prepare();
+    if (classPath == null) {
+      classPath = pinnedClassPath();
+    }
     if (reaper == null && !detached) {
       reaper = new Reaper();
     }
@@ -55,21 +57,12 @@ final class Launcher implements Closeable {
         inOwnSession(JAVA.toString(), options, NodeMain.class.getName(), config.toString())
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log.toFile()));
-    builder.environment().put("CLASSPATH", code);
+    builder.environment().put("CLASSPATH", classPath);
     Process process = builder.start();
     if (reaper != null && !detached) {
       reaper.watch(process);
     }
     return process;
-  }
-
-  /** Throws if no node can be started, and otherwise returns the class path that they get. */
-  synchronized String prepare() throws IOException {
-    if (classPath == null) {
-      requireThisRelease();
-      classPath = pinnedClassPath();
-    }
-    return classPath;
   }
 
   /** What it has started, or will, outlives this JVM however that ends. */
@@ -89,13 +82,16 @@ final class Launcher implements Closeable {
     closed = true;
   }
 
-  /** The folder's copy of the jar may be the only one that can replay the logs. */
-  private void requireThisRelease() throws IOException {
-    if (folder.configFiles(plan).stream().anyMatch(Launcher::needsUpgrade)) {
+  void requireThisRelease() throws IOException {
+    if (hasOldData()) {
       throw new IOException(
           "another release wrote this network; stop it, and run: tidewater upgrade --dir %s --from %s"
               .formatted(folder.path(), keptJar()));
     }
+  }
+
+  private boolean hasOldData() {
+    return folder.configFiles(plan).stream().anyMatch(Launcher::needsUpgrade);
   }
 
   private static boolean needsUpgrade(Path config) {
@@ -120,6 +116,10 @@ final class Launcher implements Closeable {
     // A rig runs from another jar, which only refers to the node's.
     URL source = NodeMain.class.getProtectionDomain().getCodeSource().getLocation();
     Path jar = Path.of(URI.create(source.toString()));
+    if (hasOldData()) {
+      // The folder's copy may be the only jar that can replay those logs.
+      return jar.toString();
+    }
     if (!Files.exists(keptJar()) || Files.mismatch(jar, keptJar()) >= 0) {
       var _ = WholeFile.save(keptJar(), out -> Files.copy(jar, out));
     }

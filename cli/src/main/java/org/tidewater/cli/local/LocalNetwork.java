@@ -249,7 +249,7 @@ public final class LocalNetwork implements AutoCloseable {
 
   /** Throws if this release cannot start the network's processes. Ask before killing one. */
   public void prepareToStart() throws IOException {
-    var _ = launcher.prepare();
+    launcher.requireThisRelease();
   }
 
   public boolean isDown() {

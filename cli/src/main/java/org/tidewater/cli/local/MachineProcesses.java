@@ -37,7 +37,6 @@ public final class MachineProcesses implements AutoCloseable {
    */
   public int start(Duration timeout) throws IOException, InterruptedException {
     List<NodeProcess> stopped = processes.stream().filter(each -> each.pid().isEmpty()).toList();
-    var _ = launcher.prepare();
     List<NodeProcess> started = new ArrayList<>();
     List<String> failures = new ArrayList<>();
     for (NodeProcess process : stopped) {

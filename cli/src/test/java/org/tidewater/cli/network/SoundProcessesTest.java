@@ -65,10 +65,7 @@ class SoundProcessesTest {
 
   @Test
   void anotherReleasesRestartKillsNothing() throws IOException {
-    Path recorded = network.resolve("nodes/meridian-0/data/meridian-0.json");
-    Files.writeString(
-        recorded,
-        Files.readString(recorded).replace(RunningRules.RULES.toString(), "0123456789abcdef"));
+    giveOtherRules("meridian-0");
     List<Optional<Long>> before = pids();
 
     CommandRun restart = run("restart", "--ledger", "meridian", "--wait", "5");
@@ -86,12 +83,21 @@ class SoundProcessesTest {
     assertThat(pids()).allMatch(Optional::isEmpty);
     NetworkFolder.deleteTree(network.resolve("nodes/caldera-0"));
     Files.writeString(network.resolve("nodes/caldera-1/node.json"), "{");
+    giveOtherRules("caldera-2");
 
     CommandRun start = run("host", "start", "here");
 
     assertThat(start.exitCode()).isOne();
-    assertThat(start.err()).contains("caldera-0", "caldera-1", "other 4 processes are running");
+    assertThat(start.err())
+        .contains("caldera-0", "caldera-1", "caldera-2", "other 3 processes are running");
     assertThat(pids()).allMatch(Optional::isPresent);
+  }
+
+  private void giveOtherRules(String host) throws IOException {
+    Path recorded = network.resolve("nodes/" + host + "/data/" + host + ".json");
+    Files.writeString(
+        recorded,
+        Files.readString(recorded).replace(RunningRules.RULES.toString(), "0123456789abcdef"));
   }
 
   private List<Optional<Long>> pids() throws IOException {

@@ -215,7 +215,10 @@ class RunbooksTest {
     follow("restore", "Let the desks back in");
     assertThat(live.succeed(move, profile("growth-desk-restored"))).contains("sent before");
     assertThat(live.fail(move, profile("growth-desk"))).contains("unauthenticated");
-    live.succeed(cent + "--ledger alder --from growth/b --to", LiveNetwork.ACCOUNT);
+    long last = live.client(ALDER).credentials().whoAmI().join().lastEvent();
+    live.succeed(cent + "--ledger alder --from growth/b --to growth/a");
+    live.succeed(cent + "--ledger alder --from growth/a --to", LiveNetwork.ACCOUNT);
+    assertThat(live.succeed("follow --ledger alder --count 2 --after " + last)).hasLineCount(2);
   }
 
   @Test

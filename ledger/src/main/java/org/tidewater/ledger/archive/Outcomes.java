@@ -166,6 +166,8 @@ final class Outcomes {
   long trim() {
     long end = spans.expire(clock.surelyPassedMillis());
     if (end > 0) {
+      // Reads fill it at one replica only, so it must hold nothing that the tape lacks.
+      briefBlocks.clear();
       tape.forgetBefore(end);
       index.forgetBefore(tape.extent().first());
     }

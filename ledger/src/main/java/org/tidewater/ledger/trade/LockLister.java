@@ -3,8 +3,8 @@ package org.tidewater.ledger.trade;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -79,7 +79,7 @@ public final class LockLister {
 
   /** Every row, whatever the query's limit. Any thread may take the answer, once. */
   public Scan<Supplier<Locks>> all() {
-    Map<Integer, AccountPath> paths = new HashMap<>();
+    Map<Integer, AccountPath> paths = new LinkedHashMap<>();
     List<Share> shares = new ArrayList<>();
     return scan(
         account -> paths.computeIfAbsent(account.id(), _ -> account.path()),

@@ -9,11 +9,13 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
@@ -47,6 +49,10 @@ import org.tidewater.server.translate.Documents;
 /** The API of one event loop's replicas. */
 public final class HttpApi {
   private static final int MAX_CONNECTIONS = 10_000;
+
+  /** A client that holds room, and is quiet for this long twice running, loses its connection. */
+  private static final int QUIET_SECONDS = 15;
+
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
   private final Router router;
@@ -87,6 +93,7 @@ public final class HttpApi {
         // One turn's replies leave as one TLS record and one system call.
         new FlushConsolidationHandler(
             FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
+        new IdleStateHandler(true, QUIET_SECONDS, QUIET_SECONDS, 0, TimeUnit.SECONDS),
         new BoundedDecoder(),
         new HttpResponseEncoder(),
         new RequestReader(this, connection),
@@ -102,11 +109,11 @@ public final class HttpApi {
   }
 
   /** Where a request's body goes as it arrives. */
-  Body expect(Request request, long declaredBytes, Reply reply) {
+  Body expect(Request request, Reply reply) {
     Caller caller = request.caller();
     return request.endpoint() == Endpoint.UPLOAD
         ? new Upload(request, reply, row -> writes.instructions.command(caller, row))
-        : new ShortBody(caller.quota(), declaredBytes, body -> read(request, body, reply));
+        : new ShortBody(caller.quota(), body -> read(request, body, reply));
   }
 
   private CompletableFuture<Runnable> read(Request request, ByteBuf body, Reply reply) {

@@ -10,6 +10,8 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.timeout.IdleState;
+import io.netty.handler.timeout.IdleStateEvent;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ErrorCode;
@@ -20,6 +22,7 @@ import org.tidewater.server.http.connection.Body;
 import org.tidewater.server.http.connection.HttpConnection;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.connection.RequestOrder;
+import org.tidewater.server.http.connection.ShortBody;
 import org.tidewater.server.http.route.HealthChecks;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.http.route.Router;
@@ -67,6 +70,23 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
+  /** The first event of a quiet spell comes even if a long reply is slowly leaving. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (!(event instanceof IdleStateEvent quiet)) {
+      context.fireUserEventTriggered(event);
+    } else if (!quiet.isFirst()
+        && (quiet.state() == IdleState.READER_IDLE
+            ? incoming != null
+                && incoming.body instanceof ShortBody
+                && incoming.body.size() > 0
+                && context.channel().config().isAutoRead()
+            : connection.hasUntakenReplies())) {
+      // Round TLS, whose goodbye such a client would not take either.
+      var _ = context.pipeline().firstContext().close();
+    }
+  }
+
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     forget();
@@ -102,11 +122,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         }
         connection.admit(reply, request.caller(), request.endpoint().isBulky());
         incoming =
-            new Incoming(
-                request.endpoint().kind(),
-                reply,
-                api.expect(request, HttpUtil.getContentLength(head, 0L), reply),
-                maxBytes);
+            new Incoming(request.endpoint().kind(), reply, api.expect(request, reply), maxBytes);
         reply.inviteBody();
       });
     }

@@ -172,6 +172,21 @@ class HttpLimitsTest {
   }
 
   @Test
+  void aClientThatStopsInABodyOrStopsReadingLosesItsConnection() {
+    EmbeddedChannel sending = connect(head("POST accounts", DESK, "Content-Length: 99") + "{");
+    EmbeddedChannel reading = connect(head("GET health", DESK));
+    EmbeddedChannel idle = connect(head("GET health", DESK));
+    stall(reading);
+    send(reading, head("GET health", DESK));
+    List<EmbeddedChannel> all = List.of(sending, reading, idle);
+
+    all.forEach(channel -> pass(channel, 15));
+    assertThat(all).allMatch(EmbeddedChannel::isOpen);
+    all.forEach(channel -> pass(channel, 15));
+    assertThat(all).map(EmbeddedChannel::isOpen).containsExactly(false, false, true);
+  }
+
+  @Test
   void refusesADownloadWhoseEndCouldNotBeToldFromABreak() {
     EmbeddedChannel channel = connect(head("GET audit", OPERATOR).replace("1.1", "1.0"));
     replica.turn();

@@ -2,12 +2,15 @@ package org.tidewater.simulator.client;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.view.Events;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
@@ -22,6 +25,7 @@ final class EventFollower implements SimulatedMachine.Watcher {
   private record Cursor(long event, long count) {}
 
   private final ClientHistory history;
+  private final Set<LedgerName> restored = new HashSet<>();
   private final IdentityHashMap<Replica, Cursor> cursors = new IdentityHashMap<>();
 
   EventFollower(ClientHistory history) {
@@ -42,6 +46,9 @@ final class EventFollower implements SimulatedMachine.Watcher {
 
   private void followAll(SimulatedMachine machine, Host host) {
     for (Replica replica : host.replicas()) {
+      if (!replica.inspect().recovery().isServing()) {
+        restored.add(replica.name());
+      }
       Cursor cursor = cursors.getOrDefault(replica, new Cursor(0, 0));
       // Each ledger has one client, so all its outcomes are that client's events.
       if (machine.isUp() && replica.inspect().outcomeCount() != cursor.count()) {
@@ -89,7 +96,8 @@ final class EventFollower implements SimulatedMachine.Watcher {
     cursors.put(replica, new Cursor(expected, count));
   }
 
-  private static boolean isLostInARestore(Replica replica, long event) {
-    return replica.inspect().events(ClientHistory.client(replica.name()), event, 0).expired();
+  private boolean isLostInARestore(Replica replica, long event) {
+    return restored.contains(replica.name())
+        && replica.inspect().events(ClientHistory.client(replica.name()), event, 0).expired();
   }
 }

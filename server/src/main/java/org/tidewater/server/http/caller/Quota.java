@@ -68,7 +68,14 @@ public final class Quota {
   }
 
   public boolean isFull() {
-    return heldBytes > MAX_HELD_BYTES || room.isFullFor(heldBytes, operator);
+    return isFullBesides(0);
+  }
+
+  /**
+   * For a request that has begun, and holds so much. The room never refuses it for its own size.
+   */
+  public boolean isFullBesides(long ownBytes) {
+    return heldBytes > MAX_HELD_BYTES || room.isFullFor(heldBytes, operator, ownBytes);
   }
 
   /** Makes a write's answer that may be long, unless this credential has had its share. */

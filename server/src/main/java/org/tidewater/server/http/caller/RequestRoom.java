@@ -32,9 +32,10 @@ public final class RequestRoom {
    * Those that hold much are refused first, and as much room again is left for those that hold
    * little. An operator that holds little is never refused.
    */
-  boolean isFullFor(long ownBytes, boolean operator) {
-    return ownBytes > LITTLE_BYTES
-        ? heldBytes.get() > capacity
-        : !operator && heldBytes.get() > 2 * capacity;
+  boolean isFullFor(long ownBytes, boolean operator, long ignoredBytes) {
+    long bytes = heldBytes.get() - ignoredBytes;
+    return ownBytes - ignoredBytes > LITTLE_BYTES
+        ? bytes > capacity
+        : !operator && bytes > 2 * capacity;
   }
 }

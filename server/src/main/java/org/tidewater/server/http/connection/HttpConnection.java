@@ -54,6 +54,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable OpenEndedBody stream;
   private ScheduledFuture<?> idleCheck;
   private int load;
+  private int untaken;
   private boolean known;
   private boolean ending;
   private boolean beating;
@@ -101,6 +102,11 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     reply.admit(caller, weight);
   }
 
+  /** A stream or a download has limits of its own. */
+  public boolean hasUntakenReplies() {
+    return untaken > 0 && stream == null;
+  }
+
   public RequestOrder order() {
     return order;
   }
@@ -144,9 +150,11 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   void sendFinished() {
     while (!waiting.isEmpty() && waiting.getFirst().response() != null) {
       Reply reply = waiting.removeFirst();
+      untaken++;
       ChannelFuture written =
           sendResponse(requireNonNull(reply.response()))
               .addListener(_ -> {
+                untaken--;
                 reply.release();
                 addLoad(-reply.weight());
               });

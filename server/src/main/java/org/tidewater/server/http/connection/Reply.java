@@ -279,6 +279,10 @@ public final class Reply {
     }
   }
 
+  public int heldBytes() {
+    return heldBytes;
+  }
+
   public EventExecutor loop() {
     return connection.channel().eventLoop();
   }

@@ -15,14 +15,8 @@ public final class ShortBody implements Body {
 
   private final Function<ByteBuf, CompletableFuture<Runnable>> reader;
 
-  private final long declaredBytes;
-  private long heldBytes;
-
-  /** All that it declares is counted at its first piece, so that bodies that begin also end. */
-  public ShortBody(
-      Quota quota, long declaredBytes, Function<ByteBuf, CompletableFuture<Runnable>> reader) {
+  public ShortBody(Quota quota, Function<ByteBuf, CompletableFuture<Runnable>> reader) {
     this.quota = quota;
-    this.declaredBytes = declaredBytes;
     this.reader = reader;
   }
 
@@ -33,14 +27,10 @@ public final class ShortBody implements Body {
 
   @Override
   public boolean add(ByteBuf piece) {
-    long moreBytes = Math.max(declaredBytes, (long) size() + piece.readableBytes()) - heldBytes;
-    if (moreBytes > 0) {
-      if (quota.isFull()) {
-        return false;
-      }
-      quota.hold(moreBytes);
-      heldBytes += moreBytes;
+    if (quota.isFullBesides(size())) {
+      return false;
     }
+    quota.hold(piece.readableBytes());
     bytes.writeBytes(piece);
     return true;
   }
@@ -52,7 +42,7 @@ public final class ShortBody implements Body {
 
   @Override
   public void close() {
-    quota.release(heldBytes);
+    quota.release(size());
     bytes.release();
   }
 }

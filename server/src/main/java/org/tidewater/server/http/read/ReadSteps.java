@@ -36,7 +36,7 @@ public final class ReadSteps {
 
   private static Runnable guarded(Caller caller, Reply reply, Runnable step) {
     return () -> {
-      if (caller.quota().isFull()) {
+      if (caller.quota().isFullBesides(reply.heldBytes())) {
         reply.fail(Quota.exceeded().error());
       } else if (reply.channel().isActive()) {
         reply.guard(step);

@@ -43,6 +43,15 @@ class QuotaTest {
   }
 
   @Test
+  void aRequestThatHasBegunIsNotRefusedForItsOwnSize() {
+    Quota quota = new Quota(new RequestRoom(1 << 20), Rights.TRADER);
+    quota.hold(10 << 20);
+
+    assertThat(quota.isFull()).isTrue();
+    assertThat(quota.isFullBesides(10 << 20)).isFalse();
+  }
+
+  @Test
   void nothingIsReadWhileTooManyBytesAreHeld() {
     Quota quota = new Quota(RequestRoom.SHARED, Rights.TRADER);
     quota.hold(Integer.MAX_VALUE);
