@@ -290,6 +290,55 @@ class HistoryOnDiskTest {
   }
 
   @Test
+  void aPageThatRotsAndThatNobodyReadsIsFoundAndReplaced() {
+    rig.run(5_000); // Past the check that follows a start.
+    String file = follower.disk.named("postings-").getFirst();
+    byte[] sound = follower.disk.get(file);
+    follower.disk.flipBit(file, IN_SECOND_PAGE);
+
+    for (int minute = 0; minute < 10 && follower.warnings.isEmpty(); minute++) {
+      rig.run(60_000);
+    }
+
+    assertThat(follower.warnings).anyMatch(text -> text.contains("replaced from a peer"));
+    assertThat(follower.disk.get(file)).isEqualTo(sound);
+  }
+
+  @Test
+  void aDiskThatLacksAFileOfPostingsCannotBeVouchedFor() {
+    rig.followers(Rig.CSD).getLast().cutPower();
+    follower.disk.delete(follower.disk.named("postings-").getFirst());
+    follower.restartWith(follower.disk);
+
+    assertThat(follower.replica().vouchForDisk()).isFalse();
+  }
+
+  @Test
+  void norCanOneWithABadPageOfThem() {
+    rig.group(Rig.CSD).forEach(Machine::cutPower);
+    follower.disk.flipBit(follower.disk.named("postings-").getFirst(), IN_SECOND_PAGE);
+    follower.start();
+    rig.run(100);
+
+    assertThat(follower.replica().vouchForDisk()).isFalse();
+  }
+
+  @Test
+  void aPageThatOnlyAnAbsentPeerHasHoldsUpNoOther() {
+    rig.run(5_000);
+    List<String> files = follower.disk.named("postings-");
+    byte[] sound = follower.disk.get(files.get(1));
+    leader.disk.flipBit(files.getFirst(), IN_SECOND_PAGE);
+    follower.disk.flipBit(files.getFirst(), IN_SECOND_PAGE);
+    follower.disk.flipBit(files.get(1), IN_SECOND_PAGE);
+    rig.followers(Rig.CSD).getLast().cutPower();
+    assertThatThrownBy(() -> audit(follower)).isInstanceOf(PageLostException.class);
+
+    awaitWarning(follower, "replaced from a peer");
+    assertThat(follower.disk.get(files.get(1))).isEqualTo(sound);
+  }
+
+  @Test
   void aSnapshotNeverNamesAPageWhoseWriteWasLostInSilence() throws IOException {
     MemoryDisk disk = new MemoryDisk();
     Ledger books = leader.replica().inspect();

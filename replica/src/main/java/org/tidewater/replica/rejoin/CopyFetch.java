@@ -1,7 +1,10 @@
 package org.tidewater.replica.rejoin;
 
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.replica.log.Position;
@@ -9,26 +12,41 @@ import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.PeerSender;
 
 /**
- * Fetches one copy from one peer, a part at a time, and then the pages of history that it names.
+ * Fetches one copy from one peer, a {@link FetchWindow} at a time: its slices, and then the pages
+ * of history that it names.
  */
 public final class CopyFetch {
-  private static final int RETRY_MILLIS = 300;
   private static final int GIVE_UP_MILLIS = 2_000;
 
   /** The more that would have to be fetched again, the longer a pause is sat out. */
-  private static final int PATIENCE_MILLIS_A_PART = 100;
+  private static final int PATIENCE_MILLIS_A_MIB = 100;
 
   private static final int MOST_PATIENCE_MILLIS = 10_000;
+
+  /** On a slow link it asks about this often before it gives up. */
+  private static final int TRIES = 4;
 
   private final PeerSender peers;
   private final PageExchange pages;
   private final int peer;
   private final long id;
   private final Position applied;
+  private final FetchWindow window = new FetchWindow();
   private final List<byte[]> parts = new ArrayList<>();
+  private final ByteArrayOutputStream unfinished = new ByteArrayOutputStream();
+
+  /** Slices that came before their turn. */
+  private final Map<Integer, byte[]> early = new TreeMap<>();
+
   private @Nullable Copy copy;
   private long edition;
-  private int expectedParts;
+  private int slices;
+
+  /** 0 until one has come. */
+  private int expectedSlices;
+
+  private int askedSlices;
+  private boolean asking;
   private long retryMillis;
   private long giveUpMillis;
 
@@ -43,38 +61,60 @@ public final class CopyFetch {
   }
 
   /** Returns the copy if this completes it. */
-  public @Nullable Copy receive(PeerMessage.CopyPart part, long nowMillis) {
-    if (part.id() == id && part.parts() == 0) {
+  public @Nullable Copy receive(PeerMessage.CopyPart slice, long nowMillis) {
+    if (slice.id() != id) {
+      return null;
+    } else if (slice.parts() == 0) {
       giveUpMillis = nowMillis + GIVE_UP_MILLIS;
+      asking &= expectedSlices > 0;
+      return null;
+    } else if (expectedSlices > 0 && slice.edition() != edition) {
       return null;
     }
-    if (part.id() != id
-        || part.part() != parts.size()
-        || (!parts.isEmpty() && part.edition() != edition)) {
+    edition = slice.edition();
+    expectedSlices = slice.parts();
+    // Even a repeat shows that the link is busy with what was asked for.
+    heard(nowMillis);
+    if (slice.part() < slices || slice.part() >= slices + FetchWindow.MOST_SLICES) {
       return null;
     }
-    edition = part.edition();
-    expectedParts = part.parts();
-    parts.add(part.bytes());
-    if (parts.size() == part.parts()) {
+    early.put(slice.part(), slice.bytes());
+    for (byte[] next = early.remove(slices); next != null; next = early.remove(++slices)) {
+      if (Slice.addTo(unfinished, next)) {
+        parts.add(unfinished.toByteArray());
+        unfinished.reset();
+      }
+    }
+    if (slices == expectedSlices) {
       copy = Copy.fromParts(parts);
     }
-    return progressed(nowMillis);
+    return slices >= askedSlices ? progressed(nowMillis) : null;
   }
 
-  /** Notes that something has arrived, and returns the copy if nothing more is needed. */
+  /** Notes that all it asked for has arrived, and returns the copy if nothing more is needed. */
   public @Nullable Copy progressed(long nowMillis) {
+    if (asking) {
+      asking = false;
+      window.end(nowMillis);
+    }
+    heard(nowMillis);
     retryMillis = nowMillis;
-    giveUpMillis = nowMillis + patienceMillis(expectedParts);
     return missingPages() == null ? copy : null;
+  }
+
+  private void heard(long nowMillis) {
+    retryMillis = asking ? nowMillis + window.waitMillis() : retryMillis;
+    giveUpMillis =
+        nowMillis + Math.max(patienceMillis(expectedSlices), TRIES * window.waitMillis());
   }
 
   private @Nullable Extent missingPages() {
     return copy == null ? null : pages.firstMissing(copy.image().state().extents());
   }
 
-  static int patienceMillis(int parts) {
-    return Math.clamp((long) PATIENCE_MILLIS_A_PART * parts, GIVE_UP_MILLIS, MOST_PATIENCE_MILLIS);
+  static int patienceMillis(int slices) {
+    long mib = ((long) slices * FetchWindow.SLICE_BYTES) >> 20;
+    return Math.clamp(PATIENCE_MILLIS_A_MIB * mib, GIVE_UP_MILLIS, MOST_PATIENCE_MILLIS);
   }
 
   public boolean hasFailed(long nowMillis) {
@@ -84,14 +124,29 @@ public final class CopyFetch {
   /** Asks for what comes next if that is due, and returns when it will be again. */
   public long step(long nowMillis) {
     if (nowMillis >= retryMillis) {
-      retryMillis = nowMillis + RETRY_MILLIS;
-      Extent missing = missingPages();
-      peers.send(
-          peer,
-          missing != null
-              ? new PeerMessage.PageRequest(missing)
-              : new PeerMessage.CopyRequest(id, applied, parts.size()));
+      if (asking) {
+        window.timedOut();
+      } else {
+        asking = true;
+        window.begin(nowMillis);
+      }
+      retryMillis = nowMillis + window.waitMillis();
+      ask();
     }
     return retryMillis;
+  }
+
+  private void ask() {
+    Extent missing = missingPages();
+    if (missing != null) {
+      peers.send(peer, window.request(missing, pages.pageBytes()));
+      return;
+    }
+    askedSlices = Math.min(slices + window.slices(), Math.max(expectedSlices, 1));
+    for (int slice = slices; slice < askedSlices; slice++) {
+      if (!early.containsKey(slice)) {
+        peers.send(peer, new PeerMessage.CopyRequest(id, applied, slice));
+      }
+    }
   }
 }

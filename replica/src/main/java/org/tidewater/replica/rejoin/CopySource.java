@@ -16,7 +16,7 @@ import org.tidewater.replica.wire.PeerSender;
  */
 public final class CopySource {
   /** An offer outlasts the patience of its taker by this much. */
-  private static final int GRACE_MILLIS = 1_000;
+  private static final int GRACE_MILLIS = 2_000;
 
   private static final byte[] NOT_YET = {};
 
@@ -25,7 +25,7 @@ public final class CopySource {
     final long edition;
 
     /** None until they are made. */
-    List<byte[]> parts = List.of();
+    List<Slice> parts = List.of();
 
     long askedMillis;
 
@@ -84,18 +84,19 @@ public final class CopySource {
     store.inBackground(
         freeze.apply(peer, request.applied())::toParts,
         parts -> {
-          offer.parts = parts;
+          offer.parts = Slice.of(parts);
           send(peer, offer, 0);
         });
     return offer;
   }
 
   private void send(int peer, Offer offer, int part) {
-    List<byte[]> parts = offer.parts;
+    List<Slice> parts = offer.parts;
     if (part >= 0 && part < parts.size()) {
       peers.send(
           peer,
-          new PeerMessage.CopyPart(offer.id, offer.edition, part, parts.size(), parts.get(part)));
+          new PeerMessage.CopyPart(
+              offer.id, offer.edition, part, parts.size(), parts.get(part).toBytes()));
     }
   }
 

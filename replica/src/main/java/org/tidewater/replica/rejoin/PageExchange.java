@@ -28,6 +28,10 @@ public final class PageExchange {
   private final DiskShelf shelf;
   private final Supplier<Ledger> ledger;
   private final PageRepair repair;
+  private final RaftContext context;
+
+  /** Null until the first step, when there is a ledger. */
+  private @Nullable Scrub scrub;
 
   /** Pages past the ledger's own, kept track of so that a broken copy need not start again. */
   private final Map<Series, Extent> fetched = new EnumMap<>(Series.class);
@@ -38,6 +42,7 @@ public final class PageExchange {
     this.shelf = context.store().shelf();
     this.ledger = ledger;
     this.repair = new PageRepair(peers, context, this::own, observer);
+    this.context = context;
   }
 
   /** Returns whether it took a copy further. */
@@ -52,7 +57,7 @@ public final class PageExchange {
   }
 
   private void serve(int peer, Extent wanted) {
-    int most = RUN_BYTES / ledger.get().config().limits().pageBytes();
+    int most = RUN_BYTES / pageBytes();
     long count =
         Math.min(most, Math.min(wanted.end(), own(wanted.series()).end()) - wanted.first());
     List<byte[]> pages = new ArrayList<>();
@@ -112,6 +117,17 @@ public final class PageExchange {
 
   /** Takes a step of checking and mending this replica's own pages. */
   public void repair(long nowMillis) {
+    if (scrub == null) {
+      repair.checkAfterStart(ledger.get().extents());
+      scrub =
+          new Scrub(
+              context.store(),
+              () -> ledger.get().extents(),
+              bad -> repair.suspect(bad.series(), bad.first()),
+              context.random().nextDouble(),
+              nowMillis);
+    }
+    scrub.step(nowMillis);
     repair.step(nowMillis);
   }
 
@@ -120,7 +136,11 @@ public final class PageExchange {
   }
 
   public long nextRepairMillis() {
-    return repair.dueMillis();
+    return Math.min(repair.dueMillis(), scrub == null ? 0 : scrub.dueMillis());
+  }
+
+  int pageBytes() {
+    return shelf.pageBytes();
   }
 
   /** The next of these pages that this disk lacks, oldest first; null if it has them all. */

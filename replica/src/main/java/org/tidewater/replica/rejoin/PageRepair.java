@@ -2,6 +2,7 @@ package org.tidewater.replica.rejoin;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -11,18 +12,20 @@ import org.tidewater.ledger.tape.Series;
 import org.tidewater.replica.consensus.RaftContext;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.store.DiskShelf;
-import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.PeerSender;
 
 /**
  * Checks stretches of a replica's own history, a few pages a turn, and replaces damaged pages from
- * its peers. It looks at the newest postings after a start, and wherever a page has been missed.
+ * its peers. It looks at the newest postings and any short file after a start, and wherever a page
+ * has been missed.
  */
 final class PageRepair {
   private static final int STRETCH_PAGES = 1_024;
   private static final int MOST_STRETCHES = 1_024;
   private static final int PAGES_PER_TURN = 16;
-  private static final int RETRY_MILLIS = 300;
+
+  /** After so many requests for one page, the others go first. */
+  private static final int TRIES = 4;
 
   /** A page that only an absent peer may have must not keep a replica from serving for ever. */
   private static final int PATIENCE_MILLIS = 5_000;
@@ -42,10 +45,16 @@ final class PageRepair {
   /** Postings that a copy went without, from the first to the last. */
   private @Nullable Extent skipped;
 
-  private boolean started;
+  private final FetchWindow window = new FetchWindow();
+
+  /** Whether all that it is checking is what a start looks at. */
+  private boolean starting;
+
+  private boolean answered;
+  private int tries;
   private long askMillis;
   private long idleMillis;
-  private int asked;
+  private int asked = 1;
   private long mended;
   private long abandoned;
 
@@ -73,30 +82,64 @@ final class PageRepair {
     skipped = new Extent(Series.POSTINGS, first, page + 1);
   }
 
+  void checkAfterStart(List<Extent> tapes) {
+    starting = true;
+    idleMillis = context.clock().monotonicMillis();
+    suspect(Series.POSTINGS, Math.max(0, kept.apply(Series.POSTINGS).end() - STRETCH_PAGES));
+    shelf.lacking(tapes).forEach(run -> suspect(run.series(), run.first()));
+  }
+
   void step(long nowMillis) {
-    if (!started || isIdle()) {
+    if (isIdle()) {
       idleMillis = nowMillis;
+      starting = false;
+    }
+    if (answered) {
+      answered = false;
+      window.end(nowMillis);
     }
     if (skipped != null && skipped.end() <= kept.apply(Series.POSTINGS).end()) {
       stretches.add(skipped);
       skipped = null;
-    }
-    if (!started) {
-      started = true;
-      suspect(Series.POSTINGS, Math.max(0, kept.apply(Series.POSTINGS).end() - STRETCH_PAGES));
     }
     Extent lost = shelf.takeLost();
     if (lost != null) {
       suspect(lost.series(), lost.first());
     }
     if (nowMillis >= askMillis) {
+      if (tries >= TRIES * (context.size() - 1)) {
+        putOffFirst();
+      }
       Extent damaged = findDamage();
       if (damaged != null) {
-        askMillis = nowMillis + RETRY_MILLIS;
-        asked = asked % (context.size() - 1) + 1;
-        peers.send((context.self() + asked) % context.size(), new PeerMessage.PageRequest(damaged));
+        ask(damaged, nowMillis);
       }
     }
+  }
+
+  /** It stays with one peer for as long as that has the pages. */
+  private void ask(Extent damaged, long nowMillis) {
+    if (starting) {
+      starting = false;
+      context.store().doubt();
+    }
+    if (tries++ > 0) {
+      asked = asked % (context.size() - 1) + 1;
+      window.timedOut();
+    }
+    window.begin(nowMillis);
+    askMillis = nowMillis + window.waitMillis();
+    peers.send(
+        (context.self() + asked) % context.size(), window.request(damaged, shelf.pageBytes()));
+  }
+
+  /** Only an absent peer may have this page. */
+  private void putOffFirst() {
+    Extent stretch = stretches.getFirst();
+    boolean room = stretches.size() < MOST_STRETCHES;
+    long end = room ? stretch.first() + 1 : stretch.end();
+    advanceTo(end);
+    stretches.add(new Extent(stretch.series(), stretch.first(), end));
   }
 
   /**
@@ -141,6 +184,7 @@ final class PageRepair {
     if (stretch == null || stretch.series() != series || stretch.first() != number) {
       return false;
     }
+    answered |= tries > 0;
     if (!kept.apply(series).contains(number) || shelf.find(series, number) != null) {
       advanceTo(number + 1);
     } else if (page != null) {
@@ -168,6 +212,7 @@ final class PageRepair {
       stretches.addFirst(new Extent(stretch.series(), page, stretch.end()));
     }
     lacking.clear();
+    tries = 0;
     askMillis = 0;
   }
 }

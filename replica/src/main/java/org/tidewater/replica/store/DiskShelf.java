@@ -153,6 +153,36 @@ public final class DiskShelf implements Shelf {
     }
   }
 
+  public int pageBytes() {
+    return pageBytes;
+  }
+
+  /** The runs of these pages whose files are missing or too short. It reads none. */
+  public List<Extent> lacking(List<Extent> pages) {
+    List<Extent> runs = new ArrayList<>();
+    try {
+      Set<String> names = Set.copyOf(disk.list());
+      for (Extent extent : pages) {
+        for (long page = extent.first(); page < extent.end(); page = endOfFile(page)) {
+          long end = Math.min(endOfFile(page), extent.end());
+          String name = fileName(extent.series(), page);
+          if (!names.contains(name) || sizeOf(name) < offset(end - 1) + pageBytes) {
+            runs.add(new Extent(extent.series(), page, end));
+          }
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return runs;
+  }
+
+  private long sizeOf(String name) throws IOException {
+    try (Disk.File file = disk.open(name)) {
+      return file.size();
+    }
+  }
+
   public boolean isSound(long page, byte[] bytes) {
     return Page.isSound(page, bytes, pageBytes);
   }

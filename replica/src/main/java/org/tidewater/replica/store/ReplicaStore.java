@@ -116,7 +116,8 @@ public final class ReplicaStore {
     log(new LogRecord.Needs(snapshot, oldestNeeded));
   }
 
-  void doubt() {
+  /** Until it next may vote. */
+  public void doubt() {
     doubted = true;
   }
 
@@ -212,6 +213,11 @@ public final class ReplicaStore {
   /** Whether recovery found the beginning of the log gone. */
   boolean lostEntries() {
     return recorded.oldestSegment() < wal.oldestSegment();
+  }
+
+  /** Whether recovery found a file of history missing or cut short. */
+  boolean lostHistory() {
+    return !shelf.lacking(Objects.requireNonNull(replay).ledger().extents()).isEmpty();
   }
 
   long oldestNeededSegment() {

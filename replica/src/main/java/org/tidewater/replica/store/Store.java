@@ -143,6 +143,9 @@ public final class Store implements Closeable {
       } else if (replica.lostEntries()) {
         replica.doubt();
         observer.warn(name + ": part of the log is lost, and must come from peers");
+      } else if (replica.lostHistory()) {
+        replica.doubt();
+        observer.warn(name + ": a file of history is missing or short, and must come from peers");
       }
     });
   }

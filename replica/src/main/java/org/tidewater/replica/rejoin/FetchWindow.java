@@ -1,0 +1,61 @@
+package org.tidewater.replica.rejoin;
+
+import org.tidewater.ledger.tape.Extent;
+import org.tidewater.replica.wire.PeerMessage;
+
+/**
+ * How much to ask a peer for at once, and how long to wait before asking again. Both follow the
+ * time that the last round took. On a slow link, fixed ones would queue each answer behind the
+ * repeats of the one before, and the leader's heartbeats behind them all.
+ */
+final class FetchWindow {
+  /** A link of 300 kbit/s carries one in half a second. */
+  static final int SLICE_BYTES = 16 << 10;
+
+  static final int MOST_SLICES = 64;
+
+  private static final int LEAST_WAIT_MILLIS = 300;
+
+  private static final int MOST_WAIT_MILLIS = 2_000;
+
+  /** Rounds are kept between this and twice this. */
+  private static final int ROUND_MILLIS = 300;
+
+  private int slices = 1;
+  private long beganMillis;
+  private long waitMillis = LEAST_WAIT_MILLIS;
+
+  int slices() {
+    return slices;
+  }
+
+  /** For as many of these pages as it has room for. */
+  PeerMessage.PageRequest request(Extent wanted, int pageBytes) {
+    long end = wanted.first() + Math.ceilDiv(slices * SLICE_BYTES, pageBytes);
+    return new PeerMessage.PageRequest(
+        new Extent(wanted.series(), wanted.first(), Math.min(end, wanted.end())));
+  }
+
+  long waitMillis() {
+    return waitMillis;
+  }
+
+  void begin(long nowMillis) {
+    beganMillis = nowMillis;
+  }
+
+  void end(long nowMillis) {
+    long tookMillis = nowMillis - beganMillis;
+    if (tookMillis < ROUND_MILLIS) {
+      slices = Math.min(2 * slices, MOST_SLICES);
+    } else if (tookMillis > 2 * ROUND_MILLIS) {
+      slices = Math.max(slices / 2, 1);
+    }
+    waitMillis = Math.min(LEAST_WAIT_MILLIS + 2 * tookMillis, MOST_WAIT_MILLIS);
+  }
+
+  void timedOut() {
+    slices = Math.max(slices / 2, 1);
+    waitMillis = Math.min(waitMillis * 3 / 2, MOST_WAIT_MILLIS);
+  }
+}
