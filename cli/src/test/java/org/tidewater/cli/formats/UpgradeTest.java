@@ -34,7 +34,11 @@ import org.tidewater.replica.Replica;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.config.HostConfig;
+import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.disk.DataDirectory;
+import org.tidewater.server.node.Restore;
+import org.tidewater.server.pki.Authority;
 import org.tidewater.server.upgrade.Upgrade;
 
 /** The upgrade itself. {@code .ci/check-upgrade} tries it with the real earlier release. */
@@ -82,9 +86,40 @@ class UpgradeTest {
 
   @Test
   void aLedgerGetsTheMemoryLimitOfItsSmallestHeap() throws Exception {
-    for (Ledger ledger : upgradeAlderFrom(Samples.file("alder/log-end.twb"))) {
+    for (Ledger ledger : upgrade(layOutAlder(), Samples.file("alder/log-end.twb"))) {
       assertThat(ledger.limits().memoryMib()).isEqualTo(132);
     }
+  }
+
+  @Test
+  void aMachineThatIsGoneDoesNotTakeTheLimitAway() throws Exception {
+    List<Path> alder = layOutAlder();
+    NetworkFolder.deleteTree(alder.getFirst().resolveSibling("data"));
+    Files.delete(alder.getFirst().resolveSibling("jvm.options"));
+
+    assertThat(upgrade(alder, Samples.file("alder/log-end.twb")))
+        .allMatch(ledger -> ledger.limits().memoryMib() == 132);
+  }
+
+  @Test
+  void norDoesARestoreOfTheFirstReleasesBackup() throws Exception {
+    Path config = layOutAlder().get(1);
+    NetworkFolder.deleteTree(config.resolveSibling("data"));
+    NodeConfig node = ConfigFiles.readNode(config);
+    Path authority = config.resolveSibling(node.operators().get(node.operator()).authority());
+    Files.createDirectories(authority.getParent());
+    Authority alder = new Authority("alder");
+    Files.writeString(authority, alder.identity().certificatePem());
+    alder
+        .issue(List.of("127.0.0.1"))
+        .write(config.resolveSibling(node.certificate()), config.resolveSibling(node.privateKey()));
+    try (InputStream in = Files.newInputStream(Samples.file("alder/backup.twb"))) {
+      Restore.into(config, new BackupReader(in));
+    }
+
+    Ledger ledger = Samples.recover(config.getParent());
+    assertThat(ledger.limits().memoryMib()).isEqualTo(132);
+    assertThat(ledger.recovery().stage()).isEqualTo(Recovery.Stage.FROM_BACKUP);
   }
 
   @Test
@@ -99,7 +134,7 @@ class UpgradeTest {
       Backup.of(ledger, backup.heading().position()).writeTo(out);
     }
 
-    assertThat(upgradeAlderFrom(marked))
+    assertThat(upgrade(layOutAlder(), marked))
         .allMatch(ledger -> ledger.recovery().stage() == Recovery.Stage.FROM_BACKUP);
   }
 
@@ -118,7 +153,7 @@ class UpgradeTest {
     }
   }
 
-  private List<Ledger> upgradeAlderFrom(Path logEnd) throws Exception {
+  private List<Path> layOutAlder() throws IOException {
     String first = Files.readString(Samples.file("alder/node.json"));
     String own = Samples.config(Samples.file("alder")).id().value();
     List<Path> alder = new ArrayList<>();
@@ -135,6 +170,10 @@ class UpgradeTest {
               first.replace("\"host\" : \"" + own, "\"host\" : \"" + host)));
     }
 
+    return alder;
+  }
+
+  private static List<Ledger> upgrade(List<Path> alder, Path logEnd) throws Exception {
     Upgrade.run(
         alder,
         (_, out) -> {

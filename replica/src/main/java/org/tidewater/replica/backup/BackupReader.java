@@ -34,6 +34,8 @@ public final class BackupReader {
   /** Version 1 counted the state's chunks, and had no empty block after them. */
   private int chunksLeft;
 
+  private int firstReleaseMib = Limits.NO_MEMORY_LIMIT;
+
   public BackupReader(InputStream in) throws IOException {
     blocks = new Blocks.Reader(in);
     ByteReader first = new ByteReader(blocks.read());
@@ -44,6 +46,11 @@ public final class BackupReader {
 
   public Backup.Enclosures enclosures() {
     return enclosures;
+  }
+
+  /** Release 0.1.0 had no memory limit. If it made this backup, the ledger gets this one. */
+  public void limitFirstReleaseTo(int memoryMib) {
+    firstReleaseMib = blocks.isBefore(2) ? memoryMib : Limits.NO_MEMORY_LIMIT;
   }
 
   public Backup.Heading heading() {
@@ -83,15 +90,13 @@ public final class BackupReader {
    */
   public Ledger carryOver(LedgerConfig config, Disk disk, int memoryMib, boolean doubted)
       throws IOException {
-    return seed(
-        config,
-        disk,
-        doubted,
-        ledger -> {
-          if (ledger.limits().memoryMib() == Limits.NO_MEMORY_LIMIT && memoryMib > 0) {
-            ledger.limitMemory(memoryMib);
-          }
-        });
+    return seed(config, disk, doubted, ledger -> limit(ledger, memoryMib));
+  }
+
+  private static void limit(Ledger ledger, int memoryMib) {
+    if (ledger.limits().memoryMib() == Limits.NO_MEMORY_LIMIT && memoryMib > 0) {
+      ledger.limitMemory(memoryMib);
+    }
   }
 
   private Ledger seed(LedgerConfig config, Disk disk, boolean doubted, Consumer<Ledger> mark)
@@ -116,6 +121,7 @@ public final class BackupReader {
         });
     shelf.takeUnsynced().sync(extents);
     Ledger ledger = Ledger.restore(config, state, shelf, Salt.NONE);
+    limit(ledger, firstReleaseMib);
     mark.accept(ledger);
     Store.seed(
         disk,

@@ -1,7 +1,10 @@
 package org.tidewater.server.config;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -43,6 +46,13 @@ public final class Heap {
     long leastMib = replicasOptions.stream().mapToLong(Heap::mibIn).min().orElse(0);
     return Math.clamp(
         (leastMib - FIXED_MIB) * 100 / PERCENT_OF_LIMIT, Limits.NO_MEMORY_LIMIT, MOST_UNASKED_MIB);
+  }
+
+  /** A process's JVM options, or none unless it runs just one ledger. */
+  public static List<String> optionsIfAlone(Path configFile, NodeConfig node) throws IOException {
+    Path options = configFile.resolveSibling(JVM_OPTIONS);
+    boolean alone = node.loops().stream().mapToInt(loop -> loop.ledgers().size()).sum() == 1;
+    return alone && Files.exists(options) ? Files.readAllLines(options) : List.of();
   }
 
   private static long mibIn(List<String> options) {

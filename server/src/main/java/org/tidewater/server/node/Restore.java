@@ -17,6 +17,7 @@ import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.config.Heap;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.disk.DataDirectory;
@@ -41,6 +42,9 @@ public final class Restore {
   public static List<LedgerName> into(Path configFile, BackupReader backup) throws IOException {
     Place place = find(configFile, backup.heading().ledger());
     checkOwner(place, backup.enclosures().owner());
+    backup.limitFirstReleaseTo(
+        Heap.limitFitting(
+            List.of(Heap.optionsIfAlone(configFile, ConfigFiles.readNode(configFile)))));
     Known known = new Known(requireNonNull(configFile.toAbsolutePath().getParent()));
     try (DataDirectory data = DataDirectory.lock(place.dataDirectory())) {
       List<Newcomer> admitted =

@@ -110,22 +110,18 @@ public final class Upgrade implements Closeable {
       for (LoopConfig loop : node.loops()) {
         homes.put(
             new StoppedHost(node.hostConfig(loop), folder),
-            new Home(file, FixedSettings.of(node, loop), optionsIfAlone(file, node)));
+            new Home(file, FixedSettings.of(node, loop), Heap.optionsIfAlone(file, node)));
       }
     }
   }
 
-  private static List<String> optionsIfAlone(Path configFile, NodeConfig node) throws IOException {
-    Path options = configFile.resolveSibling(Heap.JVM_OPTIONS);
-    boolean alone = node.loops().stream().mapToInt(loop -> loop.ledgers().size()).sum() == 1;
-    return alone && Files.exists(options) ? Files.readAllLines(options) : List.of();
-  }
-
   /** Release 0.1.0 had no memory limit, so a ledger gets what its smallest heap can hold. */
-  private int memoryMib(ReplicaConfig replica) {
+  private int memoryMib(ReplicaConfig replica, Census census) {
     return Heap.limitFitting(
         hosts.stream()
             .filter(host -> replica.members().contains(host.config().id()))
+            // Of a machine that is gone there may be only its node.json.
+            .filter(host -> census.hasLog(host.config().id()) || !home(host).jvmOptions().isEmpty())
             .map(host -> home(host).jvmOptions())
             .toList());
   }
@@ -262,7 +258,7 @@ public final class Upgrade implements Closeable {
         BackupReader backup = new BackupReader(in);
         boolean counted = census.counts(id, replica);
         backup.carryOver(
-            replica.ledger(), DataDirectory.diskAt(folder), memoryMib(replica), !counted);
+            replica.ledger(), DataDirectory.diskAt(folder), memoryMib(replica, census), !counted);
         ends.add(new Draft.End(replica.name(), backup.heading().position(), counted));
       }
     }
