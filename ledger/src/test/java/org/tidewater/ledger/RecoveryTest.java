@@ -154,6 +154,11 @@ class RecoveryTest {
     assertThat(recovery("cust1").isUnwitnessed(GAMMA)).isTrue();
     assertThat(recovery("cust1").whyNotExcusable(GAMMA)).isNull();
     assertThat(recovery("cust1").isWitnessTo(alpha)).isFalse();
+
+    net.apply("cust1", new Command.Compared(new LedgerName("M"), 0, 0));
+
+    assertThat(recovery("cust1").isServing()).isFalse();
+    assertThat(recovery("cust1").isWitnessTo(GAMMA)).isTrue();
   }
 
   @ParameterizedTest
