@@ -18,7 +18,7 @@ The authority has no limit on names, and cannot have one, since a replica can mo
 
 ## Test
 
-`AuthorityTest.theFileForBrowsersCountsOnlyForTheLedgersMachines`.
+`AuthorityTest.theFileForBrowsersCountsOnlyForTheLedgersMachines`. With that file imported, Chromium and curl took a replica's certificate, and refused one that the same authority had signed for another address. Firefox was not tried.
 
 ## Cost
 

@@ -22,4 +22,4 @@ Each process records admissions in `known/`, outside its data, and `admit` recor
 
 ## Cost
 
-A process must be able to write in `known/`. If every copy of the record is lost, the fund is still forgotten.
+A process must be able to write in `known/`. If every copy of the record is lost, the fund is still forgotten: `RestoredTogetherTest.oldBooksAreNotServedThoughEveryRecordOfAnAdmissionIsLost` is expected to fail.

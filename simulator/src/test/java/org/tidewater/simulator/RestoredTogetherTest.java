@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.config.Newcomer;
@@ -152,6 +154,20 @@ class RestoredTogetherTest {
 
     await(Stage.SERVING, "alice", "fund");
     subscribe();
+  }
+
+  @Test
+  @ExpectedToFail(value = "forgotten-fund", withExceptions = AssertionError.class)
+  void oldBooksAreNotServedThoughEveryRecordOfAnAdmissionIsLost() throws IOException {
+    start(withFund().joiningLate(List.of(FUND)), 1);
+    Map<String, byte[]> backup = backUp("alice");
+    sim.runUntil("it is admitted", sim.admit(FUND));
+    subscribe();
+
+    restore(backup, List.of());
+    sim.runFor(LONG_ENOUGH_MILLIS);
+
+    assertThat(recovery("alice").isServing()).isFalse();
   }
 
   private static Layout withFund() {
