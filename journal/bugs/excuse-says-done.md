@@ -14,7 +14,7 @@ A replica that is probing on an empty disk has a new ledger's books, whose stage
 
 ## Fix
 
-A condition says `lagging` unless its replica has caught up, and `excuse` believes none that does.
+A condition says `lagging` unless its replica has caught up, and `excuse` believes none that does. Such a replica answers the request itself with `unavailable`.
 
 ## Test
 

@@ -18,4 +18,4 @@ It is given the agreed time.
 
 ## Test
 
-`LogTimeTest.aReplicaWithASlowClockKnowsTheTimeWithoutAFreshRead` covers the time that it is given.
+`LogTimeTest.aReplicaWithASlowClockRefusesNoSaleLongAfterAQueue`.

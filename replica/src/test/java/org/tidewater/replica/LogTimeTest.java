@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.replica.answer.ClockAlarm;
@@ -143,6 +145,31 @@ class LogTimeTest {
     rig.run(30_000);
 
     assertThat(rig.wallMillis() - first.replica().agreedMillis()).isBetween(0L, 10L);
+  }
+
+  @Test
+  void aReplicaWithASlowClockRefusesNoSaleLongAfterAQueue() {
+    Rig network = Orders.funded(Rig.network(1));
+    Machine slow = network.followers(Rig.SELLER).getFirst();
+    slow.driftTo(-HOUR);
+    network.group(Rig.RESERVE).forEach(machine -> machine.paused = true);
+    for (int batch = 0; batch < 20; batch++) {
+      sell(network, network.leader(Rig.SELLER), "queued" + batch, 20);
+      network.run(100);
+    }
+    network.group(Rig.RESERVE).forEach(machine -> machine.paused = false);
+    network.run(25_000);
+
+    assertThat(sell(network, slow, "late", 300)).allMatch(Result.Accepted.class::isInstance);
+  }
+
+  private static List<Result> sell(Rig network, Machine at, String prefix, int count) {
+    return Rig.valueOf(
+        network.submit(
+            at,
+            IntStream.range(0, count)
+                .mapToObj(i -> Orders.sale(network, prefix + "-" + i))
+                .toArray(Command.Request[]::new)));
   }
 
   @Test

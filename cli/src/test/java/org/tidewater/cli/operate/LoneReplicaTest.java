@@ -35,7 +35,7 @@ class LoneReplicaTest {
       assertThat(
               live.fail(
                   "excuse --ledger meridian-csd --replica 0 --child harbor-custody --timeout 5"))
-          .doesNotContain("meridian-csd does not wait for harbor-custody");
+          .contains("catching up");
     }
   }
 }

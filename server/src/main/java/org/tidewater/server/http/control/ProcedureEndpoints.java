@@ -15,6 +15,7 @@ import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.config.Heap;
 import org.tidewater.server.config.HeapClaims;
 import org.tidewater.server.http.caller.Caller;
@@ -70,6 +71,10 @@ public final class ProcedureEndpoints {
       throw new ApiException(ErrorCode.FORBIDDEN, null, "this needs a token from credentials.json");
     }
     LedgerName child = Fields.required("child", child(body), LedgerName::new);
+    if (!caller.replica().status().isCaughtUp()) {
+      // Its books may be an empty disk's, which wait for nobody.
+      throw new ApiException(Refusals.of(Failure.UNAVAILABLE));
+    }
     Refusal refusal = caller.replica().inspect().recovery().whyNotExcusable(child);
     if (refusal != null) {
       throw new ApiException(Refusals.of(refusal, Field.CHILD));
