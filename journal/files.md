@@ -58,7 +58,7 @@ settlement date would pass unseen, so its deadline is always its own day's cut-o
 
 Columns of the user's own are skipped, and at first so were `On Hold` and `cash acct`, which sent a row ahead unheld and on the wrong account.
 Refusing every unknown column would refuse most real exports. So only a title that resembles a missing optional column is refused. One wrong
-letter counts only in a long name, or `ticker` would pass for `ticket`. A synonym, such as `Value Date`, is still skipped.
+letter counts only in a long name, or `ticker` would pass for `ticket`. That still skipped a synonym such as `Value Date`, which instruction files [now read](misread-files.md#columns).
 
 A comma as the separator was taken to prove a decimal point, so a typed `2.500` became 2.50. It now takes another number, or the option, to prove it.
 

@@ -22,4 +22,4 @@ Only an amount shaped like `d,ddd.dd`, or a number before a remark, was suspecte
 
 ## Cost
 
-A small file with rows such as `100,250,77123` under quantity, amount and an id needs quotes.
+A small file with rows such as `100,250,77123` under quantity, amount and an id needs quotes. `instruct --check` on 100,000 rows of that layout, the worst, took 3.3 and 3.6 s against 2.7 and 2.8 s, on a busy machine.

@@ -14,6 +14,9 @@ import org.tidewater.api.json.Wire;
  */
 public record ClientOptions(
     Duration timeout, Duration silence, boolean retries, OptionalInt pinned) {
+  /** As good as for ever, which would overflow a timer's nanoseconds. */
+  private static final Duration LONGEST = Duration.ofDays(36_500);
+
   public static final ClientOptions DEFAULT =
       new ClientOptions(
           Duration.ofSeconds(30),
@@ -26,6 +29,7 @@ public record ClientOptions(
       throw new IllegalArgumentException(
           "timeout must be positive, and silence more than " + Wire.HEARTBEAT_MILLIS + " ms");
     }
+    timeout = timeout.compareTo(LONGEST) > 0 ? LONGEST : timeout;
   }
 
   public ClientOptions withTimeout(Duration timeout) {

@@ -56,7 +56,9 @@ export class Controls {
 
 function describe({ control, error, inDoubt }, state) {
   if (isDecided(state)) {
-    return `${control.name} had no effect: ${state.finished_at ? `the instruction is ${state.status}` : 'the trade is decided, and will settle'}.`;
+    // A new priority may be the very thing that let it settle, and the answer does not show.
+    const verdict = control.kind === 'priority' ? 'no longer matters' : 'had no effect';
+    return `${control.name} ${verdict}: ${state.finished_at ? `the instruction is ${state.status}` : 'the trade is decided, and will settle'}.`;
   }
   if (!error || control.taken?.(state)) return null;
   return `${control.name} ${inDoubt ? 'is in doubt, and may still take effect' : 'was not carried out'} (${error.reason}).`;

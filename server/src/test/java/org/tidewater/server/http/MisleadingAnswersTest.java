@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.server.http.ApiRig.OPERATOR;
 
 import java.math.BigInteger;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.client.BalanceRequest;
+import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionStatus;
@@ -117,6 +120,13 @@ class MisleadingAnswersTest extends WithClient {
         .join();
 
     assertThat(client.files().advice("in").join().text()).contains("<SttlmSts>" + status);
+  }
+
+  @Test
+  void aCallWithNoRealTimeoutStillEnds() {
+    ClientOptions patient = ClientOptions.DEFAULT.withTimeout(ChronoUnit.FOREVER.getDuration());
+
+    assertThat(client(patient).open("c")).succeedsWithin(Duration.ofSeconds(30));
   }
 
   private void expect(String reference, long quantity) {
