@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.Ledger;
+import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.log.Entry;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.EntryRun;
@@ -85,11 +86,20 @@ class MissingFilesTest {
 
   @Test
   void aSnapshotThatWasRestoredAndNeverRun() throws IOException {
-    Store.seed(disk, Rig.CSD, image(COPIED), false);
+    Store.seed(disk, Rig.CSD, image(COPIED), HostConfig.NO_OWNER, false);
     assertThat(isDoubted(disk.backup())).isFalse();
     disk.delete("snapshot-csd");
 
     assertDoubtedUntilMended();
+  }
+
+  @Test
+  void aDiskThatAnotherNetworkRestoredAndNeverRanIsRefused() throws IOException {
+    Store.seed(disk, Rig.CSD, image(COPIED), "a test network", false);
+    Ports ports = new Ports(machine, (_, _) -> {}, disk, _ -> random.split(), machine, machine);
+
+    assertThatThrownBy(() -> new Store(machine.config.ownedBy("the real one"), ports))
+        .hasMessageContaining("it is another network's");
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
@@ -203,6 +204,26 @@ class GatheredUpgradeTest {
         draftOf(stale.get(0)),
         data(machines, 0, "").resolveSibling(draftOf(stale.get(0)).getFileName()));
     assertThatThrownBy(() -> start(0)).hasMessageContaining("has run on this release");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the data of earlier releases names no owner",
+      withExceptions = AssertionError.class)
+  void anotherNetworksFolderOnAMachineIsRefused() throws Exception {
+    List<Path> others = BusyNetwork.layOut(scratch.resolve("others"));
+    Upgrade.run(others, FIRST_RELEASE);
+    BusyNetwork.age(others);
+    try (BusyNetwork network = new BusyNetwork(others, STOPPED_MILLIS)) {
+      network.run(4_000);
+      for (int account = 0; account < 10; account++) {
+        network.submit("alder", new Command.Open(new AccountPath("test/" + account)));
+      }
+    }
+    Folders.deleteIfExists(data(machines, behind, ""));
+    Files.move(data(others, behind, ""), data(machines, behind, ""));
+
+    assertThatThrownBy(() -> Upgrade.run(machines, THIS_RELEASE)).isInstanceOf(IOException.class);
   }
 
   private void assertAllStartWithTheLastWrite() throws IOException {

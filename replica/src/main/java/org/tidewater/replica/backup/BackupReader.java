@@ -127,6 +127,7 @@ public final class BackupReader {
         disk,
         config.name(),
         new LedgerImage(ledger.freeze(), Lineage.NONE, EntryRun.emptyAfter(heading.position())),
+        enclosures.owner(),
         doubted);
     return ledger;
   }

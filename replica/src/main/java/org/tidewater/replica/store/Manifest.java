@@ -17,7 +17,7 @@ import org.tidewater.replica.port.Disk;
  * Whose a disk is, and how far its log has come. The newest segment's number is in the file's name,
  * so that a roll costs only a rename. That segment says what else there should be.
  *
- * @param owner {@link HostConfig#NO_OWNER} until the disk's first start
+ * @param owner {@link HostConfig#NO_OWNER} if no start or backup has said yet
  * @param seeds what the disk was given before it had a log
  */
 record Manifest(long newestSegment, String owner, List<Seed> seeds) {
@@ -76,9 +76,11 @@ record Manifest(long newestSegment, String owner, List<Seed> seeds) {
     return new Manifest(number, in.readString(), in.readList(Seed::read));
   }
 
-  Manifest with(Seed seed) {
+  Manifest with(Seed seed, String seedsOwner) {
     return new Manifest(
-        newestSegment, owner, Stream.concat(seeds.stream(), Stream.of(seed)).toList());
+        newestSegment,
+        owner.equals(HostConfig.NO_OWNER) ? seedsOwner : owner,
+        Stream.concat(seeds.stream(), Stream.of(seed)).toList());
   }
 
   /** Makes it the disk's only one. */

@@ -205,13 +205,14 @@ public final class Store implements Closeable {
   /**
    * Gives an unused disk a ledger to start from, whose pages must be durable on it already.
    *
+   * @param owner whose ledger it is, if that is known; otherwise the first start claims the disk
    * @param doubted whether it may lack something that this replica has acknowledged
    */
-  public static void seed(Disk disk, LedgerName ledger, LedgerImage image, boolean doubted)
+  public static void seed(
+      Disk disk, LedgerName ledger, LedgerImage image, String owner, boolean doubted)
       throws IOException {
-    Manifest before =
-        Objects.requireNonNullElse(Manifest.read(disk, HostConfig.NO_OWNER), Manifest.BLANK);
-    before.with(new Manifest.Seed(ledger, image.position(), doubted)).write(disk);
+    Manifest before = Objects.requireNonNullElse(Manifest.read(disk, owner), Manifest.BLANK);
+    before.with(new Manifest.Seed(ledger, image.position(), doubted), owner).write(disk);
     SnapshotFile.write(disk, ledger, image);
   }
 
