@@ -18,6 +18,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Liquidity lockup](liquidity-lockup.md) | When is a balance locked, and who gets it when there is too little? |
 | [The timing leak](timing-leak.md) | How long must a funded trade pause, so that it does not point to its credit? |
 | [Priority](priority.md) | How are funds kept for a higher priority through a pause, a refund or a back-off? |
+| [Reservations](reservations.md) | How are funds kept for those who wait, within bounded memory and work? |
 | [Gridlock](gridlock.md) | Can a ring of trades with no spare cash settle? No design that we tried keeps the promises. |
 | **The system** | |
 | [The shape of the ledger](shape-of-the-ledger.md) | How does one state machine play every role? |
@@ -28,6 +29,10 @@ was first written down there, from a run on that code or on code shortly before 
 | [Pacing commits](pacing-commits.md) | How often should a busy ledger commit, and what should an idle one cost? |
 | [Rejoining](rejoining.md) | How does a replica come back with a disk that may be old? |
 | [Restoring](restoring.md) | How does a ledger know that all its replicas have gone back in time, and whose word counts? |
+| [Witnesses of a restore](restore-witnesses.md) | Who can confirm a restored ledger? |
+| [The log's time](log-time.md) | Which clocks does the log believe, and when? |
+| [The manifest](manifest.md) | How does a start know what its disk should hold? |
+| [Upgrading from copies](upgrade-drafts.md) | How does an upgrade avoid trusting a stale copy? |
 | [Changing the rules](changing-the-rules.md) | How is a log kept from other code than wrote it, and how does a ledger get to a new release? |
 | [Slow disks](slow-disks.md) | What if a leader's disk is slow but not dead, or a vote takes longer than an election? |
 | [Lost uplinks](lost-uplinks.md) | What if a leader reaches its own group but not a neighbour? |

@@ -7,6 +7,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.protocol.value.Tree;
 
 /** A few rounds of the scenario's attacks. */
@@ -30,6 +31,12 @@ class TimingLeakTest {
   })
   void withItNoTestTellsShortDesksFromFundedOnes(Attack attack, Tree tree) {
     assertThat(play(attack, tree).best()).isLessThanOrEqualTo(0.25);
+  }
+
+  @Test
+  @ExpectedToFail(value = "pause-hides-little", withExceptions = AssertionError.class)
+  void norWhenDeadlinesAreNear() {
+    assertThat(play(Attack.URGENT, Tree.SECURITIES).best()).isLessThanOrEqualTo(0.25);
   }
 
   private static Score play(Attack attack, Tree tree) {
