@@ -76,7 +76,7 @@ public class RootLoad {
         switch (envelope.frame()) {
           case LinkFrame.Resume r -> {
             if (r.wantsReply()) {
-              send(new LinkFrame.Resume(received, received, false));
+              send(new LinkFrame.Resume(received, received, false, r.mark()));
             }
             unacknowledged.stream().filter(m -> end(m) > r.held()).forEach(this::send);
           }

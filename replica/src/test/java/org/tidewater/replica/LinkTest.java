@@ -85,7 +85,7 @@ class LinkTest {
     assertThat(rig.sent)
         .filteredOn(frame -> frame.from().equals(root) && frame.to().ledger().equals(Rig.BUYER))
         .map(frame -> frame.envelope().frame())
-        .contains(new LinkFrame.Resume(received, received + 1, false))
+        .contains(new LinkFrame.Resume(received, received + 1, false, received + 1))
         .noneMatch(frame -> frame instanceof LinkFrame.Messages m && m.acknowledged() > received);
   }
 
@@ -162,7 +162,7 @@ class LinkTest {
   void aHostMaySpeakOnlyForItsOwnLedgersAndOnlyToTheirNeighbours() {
     Rig rig = Rig.network(1);
     Machine target = rig.leader(Rig.SELLER);
-    Frame resume = new LinkFrame.Resume(0, 0, true);
+    Frame resume = new LinkFrame.Resume(0, 0, true, 0);
     List<Envelope> forged =
         List.of(
             new Envelope(Rig.SELLER, Rig.BUYER, 0, resume),

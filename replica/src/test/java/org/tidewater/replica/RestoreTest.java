@@ -155,7 +155,7 @@ class RestoreTest {
     Machine root = rig.leader(Rig.CSD);
     Machine liar = rig.leader(Rig.BUYER);
     rig.drop = frame -> frame.is(LinkFrame.Positions.class) && frame.from().equals(liar);
-    say(liar, root, new LinkFrame.Resume(9_999, 9_999, false));
+    say(liar, root, new LinkFrame.Resume(9_999, 9_999, false, 0));
     rig.run(1);
     var enquiry =
         (LinkFrame.Enquiry)
@@ -184,11 +184,11 @@ class RestoreTest {
     Machine root = rig.leader(Rig.CSD);
     Machine child = rig.leader(Rig.BUYER);
     rig.drop = frame -> frame.is(LinkFrame.Positions.class) && frame.from().equals(child);
-    say(child, root, new LinkFrame.Resume(9_999, 9_999, false));
+    say(child, root, new LinkFrame.Resume(9_999, 9_999, false, 0));
     claimToHaveSentMore(child, root);
 
     rig.commit(root, new Command.Restrict(Rig.BUYER, false, Revision.ANY));
-    say(child, root, new LinkFrame.Resume(0, 0, false));
+    say(child, root, new LinkFrame.Resume(0, 0, false, 0));
     claimToHaveSentMore(child, root);
 
     assertThat(root.replica().inspect().health(0).alarms()).containsKey(Alarm.CHILD_AHEAD);

@@ -21,10 +21,11 @@ public final class LinkEnd {
   /** How many messages may be sent and not acknowledged, or held and not committed. */
   private static final int WINDOW = 65_536;
 
-  /**
-   * The most messages in one frame or one delivery, and the most left unacknowledged at leisure.
-   */
+  /** The most messages in one delivery, and the most left unacknowledged at leisure. */
   private static final int BATCH = 1_024;
+
+  /** The most messages in one frame. Few, so that a narrow line is seen to make progress. */
+  private static final int FRAME = 128;
 
   private static final int ACK_DELAY_MILLIS = 100;
 
@@ -44,6 +45,11 @@ public final class LinkEnd {
   // Outward.
   private long acknowledged;
   private long sent;
+
+  /** How far {@link #sent} has been set back in all, and where it last stood before that. */
+  private long rewound;
+
+  private long rewoundFrom;
   private final RoundTrip acknowledgement = new RoundTrip();
   private long awaitedSince = NEVER;
   private long retryAt = NEVER;
@@ -70,7 +76,7 @@ public final class LinkEnd {
     held = link.received();
     proposed = held;
     toldReceived = held;
-    announce();
+    announce(LinkFrame.Resume.UNASKED);
   }
 
   public Link link() {
@@ -97,13 +103,13 @@ public final class LinkEnd {
   }
 
   /** Tells every replica there who leads here. Only a leader replies. */
-  private void announce() {
-    paths.broadcast(new LinkFrame.Resume(link.received(), held, true));
+  private void announce(long mark) {
+    paths.broadcast(new LinkFrame.Resume(link.received(), held, true, mark));
   }
 
   /** Asks who leads there, and returns when other paths will be tried if nobody says. */
   public long seekLeader(long nowMillis) {
-    announce();
+    announce(sent + rewound);
     return paths.awaitAnswer(nowMillis);
   }
 
@@ -120,11 +126,30 @@ public final class LinkEnd {
 
   public void receive(int replica, LinkFrame.Resume resume, long nowMillis) {
     heard(replica, resume.acknowledged(), nowMillis);
-    sent = Math.clamp(resume.held(), acknowledged, link.sent());
+    long theirs = Math.clamp(resume.held(), acknowledged, link.sent());
+    sent = Math.max(sent, theirs);
+    boolean unasked = resume.mark() == LinkFrame.Resume.UNASKED;
     if (resume.wantsReply()) {
-      sendResume();
-    } else {
-      paths.answered();
+      // Any other question of theirs may have crossed messages that are still on their way.
+      if (unasked) {
+        rewindTo(theirs);
+      }
+      sendResume(resume.mark());
+      return;
+    }
+    paths.answered();
+    if (unasked && theirs < rewoundFrom) {
+      seekLeader(nowMillis); // The gap may be one that is already being filled.
+    } else if (theirs < resume.mark() - rewound) {
+      rewindTo(theirs);
+    }
+  }
+
+  private void rewindTo(long position) {
+    if (position < sent) {
+      rewound += sent - position;
+      rewoundFrom = sent;
+      sent = position;
     }
   }
 
@@ -149,11 +174,15 @@ public final class LinkEnd {
             MessageRun.of(messages.subList(from, (int) Math.min(known + count, from + BATCH))));
       }
       held += count;
+      // Our answer may be queued behind these. If it is lost, their sender seeks another path.
+      if (count > 0) {
+        paths.answered();
+      }
       // Counted from then, neither a nap nor the wait for an entry makes the acknowledgement later.
       ackAt = Math.min(ackAt, cameMillis + ACK_DELAY_MILLIS);
     } else if (known < 0 && gapReportedAfter != held) {
       gapReportedAfter = held;
-      sendResume();
+      sendResume(LinkFrame.Resume.UNASKED);
     }
   }
 
@@ -163,6 +192,7 @@ public final class LinkEnd {
       acknowledged = position;
       sent = Math.max(sent, position);
       stalled = false;
+      paths.answered();
       if (awaitedSince != NEVER) {
         acknowledgement.note(nowMillis - awaitedSince);
       }
@@ -172,12 +202,12 @@ public final class LinkEnd {
     }
     if (replica != leader) {
       leader = replica;
-      sent = acknowledged;
+      rewindTo(acknowledged);
     }
   }
 
-  private void sendResume() {
-    sendToLeader(new LinkFrame.Resume(link.received(), held, false));
+  private void sendResume(long mark) {
+    sendToLeader(new LinkFrame.Resume(link.received(), held, false, mark));
   }
 
   /** Sends all that is due, and returns when more will be. */
@@ -185,7 +215,7 @@ public final class LinkEnd {
     // New messages would hide from the next leader how many an unheard parent has that are lost.
     if (leader != Vote.NOBODY && !ledger.recovery().isUnheard(link.neighbour())) {
       while (sent < link.sent() && sent - acknowledged < WINDOW) {
-        sendMessages(link.after(sent, (int) Math.min(BATCH, acknowledged + WINDOW - sent)));
+        sendMessages(link.after(sent, (int) Math.min(FRAME, acknowledged + WINDOW - sent)));
       }
     }
     if (link.received() > toldReceived) {

@@ -19,7 +19,8 @@ final class LinkCodec {
           out.writeByte(4)
               .writeLong(m.acknowledged())
               .writeLong(m.held())
-              .writeBoolean(m.wantsReply());
+              .writeBoolean(m.wantsReply())
+              .writeLong(m.mark());
       case LinkFrame.Sync m -> out.writeByte(5).writeEnum(m.tree()).writeLong(m.nonce());
       case LinkFrame.Synced m -> out.writeByte(6).writeLong(m.nonce()).writeLong(m.position());
       case LinkFrame.Enquiry m -> out.writeByte(m.restored() ? 23 : 20).writeLong(m.nonce());
@@ -38,7 +39,7 @@ final class LinkCodec {
   static LinkFrame read(int tag, ByteReader in) {
     return switch (tag) {
       case 3 -> new LinkFrame.Messages(position(in), position(in), MessageRun.read(in));
-      case 4 -> new LinkFrame.Resume(position(in), position(in), in.readBoolean());
+      case 4 -> new LinkFrame.Resume(position(in), position(in), in.readBoolean(), position(in));
       case 5 -> new LinkFrame.Sync(Tree.read(in), in.readLong());
       case 6 -> new LinkFrame.Synced(in.readLong(), position(in));
       case 7 -> in.readEnum(LinkFrame.Probe.values());

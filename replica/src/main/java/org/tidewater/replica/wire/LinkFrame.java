@@ -17,8 +17,16 @@ public sealed interface LinkFrame extends Frame {
   record Messages(long acknowledged, long firstPosition, List<Message> messages)
       implements LinkFrame {}
 
-  /** "I lead here: send what follows {@code held}", which counts uncommitted messages too. */
-  record Resume(long acknowledged, long held, boolean wantsReply) implements LinkFrame {}
+  /**
+   * "I lead here, and hold this many of your messages", which counts uncommitted ones too.
+   *
+   * @param mark in a question, how far the asker had sent, with all that it sent again added. The
+   *     reply repeats it, so that the asker can tell what is lost from what is on its way
+   */
+  record Resume(long acknowledged, long held, boolean wantsReply, long mark) implements LinkFrame {
+    /** The mark of a new leader's first word, and of a report of a gap: "send all that follows". */
+    public static final long UNASKED = Long.MAX_VALUE;
+  }
 
   /** Asks how far the link must be applied to reflect all that is decided in a tree. */
   record Sync(Tree tree, long nonce) implements LinkFrame {}

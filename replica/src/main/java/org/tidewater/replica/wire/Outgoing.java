@@ -19,6 +19,9 @@ public final class Outgoing {
   /** A packet this large is closed. Its last frame must not take it past the network's limit. */
   private static final int FULL_BYTES = 1 << 20;
 
+  /** A packet is heard only whole, and a neighbour takes a long silence for a broken path. */
+  private static final int FULL_ON_A_LINK_BYTES = 8 << 10;
+
   @SuppressWarnings("ArrayRecordComponent")
   private record Packet(HostId to, byte[] bytes) {}
 
@@ -53,7 +56,8 @@ public final class Outgoing {
         if (frame instanceof Frame.Hello) {
           greetedNext.add(late.host);
         }
-        ByteWriter packet = (waits ? late : earlyTargets.get(target)).open();
+        int fullBytes = from.equals(to) ? FULL_BYTES : FULL_ON_A_LINK_BYTES;
+        ByteWriter packet = (waits ? late : earlyTargets.get(target)).open(fullBytes);
         PacketCodec.write(frame, packet.writeRaw(address, 0, address.length));
       }
     };
@@ -121,11 +125,11 @@ public final class Outgoing {
         this.host = host;
       }
 
-      ByteWriter open() {
+      ByteWriter open(int fullBytes) {
         if (packet.size() == 0) {
           used.add(this);
           PacketCodec.begin(packet);
-        } else if (packet.size() >= FULL_BYTES) {
+        } else if (packet.size() >= fullBytes) {
           full.add(new Packet(host, packet.toArray()));
           packet = new ByteWriter();
           PacketCodec.begin(packet);

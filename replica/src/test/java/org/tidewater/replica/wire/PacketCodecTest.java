@@ -80,7 +80,7 @@ class PacketCodecTest {
             new LinkFrame.TimeQuery(1),
             new LinkFrame.Time(1, 2),
             new Frame.Detoured(2, LinkFrame.Probe.CALL),
-            new LinkFrame.Resume(1, 2, true),
+            new LinkFrame.Resume(1, 2, true, 3),
             new LinkFrame.Sync(Tree.CASH, 1),
             new LinkFrame.Enquiry(1, false),
             new LinkFrame.Positions(1, 2, 3, true),

@@ -15,6 +15,11 @@ import org.tidewater.replica.port.Network;
 final class Framer extends LengthFieldBasedFrameDecoder {
   private static final int MAX_HELLO_BYTES = 4 << 10;
 
+  /** Passed on after a read that ends inside a frame, which on a slow line may take seconds. */
+  enum Part {
+    OF_A_FRAME
+  }
+
   private boolean greeted;
 
   Framer() {
@@ -61,6 +66,9 @@ final class Framer extends LengthFieldBasedFrameDecoder {
     }
     Object frame = super.decode(context, in);
     greeted |= frame != null;
+    if (frame == null && greeted) {
+      context.fireChannelRead(Part.OF_A_FRAME);
+    }
     return frame;
   }
 }

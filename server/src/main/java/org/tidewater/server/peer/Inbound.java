@@ -31,7 +31,9 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object frame) throws Exception {
-    if (!(frame instanceof byte[] packet)) {
+    if (frame instanceof Framer.Part) {
+      acknowledge(context);
+    } else if (!(frame instanceof byte[] packet)) {
       super.channelRead(context, frame);
     } else if (!refused && from != null && network.isCurrent(from, context.channel())) {
       receiver.accept(from, packet);

@@ -41,7 +41,11 @@ final class OnLoop extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object frame) {
     aheadBytes +=
         FRAME_BYTES
-            + (frame instanceof byte[] packet ? packet.length : ((ByteBuf) frame).readableBytes());
+            + switch (frame) {
+              case byte[] packet -> packet.length;
+              case ByteBuf buffer -> buffer.readableBytes();
+              default -> 0;
+            };
     pass(context, () -> handler.channelRead(context, frame));
     Channel channel = context.channel();
     if (aheadBytes >= MOST_AHEAD_BYTES && channel.config().isAutoRead()) {

@@ -2,8 +2,8 @@ package org.tidewater.server.peer;
 
 /**
  * Tells a dialler that its connection carries nothing, with no timer and no traffic while it is
- * idle. The receiver answers a frame with a one-byte receipt unless it has sent one lately, so the
- * dialler knows which of its frames must bring one.
+ * idle. The receiver answers a frame, or part of one, with a one-byte receipt unless it has sent
+ * one lately, so the dialler knows which of its frames must bring one.
  */
 final class Receipts {
   static final long GAP_MILLIS = 2_500;

@@ -267,6 +267,25 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aLongPacketThatIsStillArrivingBringsReceipts() throws Exception {
+    try (Socket socket = connect(ALDER.issue(LOOPBACK), "alder-1", "harbor-0")) {
+      assertThat(socket.getInputStream().read()).isZero();
+      ByteWriter head = new ByteWriter().writeInt(1 << 20).writeByte(FrameKind.PACKET);
+      socket.getOutputStream().write(head.toArray());
+      socket.setSoTimeout(100);
+      boolean receipt = false;
+      while (!receipt) {
+        socket.getOutputStream().write(0);
+        try {
+          receipt = socket.getInputStream().read() == 0;
+        } catch (SocketTimeoutException _) {
+          assertThat(socket.isClosed()).isFalse();
+        }
+      }
+    }
+  }
+
+  @Test
   void noCertificateIsRefused() throws Exception {
     assertRefused(null, "alder-1", "harbor-0");
   }

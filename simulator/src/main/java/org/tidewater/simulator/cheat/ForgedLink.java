@@ -65,8 +65,8 @@ final class ForgedLink {
     return switch (frame) {
       case LinkFrame.Messages(long acknowledged, long first, List<Message> messages) ->
           new LinkFrame.Messages(acknowledge(acknowledged), first, messages);
-      case LinkFrame.Resume(long acknowledged, long held, boolean wantsReply) ->
-          new LinkFrame.Resume(acknowledge(acknowledged), honestPosition(held), wantsReply);
+      case LinkFrame.Resume(long acknowledged, long held, boolean wantsReply, long mark) ->
+          new LinkFrame.Resume(acknowledge(acknowledged), honestPosition(held), wantsReply, mark);
       case LinkFrame.Positions(long nonce, long held, long acknowledged, boolean witness) ->
           new LinkFrame.Positions(nonce, honestPosition(held), acknowledged, witness);
       case LinkFrame.Sync _,

@@ -165,7 +165,9 @@ public final class RandomCheating {
     cheater.sendFrame(
         to, cheater.name(), new LinkFrame.Messages(Long.MAX_VALUE, Long.MAX_VALUE, one));
     cheater.sendFrame(
-        to, cheater.name(), new LinkFrame.Resume(Long.MAX_VALUE, Long.MAX_VALUE, true));
+        to,
+        cheater.name(),
+        new LinkFrame.Resume(Long.MAX_VALUE, Long.MAX_VALUE, true, LinkFrame.Resume.UNASKED));
     cheater.sendFrame(to, cheater.name(), new LinkFrame.Sync(tree(), dice.nextLong()));
     cheater.sendFrame(to, cheater.name(), new LinkFrame.Synced(dice.nextLong(), Long.MAX_VALUE));
     LinkFrame probe = dice.pick(List.of(LinkFrame.Probe.values()));
