@@ -22,4 +22,4 @@ A page that reaches the newest event asks both trees, and reads on.
 
 ## Cost
 
-The last page fails while a parent is cut off. Earlier pages, and events, still answer.
+The last page fails while a parent is cut off, unless it is asked for as it stands. Earlier pages, and events, still answer.

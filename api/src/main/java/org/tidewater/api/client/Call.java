@@ -32,6 +32,10 @@ final class Call<T> implements Exchange {
   private @Nullable ReplyBuffer reply;
   private @Nullable ApiError lastError;
   private long reachedNanos = System.nanoTime();
+
+  /** Replicas not reached since the timeout passed. One that is silent may have used all of it. */
+  private int lateMisses;
+
   private int replica;
   private int failedAttempts;
   private boolean inFlight;
@@ -134,8 +138,10 @@ final class Call<T> implements Exchange {
     // An allowance is for the work of a replica, and not for finding one.
     if (sent) {
       reachedNanos = System.nanoTime();
+      lateMisses = 0;
     } else if (!result.isDone()
-        && System.nanoTime() - reachedNanos > session.options().timeout().toNanos()) {
+        && System.nanoTime() - reachedNanos > session.options().timeout().toNanos()
+        && ++lateMisses > session.profile().addresses().size()) {
       timeOut(session.options().timeout());
     }
   }

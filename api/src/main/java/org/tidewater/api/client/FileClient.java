@@ -112,7 +112,17 @@ public final class FileClient {
 
   /** A sese.025 or a sese.024 for each outcome that follows the event numbered {@code after}. */
   public CompletableFuture<Answer> advices(long after, int limit) {
-    return get(new Query("advices").with("after", after).with("limit", limit).toString());
+    return advices(after, limit, Consistency.FRESH);
+  }
+
+  /** As it stands, it works while a parent is cut off, and may lack the newest outcomes. */
+  public CompletableFuture<Answer> advices(long after, int limit, Consistency consistency) {
+    return get(
+        new Query("advices")
+            .with("after", after)
+            .with("limit", limit)
+            .with("consistency", consistency)
+            .toString());
   }
 
   /**

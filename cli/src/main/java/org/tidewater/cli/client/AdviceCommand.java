@@ -38,7 +38,7 @@ public final class AdviceCommand extends LedgerCommand {
   @Override
   protected void checkOptions() {
     refuseIdle("on ISO 20022 messages", "--json");
-    if (confirmation || after != null) {
+    if (confirmation) {
       refuseIdle("on outcomes, which never change", "--as-it-stands");
     }
   }
@@ -69,14 +69,20 @@ public final class AdviceCommand extends LedgerCommand {
     boolean more = true;
     while (more && last - start < Wire.MAX_PAGE_SIZE) {
       FileClient.Answer page =
-          files.advices(last, (int) (Wire.MAX_PAGE_SIZE - (last - start))).join();
+          files
+              .advices(last, (int) (Wire.MAX_PAGE_SIZE - (last - start)), freshness.consistency())
+              .join();
       whole.addAll(Writer.messagesOf(page.text()));
       last = Long.parseLong(requireNonNull(page.next()));
       more = !page.isLast();
     }
     out().print(Writer.many(whole));
     note(
-        (more ? "More are waiting. " : "That is all so far. ")
+        (more
+                ? "More are waiting. "
+                : freshness.asItStands
+                    ? "That is all that this ledger has heard of. "
+                    : "That is all so far. ")
             + "For later outcomes, give --after "
             + last);
   }

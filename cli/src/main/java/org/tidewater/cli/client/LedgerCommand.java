@@ -18,6 +18,7 @@ import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Json;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.translate.Fields;
 import picocli.CommandLine;
@@ -30,6 +31,13 @@ public abstract class LedgerCommand extends Subcommand {
   /** Every field of a request is from the command line, and these would be refused at any time. */
   private static final Set<ErrorCode> MISCALLS =
       Set.of(ErrorCode.INVALID_VALUE, ErrorCode.MISSING_FIELD);
+
+  /** These come with such a code too, though they tell of the ledger's state. */
+  private static final Set<String> PASSING =
+      Set.of(
+          Refusal.NOT_WAITING.explanation(),
+          Refusal.CHILD_NEEDED.explanation(),
+          Refusal.LIMIT_LOWERED.explanation());
 
   @Option(
       names = "--ledger",
@@ -96,13 +104,20 @@ public abstract class LedgerCommand extends Subcommand {
       return done ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
     } catch (ApiException | CompletionException e) {
       ApiError error = ApiException.errorOf(e);
-      if (error != null && error.field() != null && MISCALLS.contains(error.code())) {
+      if (error != null && isMiscall(error)) {
         throw misuse(error.toString());
       }
       throw e;
     } finally {
       out().flush();
     }
+  }
+
+  /** Whether the same call would be refused at any time. */
+  protected boolean isMiscall(ApiError error) {
+    return error.field() != null
+        && MISCALLS.contains(error.code())
+        && !PASSING.contains(error.message());
   }
 
   /** Prints the document under {@code --json}, and otherwise the text. */

@@ -6,11 +6,15 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.client.StatementRequest;
 import org.tidewater.api.disk.WholeFile;
+import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Statement;
+import org.tidewater.api.text.SettlementDay;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,6 +53,21 @@ public final class StatementCommand extends LedgerCommand {
   private @Nullable Path file;
 
   @Mixin private Freshness freshness = new Freshness();
+
+  @Override
+  protected void checkOptions() {
+    try {
+      Stream.of(from, to).filter(Objects::nonNull).forEach(SettlementDay::parse);
+    } catch (IllegalArgumentException _) {
+      throw misuse("--from and --to are each a date, such as 2030-01-31, or a time with an offset");
+    }
+  }
+
+  /** A start that is well spelt may only be waiting for its time to come. */
+  @Override
+  protected boolean isMiscall(ApiError error) {
+    return super.isMiscall(error) && !"from".equals(error.field());
+  }
 
   @Override
   protected boolean run(LedgerClient client) throws IOException {

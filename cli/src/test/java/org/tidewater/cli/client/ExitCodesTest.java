@@ -137,6 +137,11 @@ class ExitCodesTest {
         .contains("0 accepted, 1 sent before and ended unsettled");
   }
 
+  @Test
+  void aPeriodThatHasYetToBeginIsNoWrongCall() {
+    assertThat(live.run("statement --ledger alder --from " + deadline).exitCode()).isOne();
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -123,6 +123,14 @@ final class ColumnLayout {
         .toList();
   }
 
+  /** The first column after this position that tells one row from another, or -1. */
+  int serialPositionAfter(int after) {
+    return IntStream.range(after + 1, header.width())
+        .filter(position -> ColumnSynonyms.isSerial(header.titles().get(position)))
+        .findFirst()
+        .orElse(-1);
+  }
+
   /** Where the price of one share is, or -1. */
   int pricePosition() {
     return IntStream.range(0, header.width())

@@ -16,6 +16,8 @@ import org.tidewater.files.csv.Titles;
  */
 final class ColumnSynonyms {
   private static final Pattern COMMA = Pattern.compile(",");
+  private static final Pattern SERIAL =
+      Pattern.compile(".*(id|no|number|ref|reference)|row|line|index");
   private static final Map<String, Column> COLUMNS = new HashMap<>();
 
   private static final Set<String> DESCRIPTIONS =
@@ -48,6 +50,11 @@ final class ColumnSynonyms {
   /** Whether it tells of a trade, and cannot change how it settles. */
   static boolean isDescriptive(String title) {
     return isPrice(title) || DESCRIPTIONS.contains(Titles.key(title));
+  }
+
+  /** Whether it tells one row from another, as a line's number or a trade's id does. */
+  static boolean isSerial(String title) {
+    return SERIAL.matcher(Titles.key(title)).matches();
   }
 
   static boolean isPrice(String title) {

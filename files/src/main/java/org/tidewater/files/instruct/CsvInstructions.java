@@ -24,6 +24,10 @@ final class CsvInstructions {
       Pattern.compile(
           "\\d([.,]\\d+)?[Ee]\\+\\d+|#\\D+(0!)?|(Err|Error|Errore|Fehler)\\h?:\\h?\\d{3}|=?\".*\"");
 
+  private interface NumberReader {
+    String plain(String text, int scale, char separator);
+  }
+
   private final ApiRules rules;
   private final List<String> ignored;
   private final NumberSpelling numbers;
@@ -90,8 +94,12 @@ final class CsvInstructions {
     RunOns runOns = new RunOns(layout, shapes);
     return (row, quoted) -> {
       long number = row.getStartingLineNumber();
-      InstructionDraft draft = draft(layout, number, row.getFields());
-      runOns.check(row, quoted, cells -> draft(layout, number, cells).finish(rules), draft);
+      InstructionDraft draft = draft(layout, number, row.getFields(), numbers::plain);
+      runOns.check(
+          row,
+          quoted,
+          cells -> draft(layout, number, cells, numbers::anyReading).finish(rules),
+          draft);
       action.accept(draft);
     };
   }
@@ -111,24 +119,29 @@ final class CsvInstructions {
     return lastPlainDeadline;
   }
 
-  private InstructionDraft draft(ColumnLayout layout, long number, List<String> row) {
+  private InstructionDraft draft(
+      ColumnLayout layout, long number, List<String> row, NumberReader reader) {
     InstructionDraft draft = new InstructionDraft(number, _ -> "");
     for (Column column : Column.values()) {
-      draft.set(column, layout.text(row, column), spelling(layout, row, column, draft));
+      draft.set(column, layout.text(row, column), spelling(layout, row, column, draft, reader));
     }
     return draft;
   }
 
   private UnaryOperator<String> spelling(
-      ColumnLayout layout, List<String> row, Column column, InstructionDraft draft) {
+      ColumnLayout layout,
+      List<String> row,
+      Column column,
+      InstructionDraft draft,
+      NumberReader reader) {
     char separator = layout.header().separator();
     return switch (column) {
       case REFERENCE -> CsvInstructions::intact;
       case SIDE -> word -> Words.side(word).name();
       case ISIN, CURRENCY, SECURITIES_ACCOUNT, CASH_ACCOUNT, TICKET -> UnaryOperator.identity();
-      case QUANTITY -> text -> numbers.plain(text, 0, separator);
+      case QUANTITY -> text -> reader.plain(text, 0, separator);
       case AMOUNT ->
-          text -> numbers.plain(text, scale(layout.text(row, Column.CURRENCY)), separator);
+          text -> reader.plain(text, scale(layout.text(row, Column.CURRENCY)), separator);
       case DEADLINE -> this::deadline;
       case SETTLEMENT_DATE -> text -> times.parseDayOrMoment(text, draft.get(Column.DEADLINE));
       case PRIORITY, INTERNAL -> Words::digit;

@@ -2,6 +2,9 @@ package org.tidewater.files.instruct;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
@@ -14,14 +17,19 @@ final class Ending {
   /** What an empty row is made of. UTF-16 adds the zeros. */
   private static final String BLANKS = " \t,;|\0";
 
+  private static final String ANY_CURRENCY = "";
+  private static final int CODE_LENGTH = 3;
+  private static final int MAX_CURRENCIES = 500;
+
   private static final String ADVICE =
       ", so the file may have been cut off; if it is whole, end it with a line break";
 
   /** The file's layout, until it has a row. */
   private @Nullable ColumnLayout rowless;
 
-  private long rows;
-  private int fewestDecimals = Integer.MAX_VALUE;
+  /** By currency, how all its amounts so far have ended, such as ".00". Empty if they differ. */
+  private final Map<String, String> endings = new HashMap<>();
+
   private @Nullable Problem doubt;
 
   void start(ColumnLayout layout) {
@@ -40,16 +48,30 @@ final class Ending {
               number,
               column == null ? "" : column.title(),
               "the row has fewer fields than the header" + ADVICE);
-    } else if (layout.read(last) == Column.AMOUNT) {
-      int decimals = RowShapes.decimals(layout.text(row, Column.AMOUNT));
-      if (rows > 0 && fewestDecimals > 1 && decimals < 2 && !quoted.get(last)) {
-        doubt =
-            new Problem(
-                number, Column.AMOUNT.title(), "has fewer decimals than all before it" + ADVICE);
-      }
-      fewestDecimals = Math.min(fewestDecimals, decimals);
-      rows++;
+    } else if (layout.read(last) == Column.AMOUNT
+        && breaksTheHabit(layout.text(row, Column.CURRENCY), layout.text(row, Column.AMOUNT))
+        && !quoted.get(last)) {
+      doubt =
+          new Problem(
+              number, Column.AMOUNT.title(), "lacks the decimals of all before it" + ADVICE);
     }
+  }
+
+  /** The first amount of a currency is compared with those of all others. */
+  private boolean breaksTheHabit(String currency, String amount) {
+    if (amount.isEmpty() || currency.length() != CODE_LENGTH) {
+      return false;
+    }
+    int decimals = RowShapes.decimals(amount);
+    String ending =
+        decimals < 2 ? "" : amount.charAt(amount.length() - decimals - 1) + "0".repeat(decimals);
+    String usual = endings.getOrDefault(currency, endings.getOrDefault(ANY_CURRENCY, ""));
+    for (String key : List.of(currency, ANY_CURRENCY)) {
+      if (endings.size() < MAX_CURRENCIES || endings.containsKey(key)) {
+        endings.merge(key, ending, (before, now) -> before.equals(now) ? now : "");
+      }
+    }
+    return !usual.isEmpty() && !usual.equals(ending);
   }
 
   void check(byte[] bytes, Problems problems) {

@@ -62,6 +62,18 @@ final class NumberSpelling {
     return (twoReadings ? settle(text, scale, separator) : fitting.getFirst()).plain(digits);
   }
 
+  /** As {@link #plain}, but any reading will do, even one that the file or the user rules out. */
+  String anyReading(String text, int scale, char separator) {
+    try {
+      return plain(text, scale, separator);
+    } catch (IllegalArgumentException e) {
+      return fitting(text).stream()
+          .findFirst()
+          .orElseThrow(() -> e)
+          .plain(GAP.matcher(text).replaceAll(""));
+    }
+  }
+
   /** Only if its digits reach down to the asset's smallest unit. */
   private static String expand(String text, int scale) {
     BigDecimal number = new BigDecimal(text.replace(',', '.'));

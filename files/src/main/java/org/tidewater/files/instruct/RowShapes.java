@@ -14,11 +14,19 @@ final class RowShapes {
   /** Past this many, no more are kept, and so more rows are refused. */
   private static final int MAX_SHAPES = 10_000;
 
+  private static final Pattern SERIAL = Pattern.compile("\\d{1,18}");
+  private static final int FEWEST_SERIALS = 5;
+  private static final int LONGEST_TAIL = 3;
+
   /** Both counts are -1 for what is no number. A quantity or an amount may have any length. */
   private record Shape(int position, int length, int decimals) {}
 
   private final Set<Shape> seen = new HashSet<>();
   private boolean leavesCellsOut;
+  private long serials;
+  private String lastSerial = "";
+  private boolean countsUp = true;
+  private boolean hasOneLength = true;
 
   /** How many digits follow the last point or comma. */
   static int decimals(String number) {
@@ -37,6 +45,22 @@ final class RowShapes {
   /** Whether some row is narrower than the header. Only then can a split cell go unseen. */
   boolean leavesCellsOut() {
     return leavesCellsOut;
+  }
+
+  /** For each row, the cell of a column that tells the rows apart. */
+  void noteSerial(String cell) {
+    boolean first = serials++ == 0;
+    boolean whole = SERIAL.matcher(cell).matches();
+    countsUp =
+        countsUp && whole && (first || Long.parseLong(cell) == Long.parseLong(lastSerial) + 1);
+    hasOneLength &=
+        whole && cell.length() > LONGEST_TAIL && (first || cell.length() == lastSerial.length());
+    lastSerial = cell;
+  }
+
+  /** Whether that column is too regular for a part of some number to have been pushed into it. */
+  boolean hasSerialsInPlace() {
+    return serials >= FEWEST_SERIALS && (countsUp || hasOneLength);
   }
 
   void add(ColumnLayout layout, CsvRecord row, int from) {

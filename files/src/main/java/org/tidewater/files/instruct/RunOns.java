@@ -30,17 +30,23 @@ final class RunOns {
   private final RowShapes shapes;
   private final List<Integer> numberPositions;
   private final int pricePosition;
+  private final int serialPosition;
 
   RunOns(ColumnLayout layout, RowShapes shapes) {
     this.layout = layout;
     this.shapes = shapes;
     numberPositions = layout.header().separator() == ',' ? layout.numberPositions() : List.of();
     pricePosition = layout.pricePosition();
+    serialPosition =
+        numberPositions.isEmpty() ? -1 : layout.serialPositionAfter(numberPositions.getLast());
   }
 
   /** For each row, before any is checked. */
   void observe(CsvRecord row, BitSet quoted) {
     shapes.noteWidth(layout, row);
+    if (serialPosition >= 0) {
+      shapes.noteSerial(CsvRow.text(row, serialPosition));
+    }
     if (mayRunOn(row) && readings(row, quoted).isEmpty()) {
       shapes.add(layout, row, layout.lastAnchor(row) + 1);
     }
@@ -77,18 +83,23 @@ final class RunOns {
 
   /** In a file whose rows are all full, its other rows or its own price can speak for a row. */
   private boolean isBorneOut(CsvRecord row, int from) {
-    return !shapes.leavesCellsOut() && (shapes.hasTheLikeOf(layout, row, from) || addsUp(row));
-  }
-
-  private boolean addsUp(CsvRecord row) {
+    if (shapes.leavesCellsOut()) {
+      return false;
+    }
+    if (shapes.hasSerialsInPlace()) {
+      return true;
+    }
     String quantity = layout.text(row, Column.QUANTITY);
     String amount = layout.text(row, Column.AMOUNT);
     String price = pricePosition < 0 ? "" : CsvRow.text(row, pricePosition);
     if (!List.of(quantity, amount, price).stream().allMatch(RowShapes::isNumber)) {
-      return false;
+      return shapes.hasTheLikeOf(layout, row, from);
     }
-    BigDecimal product = new BigDecimal(quantity).multiply(new BigDecimal(price));
-    return product.subtract(new BigDecimal(amount)).abs().compareTo(BigDecimal.ONE) < 0;
+    BigDecimal paid = new BigDecimal(amount);
+    BigDecimal gap = new BigDecimal(quantity).multiply(new BigDecimal(price)).subtract(paid).abs();
+    // Fees can explain a tenth. A price that is further out speaks against the row.
+    return gap.compareTo(BigDecimal.ONE) < 0
+        || (gap.compareTo(paid.movePointLeft(1)) < 0 && shapes.hasTheLikeOf(layout, row, from));
   }
 
   /** Nobody gives decimals to shares and none to their price, as 100,250.00,7 would if joined. */

@@ -7,6 +7,8 @@ import static org.tidewater.server.http.ApiRig.OPERATOR;
 import static org.tidewater.server.http.ApiRig.code;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,7 +20,9 @@ import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.client.ClientOptions;
+import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.FileClient;
+import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.FileReport;
@@ -118,6 +122,7 @@ class RefusedMeansNotDoneTest extends WithClient {
   @Test
   void anyClientCanSayThatItsWriteIsACopy() throws IOException {
     assertThat(resend("moves", MOVE)).contains(" 504 ", "unknown_outcome");
+    assertThat(resend("credentials/revoke", "{\"name\": \"later\"}")).contains("unknown_outcome");
     assertThat(resend("moves/batch", "{\"items\": [" + MOVE + "]}")).contains("unknown_outcome");
     assertThat(resend("moves", MOVE.replace("\"b\"", "\"a\""))).contains(" 422 ", "same_account");
   }
@@ -163,6 +168,30 @@ class RefusedMeansNotDoneTest extends WithClient {
   }
 
   @Test
+  void oneSilentReplicaDoesNotUseUpAnUploadsTimeout() throws IOException {
+    ClientProfile sound = rig.profile();
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      List<String> addresses =
+          List.of(
+              "127.0.0.1:" + silent.getLocalPort(),
+              sound.addresses().get(1),
+              sound.addresses().get(2));
+      LedgerClient hasty =
+          rig.connector.client(
+              new ClientProfile(sound.ledger(), addresses, sound.caFile(), sound.token()),
+              ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(1)));
+
+      assertThat(
+              hasty
+                  .files()
+                  .upload((HEADER + row("r", "a", "")).getBytes(UTF_8), Map.of())
+                  .join()
+                  .accepted())
+          .isOne();
+    }
+  }
+
+  @Test
   void advicesThatReachTheNewestEventAreFresh() throws Exception {
     for (String reference : List.of("x", "y")) {
       client
@@ -176,6 +205,8 @@ class RefusedMeansNotDoneTest extends WithClient {
 
     assertThat(rig.send(OPERATOR, "GET", "advices", "").body()).contains("not_fresh");
     assertThat(rig.send(OPERATOR, "GET", "advices?after=2", "").body()).contains("not_fresh");
+    assertThat(rig.send(OPERATOR, "GET", "advices?consistency=as_it_stands", "").body())
+        .contains(">y<");
     assertThat(rig.send(OPERATOR, "GET", "advices?limit=1", "").body()).contains(">x<");
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.files.FileException;
 import org.tidewater.files.instruct.Conventions;
 import org.tidewater.files.instruct.DateOrder;
+import org.tidewater.files.instruct.DecimalMark;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.InstructionRow;
 
@@ -236,6 +238,55 @@ class CsvMeaningTest {
     };
     assertThat(read(lines).getLast()).containsEntry("quantity", "10");
     refused("row 2, quantity", lines[0], lines[2]);
+  }
+
+  @Test
+  void aRunOnIsRefusedEvenIfTheJoinedNumberWouldBeRefusedToo() {
+    refused("quote that", HEADER + ",Notes", A.replace("USD", "KWD").replace("2500.00", "12,500"));
+    Conventions point = new Conventions(DecimalMark.POINT, null, ZoneOffset.UTC, List.of());
+    assertThatThrownBy(() -> read(point, HEADER + ",Notes", A.replace("2500.00", "2500,50")))
+        .hasMessageContaining("quote that");
+  }
+
+  @Test
+  void aPriceThatIsFarOutSpeaksAgainstItsRow() {
+    refused(
+        "row 3, amount",
+        HEADER + ",Price",
+        "A" + TERMS + "100,11250,112.50",
+        "B" + TERMS + "100,12,500.00");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Line No, 8, 1", "Trade ID, 77123, 311"})
+  void regularSerialNumbersShowThatEveryRowIsWhole(String title, int first, int step) {
+    List<String> lines = new ArrayList<>(List.of(HEADER + "," + title));
+    for (int n = 0; n < 6; n++) {
+      lines.add("R" + n + TERMS + "10,750," + (first + n * step));
+    }
+    assertThat(read(lines.toArray(String[]::new)))
+        .hasSize(6)
+        .allMatch(row -> row.get("amount").equals("750.00"));
+
+    lines.add("typed" + TERMS + "10,2,500");
+    refused("row 8, amount", lines.toArray(String[]::new));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"2.500,00|1.250", "2500.00|125"})
+  void aCutAmountIsSeenPastGroupsAndFreeTransfers(String before, String cut) {
+    String terms = TERMS.replace(',', ';') + "100;";
+    String text =
+        String.join(
+            "\n",
+            HEADER.replace(',', ';'),
+            "F" + terms.replace("USD", ""),
+            "A" + terms + before,
+            "B" + terms + cut);
+    assertThatThrownBy(() -> parse(text, Conventions.DEFAULT))
+        .hasMessageContainingAll("row 4, amount", "cut off");
   }
 
   @Test

@@ -147,6 +147,11 @@ public final class Reply {
     return resent;
   }
 
+  /** The ledger's refusal of a write, as far as it holds for every copy. */
+  public ApiError verdict(ApiError refusal) {
+    return resent ? refusal.afterDoubt() : refusal;
+  }
+
   public void ok(Object document) {
     json(HttpResponseStatus.OK, document);
   }

@@ -92,7 +92,7 @@ public final class CredentialEndpoints {
         List.of(command),
         reply.onAnswer(results -> {
           if (results.getFirst() instanceof Result.Refused refused) {
-            throw new ApiException(Refusals.of(refused));
+            throw new ApiException(reply.verdict(Refusals.of(refused)));
           }
           // A replica answers a write only once it has applied it.
           reply.ok(

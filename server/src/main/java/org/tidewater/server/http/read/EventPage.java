@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.ClientId;
@@ -43,12 +44,12 @@ final class EventPage {
   }
 
   /**
-   * The same, but a page that ends at the newest event lacks no outcome that the other party was
-   * told of. Earlier pages ask no parent, and so can be read while one is cut off.
+   * The same, but a fresh page that ends at the newest event lacks no outcome that the other party
+   * was told of. Earlier pages ask no parent, and so can be read while one is cut off.
    */
-  void readFresh(Consumer<Events> next) {
+  void read(Consistency consistency, Consumer<Events> next) {
     read(page -> {
-      if (cursor() == page.last()) {
+      if (consistency == Consistency.FRESH && cursor() == page.last()) {
         ReadEndpoints.fresh(
             caller, EnumSet.allOf(Tree.class), this::readOn, reply, more -> take(more, next));
       } else {

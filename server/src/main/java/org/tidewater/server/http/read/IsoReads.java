@@ -61,14 +61,16 @@ public final class IsoReads {
     long after = request.number("after", 0, Long.MAX_VALUE, 0);
     ClientId client = request.client();
     new EventPage(request, "after", after, request.pageSize(), reply)
-        .readFresh(events -> {
-          List<Instruction> outcomes = events.outcomes();
-          reply
-              .headers()
-              .set(Wire.NEXT_HEADER, outcomes.isEmpty() ? after : outcomes.getLast().event())
-              .set(Wire.NEWEST_HEADER, events.last());
-          sendLong(request, reply, () -> advise(client, outcomes));
-        });
+        .read(
+            request.consistency(),
+            events -> {
+              List<Instruction> outcomes = events.outcomes();
+              reply
+                  .headers()
+                  .set(Wire.NEXT_HEADER, outcomes.isEmpty() ? after : outcomes.getLast().event())
+                  .set(Wire.NEWEST_HEADER, events.last());
+              sendLong(request, reply, () -> advise(client, outcomes));
+            });
   }
 
   /** One message from one snapshot: pages from different moments would not add up. */

@@ -193,7 +193,7 @@ public enum Endpoint {
       case UPLOAD ->
           List.of("dry_run", "format", "decimal_mark", "date_order", "zone", "ignore_columns");
 
-      case ADVICES -> List.of("after", "limit", "client");
+      case ADVICES -> List.of("after", "limit", "client", "consistency");
       case HOLDINGS -> List.of("account", "limit");
       case ALIAS -> List.of("account");
       case STATEMENT -> List.of("account", "asset", "from", "to", "format", "consistency");

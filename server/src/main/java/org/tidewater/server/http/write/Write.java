@@ -175,10 +175,7 @@ public final class Write<T> {
       Caller caller, Command.Request command, Result result, Reply reply) {
     long nowMillis = caller.replica().agreedMillis();
     return switch (result) {
-      case Result.Refused refused -> {
-        ApiError error = Refusals.of(refused);
-        yield ItemResult.failed(reply.isResent() ? error.afterDoubt() : error);
-      }
+      case Result.Refused refused -> ItemResult.failed(reply.verdict(Refusals.of(refused)));
       case Result.Accepted accepted ->
           ItemResult.of(
               command instanceof Control control
