@@ -113,10 +113,12 @@ public final class CredentialCommand {
     private IssuedCredential issueAfresh(LedgerClient client) throws IOException {
       Path pending = file.toAbsolutePath().resolveSibling(file.getFileName() + ".pending");
       boolean again = Files.exists(pending);
-      if (!again) {
-        ClientProfile own = readProfile();
-        new ClientProfile(own.ledger(), own.addresses(), own.caFile(), Tokens.draw())
-            .write(pending);
+      ClientProfile own = readProfile();
+      ClientProfile earlier = again ? ClientProfile.read(pending) : null;
+      // An earlier try lends its token, but not its addresses, which may be why it failed.
+      if (earlier == null || earlier.ledger().equals(own.ledger())) {
+        String token = earlier == null ? Tokens.draw() : earlier.token();
+        new ClientProfile(own.ledger(), own.addresses(), own.caFile(), token).write(pending);
       }
       try {
         IssuedCredential issued = send(client, pending);

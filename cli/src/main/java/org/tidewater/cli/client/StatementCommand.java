@@ -14,7 +14,7 @@ import org.tidewater.api.client.StatementRequest;
 import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Statement;
-import org.tidewater.api.text.SettlementDay;
+import org.tidewater.server.statement.Period;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -57,7 +57,7 @@ public final class StatementCommand extends LedgerCommand {
   @Override
   protected void checkOptions() {
     try {
-      Stream.of(from, to).filter(Objects::nonNull).forEach(SettlementDay::parse);
+      Stream.of(from, to).filter(Objects::nonNull).forEach(Period::start);
     } catch (IllegalArgumentException _) {
       throw misuse("--from and --to are each a date, such as 2030-01-31, or a time with an offset");
     }

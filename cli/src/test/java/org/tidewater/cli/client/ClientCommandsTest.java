@@ -155,6 +155,21 @@ class ClientCommandsTest {
     assertThat(succeed("whoami --profile " + home.resolve("audit.json"))).startsWith("audit");
   }
 
+  @Test
+  void anIssueThatIsTriedAgainKeepsItsTokenAndNotItsAddresses() throws IOException {
+    ClientProfile alder =
+        new NetworkFolder(folder.resolve("network")).readProfile(new LedgerName("alder"));
+    String token = Tokens.draw();
+    new ClientProfile("alder", List.of(alder.addresses().getLast()), alder.caFile(), token)
+        .write(folder.resolve("retried.json.pending"));
+    Path file = folder.resolve("retried.json");
+
+    succeed("credential issue --ledger alder retried --role reader --out", file.toString());
+
+    assertThat(ClientProfile.read(file).token()).isEqualTo(token);
+    assertThat(ClientProfile.read(file).addresses()).isEqualTo(alder.addresses());
+  }
+
   /** A ledger forgets a revoked token after a day, or when it is restored from before its issue. */
   @Test
   void anOldProfileDoesNotBringItsTokenBackToLife() throws IOException {
