@@ -24,3 +24,14 @@ Reading positions needs the old segment formats, but not the old rules: `DiskSur
 The first design finished an interrupted run from its drafts, and that was itself one of the six. Now a run puts back every folder that has logged nothing since, and starts over. The same step mends the case where one replica took a draft and the others refused theirs.
 
 `upgrade` cannot tell copies from originals, so it always adopts in place and also leaves the draft. A node deletes its draft once it has it.
+
+## Ledgers that 0.2.0 could not replay
+
+Three bugs of 0.2.0 exhausted a replica's heap again at every start. The replayer may use 70% of the machine's memory, so it gets past such an entry. We stopped a ledger by each, on a heap of 364 MiB and a limit of 120, and upgraded it.
+Each then took writes in that same heap, gave a backup, and came back from another kill. This was one run of each, and no test repeats it.
+
+| Stopped by | Counted afterwards | Found afterwards |
+|---|---|---|
+| 4,000 cancels of 50 blocks | 0.4 MiB | No instruction open |
+| Funding 300 blocks with a priority | 99 MiB | All 300 open |
+| Holdings five levels deep | 70 MiB | 3,050 transfers settled, 38 open |
