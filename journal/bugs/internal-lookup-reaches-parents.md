@@ -14,8 +14,12 @@ A look-up of any open instruction asked its trees, and the ledger then asked its
 
 ## Fix
 
-A look-up of a trade that this ledger decides asks no tree.
+A look-up of a trade that this ledger decides asks no tree. Where a ledger above decides, as a fund's institution may, the SYNC bears the trade's scope, which each ledger lowers by one step before it passes the SYNC on.
 
 ## Test
 
-`LookUpTest.aTradeThatThisLedgerDecidesAsksNoParent`.
+`LookUpTest.aTradeThatThisLedgerDecidesAsksNoParent`, and `InternalLookUpTest` for a fund.
+
+## Cost
+
+A SYNC is one byte longer, and reads share one only if they have the same scope. An institution can tell its fund's look-ups of internal trades from its other reads.

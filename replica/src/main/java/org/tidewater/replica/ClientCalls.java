@@ -11,6 +11,7 @@ import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.ClockAlarm;
@@ -29,7 +30,7 @@ final class ClientCalls {
   private final Submissions submissions;
   private final FreshReads reads;
   private final Runnable wake;
-  private final OverloadFilter overloadFilter = new OverloadFilter();
+  private final OverloadFilter overloadFilter = new OverloadFilter(new OwnGroup());
   private final List<Runnable> eventListeners = new ArrayList<>();
   private long notifiedOutcomes;
 
@@ -69,25 +70,44 @@ final class ClientCalls {
       held.accept(new Answer.Failed<>(Failure.OVERLOADED));
     } else {
       overloadFilter.submit(
-          member.ledger(),
-          agreedMillis(),
-          submissions.queuedMillis(loop.nowMillis()),
-          requests,
-          held,
-          (rest, answered) ->
-              submissions.add(
-                  Requests.of(rest), loop.nowMillis(), Replica.TIMEOUT_MILLIS, answered));
+          agreedMillis(), submissions.queuedMillis(loop.nowMillis()), requests, held);
     }
   }
 
-  <T> void readFresh(Set<Tree> trees, Function<Ledger, T> query, Consumer<Answer<T>> done) {
+  private final class OwnGroup implements OverloadFilter.Group {
+    @Override
+    public Ledger books() {
+      return member.ledger();
+    }
+
+    @Override
+    public void log(List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done) {
+      submissions.add(Requests.of(requests), loop.nowMillis(), Replica.TIMEOUT_MILLIS, done);
+    }
+
+    @Override
+    public void catchUp(Consumer<Answer<List<Result>>> done) {
+      readFresh(
+          Set.of(),
+          Scope.NETWORK,
+          _ -> List.<Result>of(),
+          answer ->
+              done.accept(
+                  answer.equals(new Answer.Failed<>(Failure.NOT_FRESH))
+                      ? new Answer.Failed<>(Failure.UNAVAILABLE)
+                      : answer));
+    }
+  }
+
+  <T> void readFresh(
+      Set<Tree> trees, Scope scope, Function<Ledger, T> query, Consumer<Answer<T>> done) {
     wake.run();
     member.noteClient();
     Consumer<Answer<Long>> held =
         barrier -> loop.later().accept(() -> runAfter(barrier, query, done));
     Failure failure = whyNotServing();
     if (failure == null) {
-      reads.add(trees, loop.nowMillis() + Replica.TIMEOUT_MILLIS, held);
+      reads.add(trees, scope, loop.nowMillis() + Replica.TIMEOUT_MILLIS, held);
     } else {
       held.accept(new Answer.Failed<>(failure));
     }

@@ -11,6 +11,7 @@ import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.ClockAlarm;
@@ -270,8 +271,9 @@ final class HostedReplica implements Replica {
   }
 
   @Override
-  public <T> void readFresh(Set<Tree> trees, Function<Ledger, T> query, Consumer<Answer<T>> done) {
-    clients.readFresh(trees, query, done);
+  public <T> void readFresh(
+      Set<Tree> trees, Scope scope, Function<Ledger, T> query, Consumer<Answer<T>> done) {
+    clients.readFresh(trees, scope, query, done);
   }
 
   @Override

@@ -163,6 +163,7 @@ final class Leadership {
   void receive(int peer, PeerMessage.BarrierRequest request) {
     barriers.read(
         request.trees(),
+        request.scope(),
         () -> {
           raft.attend(peer);
           long timeMillis = Math.max(raft.agreedMillis().orElse(0), ledger.nowMillis());

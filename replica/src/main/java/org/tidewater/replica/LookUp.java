@@ -6,7 +6,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
@@ -33,12 +35,17 @@ public final class LookUp {
     // could tell from their SYNCs when an instruction that is being watched stops being short.
     replica.readFresh(
         trees,
+        own.order() instanceof Order.Settle settle ? settle.scope() : Scope.NETWORK,
         books -> requireNonNullElse(books.lookUpBriefly(client, own.reference()), own),
         answer ->
             done.accept(
-                own.status() == Status.PENDING
-                        && answer.equals(new Answer.Failed<>(Failure.NOT_FRESH))
-                    ? new Answer.Ok<>(own)
-                    : answer));
+                answer.equals(new Answer.Failed<>(Failure.NOT_FRESH)) ? outOfTime(own) : answer));
+  }
+
+  /** The answer when no news has come in time. */
+  public static Answer<Instruction> outOfTime(Instruction own) {
+    return own.status() == Status.PENDING
+        ? new Answer.Ok<>(own)
+        : new Answer.Failed<>(Failure.NOT_FRESH);
   }
 }

@@ -8,6 +8,7 @@ import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.ClockAlarm;
@@ -38,7 +39,13 @@ public interface Replica {
    * and to either party of a settlement in the given trees. With no trees it asks no other ledger,
    * so it may lack an outcome that is on its way here.
    */
-  <T> void readFresh(Set<Tree> trees, Function<Ledger, T> query, Consumer<Answer<T>> done);
+  default <T> void readFresh(Set<Tree> trees, Function<Ledger, T> query, Consumer<Answer<T>> done) {
+    readFresh(trees, Scope.NETWORK, query, done);
+  }
+
+  /** The same for the settlements that are decided within a scope. No ledger above it is asked. */
+  <T> void readFresh(
+      Set<Tree> trees, Scope scope, Function<Ledger, T> query, Consumer<Answer<T>> done);
 
   /**
    * The time that a majority's clocks have reached, as far as this replica has heard. Answers go by

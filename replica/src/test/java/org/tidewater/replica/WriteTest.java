@@ -113,6 +113,33 @@ class WriteTest {
     assertThat(Orders.has(asked.replica().inspect(), "late")).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFollowerThatIsBehindDoesNotPutOffARepeat(boolean withAnotherRequest) {
+    Rig sellers =
+        new Rig(1, 3, Tuning.DEFAULT, Rig.CSD, Rig.RESERVE, Rig.SELLER, Rig.BUYER).settled();
+    Machine asked = Orders.funded(sellers).followers(Rig.SELLER).getFirst();
+    sellers.drop = frame -> frame.touches(asked);
+    asked.replica().submit(Collections.nCopies(5_001, Orders.open("a")), _ -> {});
+    for (int n = 0; n < 40; n++) {
+      asked.replica().submit(List.of(Orders.sale(sellers, "spike" + n)), _ -> {});
+    }
+    sellers.run(400);
+    Command.Request sale = Orders.sale(sellers, "sale");
+    sellers.commit(sellers.leader(Rig.SELLER), sale);
+    List<Command.Request> batch = new ArrayList<>(List.of(sale, Orders.sale(sellers, "new")));
+    if (withAnotherRequest) {
+      batch.add(Orders.open("b"));
+    }
+    List<Result> results = new ArrayList<>();
+    asked.replica().submit(batch, answer -> results.addAll(Rig.valueOf(answer)));
+    sellers.drop = _ -> false;
+    sellers.runUntil(() -> !results.isEmpty());
+
+    assertThat(results.get(0)).isInstanceOf(Result.Accepted.class);
+    assertThat(results.get(1)).isEqualTo(new Result.Refused(Refusal.OVERLOADED, Field.NONE));
+  }
+
   @Test
   void aLeaderRefusesWhatItsFollowersTogetherForwardBeyondItsBacklog() {
     List<Command.Request> most = Collections.nCopies(Rig.SMALL.backlogRequests(), Orders.open("a"));

@@ -32,6 +32,7 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
@@ -97,9 +98,9 @@ class PrivacyTest {
                 ALICE,
                 sim.ledger("alice-custodian"),
                 frame ->
-                    frame instanceof LinkFrame.Sync(Tree tree, long nonce)
+                    frame instanceof LinkFrame.Sync(Tree tree, long nonce, Scope scope)
                         ? new LinkFrame.Sync(
-                            tree, nonce ^ (sim.health("alice").accounts() > 2 ? 1 : 0))
+                            tree, nonce ^ (sim.health("alice").accounts() > 2 ? 1 : 0), scope)
                         : frame);
 
     assertThat(

@@ -1,9 +1,9 @@
 package org.tidewater.replica.read;
 
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.link.LinkEnd;
@@ -27,11 +28,13 @@ public final class Barriers {
   private static final int MAX_READS = 30_000;
   private static final int MAX_SYNCS_OF_A_CHILD = 2_000;
 
+  private record Reach(Tree tree, Scope scope) {}
+
   private final Ledger ledger;
   private final RaftGroup raft;
   private final LinkEnds links;
   private final Function<LedgerName, RandomGenerator> nonces;
-  private final Map<Tree, SyncRounds> rounds = new EnumMap<>(Tree.class);
+  private final Map<Reach, SyncRounds> rounds = new LinkedHashMap<>();
   private final FreshnessWaiter.Quota readQuota = new FreshnessWaiter.Quota(MAX_READS);
   private final Map<LedgerName, FreshnessWaiter.Quota> syncQuotas = new HashMap<>();
   private final List<FreshnessWaiter> arrived = new ArrayList<>();
@@ -48,8 +51,8 @@ public final class Barriers {
   }
 
   /** Runs {@code fresh} when the books here are, or never. */
-  public void read(Set<Tree> trees, Runnable fresh) {
-    await(trees, null, readQuota, fresh);
+  public void read(Set<Tree> trees, Scope scope, Runnable fresh) {
+    await(trees, scope, null, readQuota, fresh);
   }
 
   public void receive(LinkEnd from, int replica, LinkFrame.Sync sync) {
@@ -59,6 +62,7 @@ public final class Barriers {
     if (branch == null || !asker.equals(branch.parent())) {
       await(
           EnumSet.of(sync.tree()),
+          sync.scope(),
           asker,
           syncQuotas.computeIfAbsent(asker, _ -> new FreshnessWaiter.Quota(MAX_SYNCS_OF_A_CHILD)),
           () -> from.reply(replica, new LinkFrame.Synced(sync.nonce(), from.link().sent())));
@@ -70,9 +74,13 @@ public final class Barriers {
   }
 
   private void await(
-      Set<Tree> trees, @Nullable LedgerName asker, FreshnessWaiter.Quota quota, Runnable reply) {
+      Set<Tree> trees,
+      Scope scope,
+      @Nullable LedgerName asker,
+      FreshnessWaiter.Quota quota,
+      Runnable reply) {
     if (!quota.isSpent()) {
-      arrived.add(new FreshnessWaiter(trees, asker, quota, reply));
+      arrived.add(new FreshnessWaiter(trees, scope, asker, quota, reply));
     }
   }
 
@@ -106,9 +114,11 @@ public final class Barriers {
       boolean relevant = waiter.covers(tree) && ledger.config().branch(tree) != null;
       LedgerName target = relevant ? ledger.syncTarget(tree, waiter.asker()) : null;
       if (target != null) {
+        Scope above = waiter.scope().atParent();
         rounds
             .computeIfAbsent(
-                tree, _ -> new SyncRounds(tree, links.to(target), nonces.apply(target)))
+                new Reach(tree, above),
+                _ -> new SyncRounds(tree, above, links.to(target), nonces.apply(target)))
             .add(waiter);
       }
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
@@ -28,9 +29,9 @@ public final class FreshReads {
   }
 
   /** {@code done} is given the barrier's index, once that is applied. */
-  public void add(Set<Tree> trees, long deadlineMillis, Consumer<Answer<Long>> done) {
+  public void add(Set<Tree> trees, Scope scope, long deadlineMillis, Consumer<Answer<Long>> done) {
     if (calls.size() < MAX_OPEN) {
-      calls.add(new Read(calls.nextId(), trees, deadlineMillis, done));
+      calls.add(new Read(calls.nextId(), trees, scope, deadlineMillis, done));
     } else {
       done.accept(new Answer.Failed<>(Failure.OVERLOADED));
     }
@@ -70,18 +71,20 @@ public final class FreshReads {
 
   private static final class Read extends LeaderCall<Long> {
     private final Set<Tree> trees;
+    private final Scope scope;
     private long barrier = -1;
     private long timeMillis;
     private boolean over;
 
-    Read(long id, Set<Tree> trees, long deadlineMillis, Consumer<Answer<Long>> done) {
+    Read(long id, Set<Tree> trees, Scope scope, long deadlineMillis, Consumer<Answer<Long>> done) {
       super(id, deadlineMillis, done);
       this.trees = Set.copyOf(trees);
+      this.scope = scope;
     }
 
     @Override
     protected PeerMessage message(int leaderTerm, long appliedIndex) {
-      return new PeerMessage.BarrierRequest(id(), trees);
+      return new PeerMessage.BarrierRequest(id(), trees, scope);
     }
 
     @Override

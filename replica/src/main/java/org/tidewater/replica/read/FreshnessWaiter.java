@@ -3,6 +3,7 @@ package org.tidewater.replica.read;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
 
 /** A read or a child's SYNC, waiting for this ledger to be fresh in some trees. */
@@ -21,6 +22,7 @@ final class FreshnessWaiter {
   }
 
   private final Set<Tree> trees;
+  private final Scope scope;
   private final @Nullable LedgerName asker;
   private final Quota quota;
   private final Runnable reply;
@@ -30,8 +32,10 @@ final class FreshnessWaiter {
 
   private boolean abandoned;
 
-  FreshnessWaiter(Set<Tree> trees, @Nullable LedgerName asker, Quota quota, Runnable reply) {
+  FreshnessWaiter(
+      Set<Tree> trees, Scope scope, @Nullable LedgerName asker, Quota quota, Runnable reply) {
     this.trees = trees;
+    this.scope = scope;
     this.asker = asker;
     this.quota = quota;
     this.reply = reply;
@@ -43,8 +47,13 @@ final class FreshnessWaiter {
     return asker;
   }
 
+  Scope scope() {
+    return scope;
+  }
+
+  /** Whether it needs news of that tree from above this ledger. */
   boolean covers(Tree tree) {
-    return trees.contains(tree);
+    return trees.contains(tree) && scope.stepsUp() != 0;
   }
 
   void addStep() {

@@ -4,13 +4,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.link.LinkEnd;
 import org.tidewater.replica.wire.LinkFrame;
 
 /**
- * The SYNCs sent up one tree. Waiters share the next one to be sent and never join one that has
- * left, whose answer might predate them. An answer also serves every earlier round.
+ * The SYNCs sent up one tree with one scope. Waiters share the next one to be sent and never join
+ * one that has left, whose answer might predate them. An answer also serves every earlier round.
  */
 final class SyncRounds {
   private static final int RETRY_MILLIS = 300;
@@ -31,6 +32,7 @@ final class SyncRounds {
   }
 
   private final Tree tree;
+  private final Scope scope;
   private final LinkEnd end;
   private final RandomGenerator nonces;
   private final ArrayDeque<Round> rounds = new ArrayDeque<>();
@@ -38,8 +40,9 @@ final class SyncRounds {
   private int waiting;
   private long soughtMillis;
 
-  SyncRounds(Tree tree, LinkEnd end, RandomGenerator nonces) {
+  SyncRounds(Tree tree, Scope scope, LinkEnd end, RandomGenerator nonces) {
     this.tree = tree;
+    this.scope = scope;
     this.end = end;
     this.nonces = nonces;
   }
@@ -102,6 +105,6 @@ final class SyncRounds {
     waiting += unsent.size();
     unsent.clear();
     rounds.add(round);
-    end.sendToLeader(new LinkFrame.Sync(tree, round.nonce));
+    end.sendToLeader(new LinkFrame.Sync(tree, round.nonce, scope));
   }
 }

@@ -2,6 +2,7 @@ package org.tidewater.replica.wire;
 
 import java.util.List;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
 
 /**
@@ -28,8 +29,12 @@ public sealed interface LinkFrame extends Frame {
     public static final long UNASKED = Long.MAX_VALUE;
   }
 
-  /** Asks how far the link must be applied to reflect all that is decided in a tree. */
-  record Sync(Tree tree, long nonce) implements LinkFrame {}
+  /**
+   * Asks how far the link must be applied to reflect all that is decided in a tree.
+   *
+   * @param scope how much further it may be passed on, as the receiver sees it
+   */
+  record Sync(Tree tree, long nonce, Scope scope) implements LinkFrame {}
 
   record Synced(long nonce, long position) implements LinkFrame {}
 

@@ -6,6 +6,7 @@ import java.util.Set;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -45,6 +46,7 @@ final class PeerCodec {
         for (Tree tree : Tree.values()) {
           out.writeBoolean(m.trees().contains(tree));
         }
+        m.scope().write(out);
       }
       case PeerMessage.Barrier m ->
           out.writeByte(9).writeLong(m.id()).writeLong(m.index()).writeLong(m.timeMillis());
@@ -162,7 +164,7 @@ final class PeerCodec {
               in.readLong(),
               Requests.read(in));
       case 7 -> new PeerMessage.Overloaded(in.readInt(), in.readLong());
-      case 8 -> new PeerMessage.BarrierRequest(in.readLong(), readTrees(in));
+      case 8 -> new PeerMessage.BarrierRequest(in.readLong(), readTrees(in), Scope.read(in));
       case 9 -> new PeerMessage.Barrier(in.readLong(), in.readLong(), in.readLong());
       case 10 -> new PeerMessage.CopyRequest(in.readLong(), Position.read(in), in.readInt());
       case 11 ->

@@ -6,6 +6,7 @@ import java.util.Set;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.Position;
@@ -140,7 +141,7 @@ public sealed interface PeerMessage {
   record Overloaded(int term, long id) implements PeerMessage {}
 
   /** Asks the leader how far to apply before a fresh read of these trees. */
-  record BarrierRequest(long id, Set<Tree> trees) implements PeerMessage {}
+  record BarrierRequest(long id, Set<Tree> trees, Scope scope) implements PeerMessage {}
 
   /** {@code timeMillis} is the date that the leader would give an entry now. */
   record Barrier(long id, long index, long timeMillis) implements PeerMessage {}

@@ -6,7 +6,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
@@ -16,30 +18,51 @@ import org.tidewater.replica.answer.Answer;
 
 /**
  * Answers the requests that an overloaded ledger would put off, so that they cost no log entry. The
- * books here may be a little behind, which is harmless: that refusal only says to try again.
+ * books here may lack a sale that was just accepted elsewhere, so each refusal waits until they are
+ * fresh, and a repeat is then answered from them.
  */
 public final class OverloadFilter {
+  /** The replica's group. Once either call has succeeded, the replica's books are fresh. */
+  public interface Group {
+    Ledger books();
+
+    void log(List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done);
+
+    /** Gives no results, and costs no entry. */
+    void catchUp(Consumer<Answer<List<Result>>> done);
+  }
+
   private static final Result PUT_OFF = new Result.Refused(Refusal.OVERLOADED, Field.NONE);
+
+  private final Group group;
 
   /** The books know nothing of these, so by the books alone each batch would get the same room. */
   private int salesAhead;
 
-  /** Hands the other requests to {@code log}, and gives {@code done} every result in order. */
+  public OverloadFilter(Group group) {
+    this.group = group;
+  }
+
+  /** Logs the other requests, and gives {@code done} every result in order. */
   public void submit(
-      Ledger books,
       long wallMillis,
       long queuedMillis,
       List<? extends Command.Request> requests,
-      Consumer<Answer<List<Result>>> done,
-      BiConsumer<List<? extends Command.Request>, Consumer<Answer<List<Result>>>> log) {
+      Consumer<Answer<List<Result>>> done) {
+    Pacer.Ahead ahead = new Pacer.Ahead(salesAhead, queuedMillis);
     split(
-        books.wouldPutOff(requests, wallMillis, new Pacer.Ahead(salesAhead, queuedMillis)),
+        group.books().wouldPutOff(requests, wallMillis, ahead),
         requests,
+        request -> refusalOrRepeat(request, wallMillis),
         done,
         (rest, answered) -> {
+          if (rest.isEmpty() && !requests.isEmpty()) {
+            group.catchUp(answered);
+            return;
+          }
           int sales = (int) rest.stream().filter(one -> Pacer.paces(one, wallMillis)).count();
           salesAhead += sales;
-          log.accept(
+          group.log(
               rest,
               answer -> {
                 salesAhead -= sales;
@@ -48,39 +71,42 @@ public final class OverloadFilter {
         });
   }
 
+  private Result refusalOrRepeat(Command.Request request, long wallMillis) {
+    Ledger books = group.books();
+    Command.Instruct sale = (Command.Instruct) Access.unsigned(request);
+    return books.lookUpBriefly(sale.client(), sale.reference()) == null
+        ? PUT_OFF
+        : books.rehearse(List.of(request), wallMillis).getFirst();
+  }
+
+  /** {@code unlogged} answers each request that is put off, once {@code send} has succeeded. */
   static void split(
       BitSet putOff,
       List<? extends Command.Request> requests,
+      Function<Command.Request, Result> unlogged,
       Consumer<Answer<List<Result>>> done,
-      BiConsumer<List<? extends Command.Request>, Consumer<Answer<List<Result>>>> log) {
+      BiConsumer<List<? extends Command.Request>, Consumer<Answer<List<Result>>>> send) {
     if (putOff.isEmpty()) {
-      log.accept(requests, done);
+      send.accept(requests, done);
       return;
     }
     List<Command.Request> rest = new ArrayList<>();
     for (int i = putOff.nextClearBit(0); i < requests.size(); i = putOff.nextClearBit(i + 1)) {
       rest.add(requests.get(i));
     }
-    if (rest.isEmpty()) {
-      done.accept(merge(putOff, List.of()));
-    } else {
-      log.accept(
-          rest,
-          answer ->
-              done.accept(
-                  answer instanceof Answer.Ok<List<Result>>(List<Result> results)
-                      ? merge(putOff, results)
-                      : answer));
-    }
-  }
-
-  private static Answer<List<Result>> merge(BitSet putOff, List<Result> others) {
-    int count = putOff.cardinality() + others.size();
-    List<Result> results = new ArrayList<>(count);
-    Iterator<Result> other = others.iterator();
-    while (results.size() < count) {
-      results.add(putOff.get(results.size()) ? PUT_OFF : other.next());
-    }
-    return new Answer.Ok<>(results);
+    send.accept(
+        rest,
+        answer -> {
+          if (!(answer instanceof Answer.Ok<List<Result>>(List<Result> others))) {
+            done.accept(answer);
+            return;
+          }
+          List<Result> results = new ArrayList<>(requests.size());
+          Iterator<Result> other = others.iterator();
+          for (int i = 0; i < requests.size(); i++) {
+            results.add(putOff.get(i) ? unlogged.apply(requests.get(i)) : other.next());
+          }
+          done.accept(new Answer.Ok<>(results));
+        });
   }
 }

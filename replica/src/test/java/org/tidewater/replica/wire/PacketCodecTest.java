@@ -17,6 +17,7 @@ import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.MalformedException;
@@ -57,7 +58,7 @@ class PacketCodecTest {
                 new PeerMessage.Gap(5),
                 new PeerMessage.Digest(new Position(3, 9), -7, true),
                 new PeerMessage.Overloaded(1, 2),
-                new PeerMessage.BarrierRequest(1, Set.of(Tree.CASH)),
+                new PeerMessage.BarrierRequest(1, Set.of(Tree.CASH), Scope.internal(2)),
                 new PeerMessage.Barrier(1, 2, 3),
                 new PeerMessage.Outward(FUND, 1, LinkFrame.Probe.ECHO),
                 new PeerMessage.Inward(FUND, 1, new Frame.Detoured(2, LinkFrame.Probe.CHOSEN)),
@@ -81,7 +82,7 @@ class PacketCodecTest {
             new LinkFrame.Time(1, 2),
             new Frame.Detoured(2, LinkFrame.Probe.CALL),
             new LinkFrame.Resume(1, 2, true, 3),
-            new LinkFrame.Sync(Tree.CASH, 1),
+            new LinkFrame.Sync(Tree.CASH, 1, Scope.internal(1)),
             new LinkFrame.Enquiry(1, false),
             new LinkFrame.Positions(1, 2, 3, true),
             new LinkFrame.Synced(1, 2));
@@ -100,10 +101,11 @@ class PacketCodecTest {
   @Test
   void theEncodingThatNeighboursRelyOnIsFixed() {
     byte[] packet =
-        PacketCodec.encode(List.of(new Envelope(BANK, FUND, 2, new LinkFrame.Sync(Tree.CASH, 7))));
+        PacketCodec.encode(
+            List.of(new Envelope(BANK, FUND, 2, new LinkFrame.Sync(Tree.CASH, 7, Scope.NETWORK))));
     assertThat(HexFormat.of().formatHex(packet))
         .isEqualTo(
-            "03" + "0000000462616e6b" + "010000000466756e64" + "02" + "05010000000000000007");
+            "03" + "0000000462616e6b" + "010000000466756e64" + "02" + "0501000000000000000700");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.tidewater.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.tidewater.server.http.ApiRig.OPERATOR;
 
 import java.math.BigInteger;
@@ -8,6 +9,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +28,7 @@ import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.replica.Replica;
 
 /** Cases in which a plausible answer would mislead the client. */
 class MisleadingAnswersTest extends WithClient {
@@ -72,6 +76,22 @@ class MisleadingAnswersTest extends WithClient {
     assertThat(rig.send(OPERATOR, "POST", "accounts", "{\"account\": \"c\"}").body())
         .contains("unknown_outcome");
     assertThat(rig.send(OPERATOR, "GET", "balances?account=c", "").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void theTwoReadsOfALookUpShareOneDeadline() throws Exception {
+    expect("in", 1);
+    ScriptedReplica asked = rig.replicas.getFirst();
+    asked.waitingAbove = true;
+    asked.slow = true;
+    CompletableFuture.delayedExecutor(3_500, TimeUnit.MILLISECONDS)
+        .execute(() -> asked.slow = false);
+
+    String body =
+        assertTimeoutPreemptively(
+            Duration.ofMillis(3_500 + Replica.TIMEOUT_MILLIS),
+            () -> rig.send(OPERATOR, "GET", "instructions/in", "").body());
+    assertThat(body).contains("pending");
   }
 
   @Test

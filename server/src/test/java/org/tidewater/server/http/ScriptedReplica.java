@@ -18,6 +18,7 @@ import org.tidewater.ledger.tape.PageLostException;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.view.Notices;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
@@ -63,6 +64,9 @@ final class ScriptedReplica implements Replica {
 
   /** While true, no other ledger answers a SYNC. */
   volatile boolean cutOffAbove;
+
+  /** While true, a read that asks another ledger is never answered. */
+  volatile boolean waitingAbove;
 
   /** Runs in each read of the books as they stand, to make it take time. */
   volatile Runnable duringRead = () -> {};
@@ -126,10 +130,11 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
-  public <T> void readFresh(Set<Tree> trees, Function<Ledger, T> query, Consumer<Answer<T>> done) {
+  public <T> void readFresh(
+      Set<Tree> trees, Scope scope, Function<Ledger, T> query, Consumer<Answer<T>> done) {
     if (cutOffAbove && !trees.isEmpty()) {
       calls.add(() -> done.accept(new Answer.Failed<>(Failure.NOT_FRESH)));
-    } else {
+    } else if (!waitingAbove || trees.isEmpty()) {
       call(query, done);
     }
   }

@@ -168,7 +168,8 @@ public final class RandomCheating {
         to,
         cheater.name(),
         new LinkFrame.Resume(Long.MAX_VALUE, Long.MAX_VALUE, true, LinkFrame.Resume.UNASKED));
-    cheater.sendFrame(to, cheater.name(), new LinkFrame.Sync(tree(), dice.nextLong()));
+    cheater.sendFrame(
+        to, cheater.name(), new LinkFrame.Sync(tree(), dice.nextLong(), Scope.NETWORK));
     cheater.sendFrame(to, cheater.name(), new LinkFrame.Synced(dice.nextLong(), Long.MAX_VALUE));
     LinkFrame probe = dice.pick(List.of(LinkFrame.Probe.values()));
     cheater.sendFrame(to, cheater.name(), new Frame.Detoured(dice.nextInt(6), probe));

@@ -1,8 +1,10 @@
 package org.tidewater.server.http.read;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Consistency;
@@ -14,6 +16,7 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.replica.LookUp;
+import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.http.caller.Caller;
@@ -40,6 +43,7 @@ public final class LookUps {
   private final Reference reference;
   private final Consistency consistency;
   private final Reply reply;
+  private final long beganNanos = System.nanoTime();
 
   public LookUps(Request request, Reply reply) {
     this.caller = request.caller();
@@ -67,27 +71,41 @@ public final class LookUps {
         });
   }
 
+  /** It has only the time that the first read left over. */
   private void freshen(Instruction own, Consumer<InstructionState> next) {
     if (own.isDecided()) {
       var _ = reply.loop().schedule(() -> answerInTurn(own, next), OTHER_LEG_MILLIS, MILLISECONDS);
     }
-    Consumer<Answer<Instruction>> done = reply.onAnswer(fresh -> answerInTurn(fresh, next));
+    long leftNanos =
+        MILLISECONDS.toNanos(Replica.TIMEOUT_MILLIS) - (System.nanoTime() - beganNanos);
+    Future<?> timeout =
+        reply
+            .loop()
+            .schedule(
+                () ->
+                    conclude(own.isDecided() ? new Answer.Ok<>(own) : LookUp.outOfTime(own), next),
+                leftNanos,
+                NANOSECONDS);
     LookUp.freshen(
         caller.replica(),
         client,
         own,
         answer -> {
-          if (reply.isOver()) {
-            return;
-          }
-          if (answer instanceof Answer.Failed<Instruction>(Failure failure)
-              && failure == Failure.NOT_FRESH
-              && !caller.isRevoked()) {
-            reply.fail(UNSURE);
-          } else {
-            done.accept(answer);
+          if (timeout.cancel(false)) {
+            conclude(answer, next);
           }
         });
+  }
+
+  private void conclude(Answer<Instruction> answer, Consumer<InstructionState> next) {
+    if (reply.isOver()) {
+      return;
+    }
+    if (answer.equals(new Answer.Failed<>(Failure.NOT_FRESH)) && !caller.isRevoked()) {
+      reply.fail(UNSURE);
+    } else {
+      reply.<Instruction>onAnswer(fresh -> answerInTurn(fresh, next)).accept(answer);
+    }
   }
 
   /** Many look-ups may have passed the first read before any of their answers was made. */
