@@ -156,6 +156,7 @@ final class Download extends InputStream {
 
     @Override
     void onPiece(ByteBuf content) {
+      stopAsking();
       pieces.add(ByteBuffer.wrap(ByteBufUtil.getBytes(content)));
       pace();
     }
@@ -168,8 +169,14 @@ final class Download extends InputStream {
 
     private void hangUp() {
       own.close(new IOException("no longer needed"));
+      stopAsking();
+    }
+
+    /** An idle probe would be closed by a proxy, and then look like a lost replica. */
+    private void stopAsking() {
       if (probe != null) {
         probe.close();
+        probe = null;
       }
     }
 

@@ -86,6 +86,7 @@ class ClientPatienceTest {
   void aDownloadOutlastsASearchButNotItsReplica() throws Exception {
     CompletableFuture<Channel> download = new CompletableFuture<>();
     CountDownLatch answers = new CountDownLatch(2);
+    CompletableFuture<Channel> probe = new CompletableFuture<>();
     LedgerClient client =
         serve(
             ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(8)).pinnedTo(0),
@@ -95,6 +96,7 @@ class ClientPatienceTest {
                 download.complete(channel);
               } else if (answers.getCount() > 0) {
                 say(channel, 0, OK + NO_EVENTS);
+                probe.complete(channel);
                 answers.countDown();
               }
             });
@@ -103,6 +105,9 @@ class ClientPatienceTest {
       say(download.join(), 0, "1\r\nx\r\n");
 
       assertThat(export.read()).isEqualTo('x');
+      assertThat(probe.join().closeFuture().await(60, SECONDS)).isTrue();
+      say(download.join(), 0, "1\r\ny\r\n");
+      assertThat(export.read()).as("it has closed its idle probe, and goes on").isEqualTo('y');
       assertThatThrownBy(export::read).hasMessageContaining("cut short");
     }
   }
