@@ -22,7 +22,7 @@ A question bears a mark, which its answer repeats: how far the asker had sent, p
 
 An acknowledgement or a new message counts as proof that the path works. Packets on a link are closed at 8 KiB, so that this proof keeps coming, and part of a frame brings a receipt.
 
-The same case then settled all 100,000 trades, at 107 bytes each, with no connection closed (one run).
+The same case then settled all 100,000 trades, at 107 bytes each, with no connection closed. At 2 Mbit/s it accepted 49,837, refused the rest with 429, and settled all that it accepted (one run each).
 
 A window that follows the line's rate was considered and not built. It would also throttle a neighbour that is slow to commit, which does best with large entries.
 
