@@ -35,8 +35,10 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.protocol.value.Secret;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.loop.EventLoop;
+import org.tidewater.server.translate.Orders;
 
 /** Nothing that is called refused has acted, or still can. */
 class RefusedMeansNotDoneTest extends WithClient {
@@ -80,6 +82,20 @@ class RefusedMeansNotDoneTest extends WithClient {
     assertThat(List.of(ErrorCode.MALFORMED_REQUEST, ErrorCode.REQUEST_TOO_LARGE))
         .map(code -> ApiError.of(code, null, "too long for this heap").afterDoubt().code())
         .containsOnly(ErrorCode.UNKNOWN_OUTCOME);
+  }
+
+  @Test
+  @ExpectedToFail("only a row with a secret can be told from a repeat")
+  void aRowWithATicketIsNewThoughTheReplicaSentItTwice() throws Exception {
+    String ticket =
+        Orders.settle(InstructionRequest.receive("in", deadline).leg(SHARES, 1, "a").build())
+            .ticketFor(new Secret(1, 2, 3, 4).hash())
+            .text();
+    String file =
+        HEADER.replace("block", "ticket") + row("out", "a", ticket).replace("receive", "deliver");
+    rig.replicas.getFirst().failures.add(Failure.UNKNOWN_OUTCOME);
+
+    assertThat(rig.send(OPERATOR, "POST", "files", file).body()).contains("\"created\":true");
   }
 
   @Test

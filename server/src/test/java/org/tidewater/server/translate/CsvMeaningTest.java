@@ -249,6 +249,16 @@ class CsvMeaningTest {
   }
 
   @Test
+  @ExpectedToFail("a whole export with such ids can have the very same bytes")
+  void aRunOnThatLooksLikeTheOtherRowsIsRefused() {
+    refused(
+        "quote that",
+        HEADER + ",Trade ID",
+        "A" + TERMS + "10,2500,77123",
+        "B" + TERMS + "1,500,37500");
+  }
+
+  @Test
   void aPriceThatIsFarOutSpeaksAgainstItsRow() {
     refused(
         "row 3, amount",
