@@ -14,12 +14,8 @@ The guard asked the books that might be old whether they had a past, and took te
 
 ## Fix
 
-Every start of a whole group waits for its parents, the first included.
+Every start of a whole group waits for its parents, unless the ledger [is new](new-ledger-serves-nobody.md).
 
 ## Test
 
 `UnheardParentTest.booksFromBeforeTheFirstMessageAreNotServedFrom`.
-
-## Cost
-
-A new ledger serves only once its parents have answered, or an operator has vouched. A newcomer must be admitted first.

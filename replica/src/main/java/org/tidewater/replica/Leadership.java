@@ -73,7 +73,7 @@ final class Leadership {
     this.pace = new Pace(place(ledger, loop), depth(ledger.config()), raft::distanceMillis);
     this.neighbourClocks = new NeighbourClocks(ledger, raft, links, loop.nowMillis());
     this.handover = new Handover(raft);
-    this.guard = new RollbackGuard(ledger, raft, loop.nowMillis());
+    this.guard = new RollbackGuard(ledger, raft, loop.config().firstStart(), loop.nowMillis());
     uplink.carriers().keySet().forEach(this::watch);
   }
 

@@ -10,12 +10,14 @@ import org.tidewater.replica.port.HostId;
  * One event loop's replicas, at most one of each ledger.
  *
  * @param owner tells its disk from that of another network with the same names
+ * @param firstStart whether something apart from its disk shows that it has never run
  */
-public record HostConfig(HostId id, List<ReplicaConfig> replicas, Tuning tuning, String owner) {
+public record HostConfig(
+    HostId id, List<ReplicaConfig> replicas, Tuning tuning, String owner, boolean firstStart) {
   public static final String NO_OWNER = "";
 
   public HostConfig(HostId id, List<ReplicaConfig> replicas, Tuning tuning) {
-    this(id, replicas, tuning, NO_OWNER);
+    this(id, replicas, tuning, NO_OWNER, false);
   }
 
   public HostConfig {
@@ -30,6 +32,10 @@ public record HostConfig(HostId id, List<ReplicaConfig> replicas, Tuning tuning,
   }
 
   public HostConfig ownedBy(String other) {
-    return new HostConfig(id, replicas, tuning, other);
+    return new HostConfig(id, replicas, tuning, other, firstStart);
+  }
+
+  public HostConfig withFirstStart(boolean first) {
+    return new HostConfig(id, replicas, tuning, owner, first);
   }
 }

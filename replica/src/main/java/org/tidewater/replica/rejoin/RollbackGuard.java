@@ -117,12 +117,14 @@ public final class RollbackGuard {
   /** Whether this leader has seen enough to stop the ledger, though the log may not say so yet. */
   private boolean stopping;
 
-  public RollbackGuard(Ledger ledger, RaftGroup raft, long nowMillis) {
+  public RollbackGuard(Ledger ledger, RaftGroup raft, boolean firstStart, long nowMillis) {
     this.ledger = ledger;
     this.recovery = ledger.recovery();
     this.enquiries = new Enquiries(ledger, raft, this::isOpen);
     this.raft = raft;
-    this.mayBeOld = !raft.isMajorityAssured();
+    // Empty books are new, and not lost, if their leader has never run before.
+    boolean founding = firstStart && ledger.nowMillis() == 0;
+    this.mayBeOld = !founding && !raft.isMajorityAssured();
     this.waitUntilMillis = mayBeOld ? nowMillis + OUTAGE_WAIT_MILLIS : nowMillis;
   }
 

@@ -17,6 +17,7 @@ import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NamedFiles;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.disk.DataDirectory;
+import org.tidewater.server.trust.Known;
 import org.tidewater.server.upgrade.Upgrade;
 
 /** Everything that one configuration file describes, running. */
@@ -70,6 +71,7 @@ public final class Node implements AutoCloseable {
       for (LoopConfig loop : config.loops()) {
         node.data.writeOnce(settingsOf(loop), ConfigFiles.toJson(FixedSettings.of(config, loop)));
       }
+      new Known(folder).noteRun();
       node.hosts.forEach(RunningHost::begin);
       for (RunningHost host : node.hosts) {
         host.serve();

@@ -31,6 +31,7 @@ import org.tidewater.server.loop.SystemRandomness;
 import org.tidewater.server.metrics.AlarmLog;
 import org.tidewater.server.metrics.Metrics;
 import org.tidewater.server.trust.Certificates;
+import org.tidewater.server.trust.Known;
 import org.tidewater.server.trust.NodeTls;
 
 /** One host on its own loop, joined to the real ports and the API. */
@@ -57,7 +58,12 @@ final class RunningHost implements AutoCloseable {
     number = files.config().loops().indexOf(config);
     descriptors = descriptorsForClients() / files.config().loops().size();
     HostId id = config.host();
-    hostConfig = files.config().hostConfig(config).ownedBy(owner(files));
+    hostConfig =
+        files
+            .config()
+            .hostConfig(config)
+            .ownedBy(owner(files))
+            .withFirstStart(!new Known(files.folder()).hasRun());
     Disk disk = files.data().disk(id);
     dataFolder = files.data().file(id.value()).toFile();
     loop =

@@ -31,6 +31,7 @@ import org.tidewater.server.disk.PrivateFiles;
  */
 public record Known(Path home) {
   public static final String FOLDER = "known";
+  private static final String HAS_RUN = "has-run";
 
   public static String cardsName(HostId host) {
     return host + ".cards.json";
@@ -95,6 +96,17 @@ public record Known(Path home) {
     ByteBuffer bytes = ByteBuffer.allocate(marks.size() * Long.BYTES);
     marks.forEach(bytes::putLong);
     save(tokensFile(ledger), bytes.array());
+  }
+
+  /** An emptied data directory looks like a new one, so this is kept apart from it. */
+  public boolean hasRun() {
+    return Files.exists(home.resolve(FOLDER).resolve(HAS_RUN));
+  }
+
+  public void noteRun() throws IOException {
+    if (!hasRun()) {
+      save(home.resolve(FOLDER).resolve(HAS_RUN), new byte[0]);
+    }
   }
 
   private Path tokensFile(LedgerName ledger) {

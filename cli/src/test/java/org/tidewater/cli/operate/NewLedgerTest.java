@@ -1,0 +1,56 @@
+package org.tidewater.cli.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.layout.Packing;
+import org.tidewater.cli.layout.Settings;
+import org.tidewater.cli.live.CommandRun;
+import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.cli.local.NodeProcess;
+import org.tidewater.cli.local.Polling;
+import org.tidewater.harness.generate.Networks;
+import org.tidewater.protocol.value.LedgerName;
+
+@Timeout(300)
+class NewLedgerTest {
+  @TempDir Path folder;
+
+  @Test
+  void itServesWithNoParentButNotOnceItsDisksAreEmptied() throws Exception {
+    try (LocalNetwork network =
+        LocalNetwork.create(
+            folder, Networks.tiny(), Packing.unpacked(Networks.tiny(), 3), Settings.DEFAULT)) {
+      List<NodeProcess> replicas = network.processesOf(new LedgerName("alder"));
+      try {
+        for (NodeProcess replica : replicas) {
+          replica.start();
+        }
+        assertThat(open("60").exitCode()).isZero();
+
+        replicas.forEach(NodeProcess::kill);
+        for (NodeProcess replica : replicas) {
+          NetworkFolder.deleteTree(replica.dataDirectory());
+          replica.start();
+        }
+        CommandRun refused =
+            new Polling(LocalNetwork.START_TIMEOUT)
+                .poll(() -> open("3"), run -> run.exitCode() == 0 || run.err().contains("parents"));
+        assertThat(refused.err()).contains("waits for its parents");
+      } finally {
+        network.stop();
+      }
+    }
+  }
+
+  private CommandRun open(String seconds) {
+    return CommandRun.of(
+        List.of(
+            "open", "a", "--ledger", "alder", "--timeout", seconds, "--dir", folder.toString()));
+  }
+}

@@ -1,0 +1,21 @@
+# A new ledger served nobody until its parents ran
+
+## Found by
+
+Running the testers' scripts again after the fixes. No release had it.
+
+## How it showed
+
+Four scripts could no longer set their case up. Each starts one new ledger alone, and opens accounts in it, as 0.2.0 allowed.
+
+## Cause
+
+The fix for [old books](old-books-before-first-message.md) made every start wait for the parents, since empty disks look new.
+
+## Fix
+
+A process notes in `known/`, apart from its data, that it has run. Empty books need no parent's word if their leader has no such note. A ledger that loses every machine, and is started again from unused folders with no backup, still looks new until a parent answers: that is [old-directories-unnoticed](old-directories-unnoticed.md) at its extreme.
+
+## Test
+
+`NewLedgerTest`.
