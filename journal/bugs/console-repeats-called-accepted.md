@@ -18,4 +18,4 @@ Repeats are counted apart, Send lists the refused rows, and the form stays open 
 
 ## Test
 
-`ConsoleDoubtTest.repeatsAreToldFromNewRows`, and `RefusedMeansNotDoneTest.aRowIsInDoubtWhileItsFirstBatchMayStillArrive`.
+`ConsoleDoubtTest.repeatsAreToldFromNewRows`, and `RefusedMeansNotDoneTest.aRowIsInDoubtWhileItsFirstBatchMayStillArrive`. `aRowWithATicketIsNewThoughTheReplicaSentItTwice` shows what is left, and is expected to fail.
