@@ -19,3 +19,7 @@ A reload refuses a certificate that has none of the present one's names, nor the
 ## Test
 
 `ShutOutTest.aRenewalThatReachesTheWrongMachineIsNotTakenUp`.
+
+## Still open
+
+A start has no earlier certificate to compare with, and a sound one may name only the address that clients use. So a process that starts with the wrong files presents them. `ShutOutTest.aProcessDoesNotStartWithAnotherMachinesCertificate` shows that. It is expected to fail.

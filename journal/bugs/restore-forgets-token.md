@@ -23,3 +23,7 @@ Once a second, each process notes new tokens' marks in `known/`. It refuses to i
 ## Cost
 
 An issue takes one more round trip. A process that has lost `known/` too, or died within a second of the issue, does not know the token.
+
+## Still open
+
+With `known/` lost too, nothing knows the token. `ShutOutTest.norOnMachinesThatHaveLostAllRecordOfIt` shows that. It is expected to fail.

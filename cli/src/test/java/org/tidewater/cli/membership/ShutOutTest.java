@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.json.CredentialRole;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Edition;
@@ -120,22 +121,35 @@ class ShutOutTest {
 
   @Test
   void aTokenThatWasIssuedAfterTheBackupCannotBeIssuedAgain() throws Exception {
+    assertNotIssuedAgain("late", true);
+  }
+
+  @Test
+  @ExpectedToFail(value = "restore-forgets-token", withExceptions = AssertionError.class)
+  void norOnMachinesThatHaveLostAllRecordOfIt() throws Exception {
+    assertNotIssuedAgain("later", false);
+  }
+
+  private static void assertNotIssuedAgain(String name, boolean keepsKnown) throws Exception {
     Path backup = backUp();
     String token = Tokens.draw();
     var credentials = live.client(ALDER).credentials();
-    credentials.issue("late", null, CredentialRole.READER, null, token).join();
-    live.succeed("credential revoke --ledger alder late");
+    credentials.issue(name, null, CredentialRole.READER, null, token).join();
+    live.succeed("credential revoke --ledger alder " + name);
     long mark = Long.parseUnsignedLong(Tokens.sha256(token).substring(48), 16);
     for (NodeProcess process : replicas()) {
       await("it has noted the token", () -> tokensAt(process).contains(mark));
     }
 
     loseDisks();
+    for (NodeProcess process : keepsKnown ? List.<NodeProcess>of() : replicas()) {
+      Files.delete(process.home().resolve(Known.FOLDER).resolve("alder.tokens"));
+    }
     restore(backup);
     startAlder();
     live.succeed("condition --ledger alder --wait");
 
-    assertThat(credentials.issue("late", null, CredentialRole.READER, null, token))
+    assertThat(credentials.issue(name, null, CredentialRole.READER, null, token))
         .failsWithin(Duration.ofMinutes(1))
         .withThrowableThat()
         .withMessageContaining("credential_conflict");
@@ -283,6 +297,40 @@ class ShutOutTest {
     await("it says why", () -> log(process).contains("it is for b.example"));
     assertThat(live.succeed("peers --json --ledger meridian --replica 0"))
         .contains(Certificates.serial(present.certificate()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "renew-takes-other-hosts-certificate",
+      withExceptions = AssertionError.class)
+  void aProcessDoesNotStartWithAnotherMachinesCertificate() throws Exception {
+    NodeProcess process = live.network().processesOf(CALDERA).getFirst();
+    Path authorities = new NetworkFolder(office).authorities();
+    Authority authority =
+        new Authority(
+            "caldera",
+            Identity.read(authorities.resolve("caldera.crt"), authorities.resolve("caldera.key")));
+    Identity own =
+        Identity.read(process.home().resolve("node.crt"), process.home().resolve("node.key"));
+    try {
+      restartWith(process, authority.issue(List.of("b.example")));
+      await(
+          "it serves or has ended",
+          () -> process.pid().isEmpty() || log(process).contains("serves peers"));
+
+      assertThat(process.pid()).isEmpty();
+    } finally {
+      restartWith(process, own);
+    }
+  }
+
+  private static void restartWith(NodeProcess process, Identity identity) throws IOException {
+    process.kill();
+    for (String name : List.of("node.crt", "node.key", "node.log")) {
+      Files.delete(process.home().resolve(name));
+    }
+    identity.write(process.home().resolve("node.crt"), process.home().resolve("node.key"));
+    process.start();
   }
 
   /** Returns the serial, which no process presents. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Edition;
 import org.tidewater.server.pki.Authority;
@@ -51,6 +52,15 @@ class OperatorTest {
       assertThatThrownBy(() -> reader.updated(next(latest, first, List.of(), first)))
           .hasMessageContaining("edition 7 is not signed");
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "stale-folder-rerun-unrevokes", withExceptions = AssertionError.class)
+  void aLaterEditionThatAPeerPassesOnDoesNotUndoARevocation() {
+    Card revoking = next(Card.blank("alder"), first, List.of(Certificates.serial(old)), first);
+    Card stale = next(next(Card.blank("alder"), first, List.of(), first), first, List.of(), first);
+
+    assertThat(founded.updated(revoking).updated(stale).vouchesFor(List.of(old))).isFalse();
   }
 
   @Test
