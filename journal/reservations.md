@@ -28,6 +28,9 @@ These were reasoned, except where a test is named.
 
 ## Measured
 
+On seeds 1 to 10 of the liquidity workloads, `oversold` lost most: its mean share fell from 99.96% to 99.86%, and its worst p99 rose from 1,080 to 1,426 ms.
+That of `trickle` rose from 989 to 1,292 ms, and that of `dealer` fell from 954 to 544. We did not measure each change alone.
+
 `MeasuredHeapTest` weighs a restored copy, in MB.
 
 | Books | Heap | Counted |
