@@ -202,8 +202,7 @@ class DeskTest {
     net.apply("alpha", new Command.Open(OTHER));
     Order move = new Order.Move(MAIN, OTHER, leg(EURO, 1));
 
-    for (String text :
-        List.of("Z\u00fcrich", "Zu\u0308rich", "Gene\u0300ve", "Gen\u00e8ve", "\u00e9te\u0301")) {
+    for (String text : List.of("Z\u00fcrich", "Zu\u0308rich", "Gene\u0300ve", "Gen\u00e8ve")) {
       net.apply("alpha", new Command.Instruct(CLIENT, new Reference(text), move, null));
     }
 

@@ -29,16 +29,12 @@ public record Reference(String value) implements Comparable<Reference> {
   /**
    * Whether it is fit for a new instruction. Files and forms trim their cells, and a wrong encoding
    * makes U+FFFD of many characters, so either would let two references stand for one trade, or one
-   * for two. A mix of composed and loose accents would have more than one {@link #twin}. One that
-   * is already stored may be unclear.
+   * for two. One that is already stored may be unclear.
    */
   public boolean isClear() {
     return !isUnseen(value.charAt(0))
         && !isUnseen(value.charAt(value.length() - 1))
-        && value.indexOf('\ufffd') < 0
-        && (isAscii()
-            || Normalizer.isNormalized(value, Form.NFC)
-            || Normalizer.isNormalized(value, Form.NFD));
+        && value.indexOf('\ufffd') < 0;
   }
 
   /**

@@ -54,7 +54,7 @@ public enum Refusal {
   CHILD_NEEDED(
       "only that child's own answer can show that the backup is right about what it holds or has open"),
   UNCLEAR_REFERENCE(
-      "a new reference has no space or invisible character at either end, no mix of composed and loose accents, and no U+FFFD, which is what a wrong encoding leaves"),
+      "a new reference has no space or invisible character at either end, and no U+FFFD, which is what a wrong encoding leaves"),
   TWIN_REFERENCE(
       "this reference is in use with its accents composed the other way; to repeat that instruction, spell it as it was first sent"),
   LIMIT_LOWERED(

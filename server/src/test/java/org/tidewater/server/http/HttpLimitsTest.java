@@ -174,16 +174,20 @@ class HttpLimitsTest {
   @Test
   void aClientThatStopsInABodyOrStopsReadingLosesItsConnection() {
     EmbeddedChannel sending = connect(head("POST accounts", DESK, "Content-Length: 99") + "{");
-    EmbeddedChannel reading = connect(head("GET health", DESK));
+    EmbeddedChannel slow = connect(head("GET health", DESK));
+    stall(slow);
+    send(slow, head("GET health", DESK));
     EmbeddedChannel idle = connect(head("GET health", DESK));
-    stall(reading);
-    send(reading, head("GET health", DESK));
-    List<EmbeddedChannel> all = List.of(sending, reading, idle);
+    EmbeddedChannel full = connect(head("GET health", OPERATOR));
+    stall(full);
+    // Each head is counted until its reply is taken.
+    send(full, head("GET health", OPERATOR, "X-Padding: " + "x".repeat(7_000)).repeat(5_000));
+    List<EmbeddedChannel> all = List.of(sending, full, slow, idle);
 
     all.forEach(channel -> pass(channel, 15));
     assertThat(all).allMatch(EmbeddedChannel::isOpen);
     all.forEach(channel -> pass(channel, 15));
-    assertThat(all).map(EmbeddedChannel::isOpen).containsExactly(false, false, true);
+    assertThat(all).map(EmbeddedChannel::isOpen).containsExactly(false, false, true, true);
   }
 
   @Test

@@ -78,6 +78,11 @@ public final class Quota {
     return heldBytes > MAX_HELD_BYTES || room.isFullFor(heldBytes, operator, ownBytes);
   }
 
+  /** Others' long answers must not keep a desk that holds little from a short write. */
+  public boolean isFullForShort() {
+    return heldBytes > RequestRoom.LITTLE_BYTES && isFull();
+  }
+
   /** Makes a write's answer that may be long, unless this credential has had its share. */
   <T> Optional<T> spend(Supplier<T> read) {
     return isFull() ? Optional.empty() : time.spend(read);

@@ -11,7 +11,7 @@ public final class RequestRoom {
   public static final RequestRoom SHARED =
       new RequestRoom(Runtime.getRuntime().maxMemory() / PARTS_OF_THE_HEAP);
 
-  private static final long LITTLE_BYTES = 64 << 10;
+  static final long LITTLE_BYTES = 64 << 10;
 
   private final long capacity;
   private final AtomicLong heldBytes = new AtomicLong();

@@ -55,6 +55,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private ScheduledFuture<?> idleCheck;
   private int load;
   private int untaken;
+  private @Nullable Quota quota;
   private boolean known;
   private boolean ending;
   private boolean beating;
@@ -93,18 +94,22 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       known = true;
       room.identify(channel, caller.quota());
     }
+    quota = caller.quota();
     int weight = bulky ? BULKY_WEIGHT : 1;
     // Reading stops at the budget, so only what had already arrived can reach twice that.
-    if (load + weight > 2 * BUDGET || caller.quota().isFull()) {
+    if (load + weight > 2 * BUDGET || caller.quota().isFullForShort()) {
       throw Quota.exceeded();
     }
     addLoad(weight - reply.weight());
     reply.admit(caller, weight);
   }
 
-  /** A stream or a download has limits of its own. */
+  /**
+   * Whether they take room that is short. The kernel's buffer hides a slow reader's progress, so
+   * one that is in nobody's way is left alone. A stream or a download has limits of its own.
+   */
   public boolean hasUntakenReplies() {
-    return untaken > 0 && stream == null;
+    return untaken > 0 && stream == null && quota != null && quota.isFullForShort();
   }
 
   public RequestOrder order() {

@@ -8,6 +8,8 @@ import org.tidewater.server.http.caller.Quota;
 
 /** A body that is gathered whole. It counts against its credential's quota until it is closed. */
 public final class ShortBody implements Body {
+  private static final int SHORT_BYTES = 8 << 10;
+
   private final Quota quota;
 
   /** Not from a pool, since a loop that stops may never get to close it. */
@@ -27,7 +29,9 @@ public final class ShortBody implements Body {
 
   @Override
   public boolean add(ByteBuf piece) {
-    if (quota.isFullBesides(size())) {
+    if (size() + piece.readableBytes() <= SHORT_BYTES
+        ? quota.isFullForShort()
+        : quota.isFullBesides(size())) {
       return false;
     }
     quota.hold(piece.readableBytes());

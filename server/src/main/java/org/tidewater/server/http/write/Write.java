@@ -80,7 +80,8 @@ public final class Write<T> {
           Result result = results.getFirst();
           if (!(command instanceof Control control
               && result instanceof Result.Accepted accepted
-              && (accepted.instruction().order().weight() > 1 || caller.quota().isFull()))) {
+              && (accepted.instruction().order().weight() > 1
+                  || caller.quota().isFullForShort()))) {
             answer(caller, command, result, reply);
           } else if (!caller.quota().allow(() -> answerInFull(caller, control, accepted, reply))) {
             reply.fail(NO_ROOM_TO_ANSWER);

@@ -36,6 +36,7 @@ class QuotaTest {
 
     other.hold(9 << 20);
     assertThat(quiet.isFull()).isTrue();
+    assertThat(List.of(busy, quiet)).map(Quota::isFullForShort).containsExactly(true, false);
     assertThat(new Quota(room, Rights.OPERATOR).isFull()).isFalse();
 
     other.release(15 << 20);

@@ -1,0 +1,21 @@
+# Ordinary names were refused as references
+
+## Found by
+
+The tester of the fixes to links, copies and the console. No release had it.
+
+## How it showed
+
+Korean, Japanese, Bengali, Arabic and Vietnamese names, as keyboards write them, were refused.
+
+## Cause
+
+The fix for [accents](accents-book-twice.md) refused text that is in neither of Unicode's two normal forms, and much plain text is in neither.
+
+## Fix
+
+Such text is taken again. It is a conflict if its composed form is in use. The other order is still open: the composed form cannot find it, since a text has many such spellings.
+
+## Test
+
+`SpelledReferenceTest`, whose last case is expected to fail.
