@@ -1,0 +1,21 @@
+# Another file of the same name wipes the console's doubt
+
+## Found by
+
+The tester of the fixes to links, copies and the console.
+
+## How it showed
+
+An upload got no answer, and the page said that its rows might still take effect. The next file had the same name and other rows. The doubt then went, though the first file's row was live.
+
+## Cause
+
+`upload.js` keeps its doubts by the file's name.
+
+## Fix
+
+None yet. It should keep them by a digest of the content.
+
+## Test
+
+None yet.
