@@ -14,7 +14,7 @@ References are compared exactly.
 
 ## Fix
 
-A new reference is a `reference_conflict` if its other spelling is in use. Taking it for a repeat would answer 200 under a reference that no cancel could find, and folding it would change what a client reads back. The ledger now uses the JDK's tables for this, which Unicode keeps stable for every character that it has assigned.
+A new reference is a `reference_conflict` if [any other spelling](respelt-row-booked-twice.md) of it is in use. Taking it for a repeat would answer 200 under a reference that no cancel could find, and folding it would change what a client reads back. The ledger now uses the JDK's tables for this, which Unicode keeps stable for every character that it has assigned.
 
 ## Test
 
@@ -22,4 +22,4 @@ A new reference is a `reference_conflict` if its other spelling is in use. Takin
 
 ## Cost
 
-One more look-up for a new reference with an accent.
+One more probe of each index for a new reference.

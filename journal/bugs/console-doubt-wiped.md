@@ -14,8 +14,8 @@ An upload got no answer, and the page said that its rows might still take effect
 
 ## Fix
 
-None yet. It should keep them by a digest of the content.
+It keeps them by a digest of the content. A file of the same name or the same content is marked as resent, and only the same content ends the doubt.
 
 ## Test
 
-None yet.
+`ConsoleDoubtTest.onlyTheSameContentEndsAFilesDoubt`.

@@ -14,8 +14,14 @@ The page ignored `created`. The server took its own second copy of a batch for a
 
 ## Fix
 
-Repeats are counted apart, Send lists the refused rows, and the form stays open on a repeat. The server calls a row new if its own unanswered copy opened it, which the hash of its secret shows. A purchase has no secret, so it is still `sent_before` then. Going by the time of arrival was tried, and called a true repeat new, since a follower's time lags.
+Repeats are counted apart, Send lists the refused rows, and the form stays open on a repeat. Before its first row, an upload reads the log's time from fresh books. A row that it had to send twice is new if it was instructed after that.
+
+Two other ways failed. The replica's own time lags, and called a true repeat new. The hash of a row's secret is exact, but a purchase has none.
 
 ## Test
 
-`ConsoleDoubtTest.repeatsAreToldFromNewRows`, and `RefusedMeansNotDoneTest.aRowIsInDoubtWhileItsFirstBatchMayStillArrive`. `aRowWithATicketIsNewThoughTheReplicaSentItTwice` shows what is left, and is expected to fail.
+`ConsoleDoubtTest.repeatsAreToldFromNewRows`, and in `RefusedMeansNotDoneTest`, `aRowWithATicketIsNewThoughTheReplicaSentItTwice` and `aTrueRepeatIsNotNewThoughTheReplicaSentItTwice`.
+
+## Cost
+
+One more round trip to the leader for each upload.

@@ -14,8 +14,8 @@ The fix for [accents](accents-book-twice.md) refused text that is in neither of 
 
 ## Fix
 
-Such text is taken again. It is a conflict if its composed form is in use. The other order is still open: the composed form cannot find it, since a text has many such spellings. So a row or a move that is respelt and sent again is booked twice, as in 0.2.0 (respelt-row-booked-twice). Indexing references by their composed form would end that.
+Such text is taken again. That first left [a respelt row booked twice](respelt-row-booked-twice.md).
 
 ## Test
 
-`SpelledReferenceTest`, whose last case is expected to fail.
+`SpelledReferenceTest.oneIsTaken`.

@@ -14,12 +14,10 @@ The term is inferred from the deadline and the time of arrival, and only a tenth
 
 ## Fix
 
-The whole timeout is allowed on that side. A rerun whose look-up came just before the first copy looks again.
+Each try counts its deadline from its own start, so the one that is taken arrives on time. A run that meets a conflict looks again, and knows its own copies by their deadlines.
+
+We first allowed the whole timeout for a late arrival. That took `1m` after `30s` for the same term, and needed a looser test, so it was undone. A copy that lies in a paused replica for over a tenth of its term still makes a rerun unsure. That rerun is refused, changes nothing, and names the deadline to give.
 
 ## Test
 
-`RelativeDeadlineTest`.
-
-## Cost
-
-A rerun whose term is longer by less than the timeout passes for the same, and keeps the first deadline.
+`MisleadingAnswersTest.aDeadlineFromNowCountsFromTheTryThatIsTaken`. `RelativeDeadlineTest` is as it was in 0.2.0.

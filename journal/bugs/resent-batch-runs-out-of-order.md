@@ -14,8 +14,14 @@ A refusal leaves no trace, so the second copy is judged against books that have 
 
 ## Fix
 
-None yet. Each item acts once and its answer is true, but the order is lost. A fix needs the ledger to keep each batch's refusals under an id, which is new replicated state, and new memory to bound.
+A resent batch of moves follows a `Resent` command in its log entry. The ledger first finds which of its moves are booked already, and judges each other move as if those behind it had brought nothing. Only moves need this: no account or instruction lifts the refusal of one before it.
+
+We first meant to keep each batch's refusals under an id. That is new replicated state, and a flood of refusals would push out the one that mattered. Looking the moves up before the write would race with a first copy that is logged and not yet committed.
 
 ## Test
 
-`RefusedMeansNotDoneTest.aBatchThatIsSentAgainKeepsItsOrder` is expected to fail.
+`RefusedMeansNotDoneTest.aBatchThatIsSentAgainKeepsItsOrder`, and `itsMovesStillSpendWhatWasThereAndWhatThoseAheadBring`.
+
+## Cost
+
+If a batch repeats an older move, and a new move ahead of it needs those funds, a resent copy leaves the new one in doubt. Sending it again books it.

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
@@ -25,7 +26,8 @@ final class Call<T> implements Exchange {
   private final Session session;
   private final Session.Lane lane;
   private final String path;
-  private final byte @Nullable [] body;
+  private byte @Nullable [] body;
+  private @Nullable Supplier<byte[]> rewrite;
   private final Function<byte[], T> reader;
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private @Nullable ScheduledFuture<?> timer;
@@ -56,6 +58,12 @@ final class Call<T> implements Exchange {
     this.path = path;
     this.body = body;
     this.reader = reader;
+  }
+
+  /** Each later try gets its body afresh. */
+  Call<T> rewriting(Supplier<byte[]> rewrite) {
+    this.rewrite = rewrite;
+    return this;
   }
 
   CompletableFuture<T> start() {
@@ -154,11 +162,14 @@ final class Call<T> implements Exchange {
       fail(ApiError.of(ErrorCode.UNAVAILABLE, null, "the client was closed"));
       return;
     }
+    if (rewrite != null && lastError != null) {
+      body = rewrite.get();
+    }
     replica = session.current();
     inFlight = true;
     FullHttpRequest request = session.request(path, body);
-    // Only the replica can word a file's rows, in whichever format was asked for.
-    if (inDoubt && lane == Session.Lane.FILES) {
+    // Only the replica can word a file's rows, and only the ledger can keep moves in order.
+    if (inDoubt && (lane == Session.Lane.FILES || path.equals(LedgerClient.MOVES))) {
       request.headers().add(Wire.RESENT_HEADER, "true");
     }
     session.connection(lane).send(request, this);

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Batch;
@@ -33,6 +34,8 @@ import tools.jackson.databind.ObjectReader;
  * order as batches, and each item has its own result.
  */
 public final class LedgerClient implements AutoCloseable {
+  static final String MOVES = "moves/batch";
+
   private static final ObjectReader ACCOUNT = Json.MAPPER.readerFor(OpenAccount.class);
   private static final ObjectReader ACCOUNTS = batchReader(OpenAccount.class);
   private static final ObjectReader RECEIPT = Json.MAPPER.readerFor(Receipt.class);
@@ -77,6 +80,17 @@ public final class LedgerClient implements AutoCloseable {
     return post("instructions", instruction, RECEIPT);
   }
 
+  /**
+   * For a deadline that counts from now: each try asks for its instruction afresh, and must not
+   * block. If an unanswered try took effect, the next can get {@code reference_conflict}.
+   */
+  public CompletableFuture<Receipt> instructAfresh(Supplier<InstructionRequest> instruction) {
+    Supplier<byte[]> body = () -> Json.MAPPER.writeValueAsBytes(instruction.get());
+    return new Call<Receipt>(session, Session.Lane.WRITES, "instructions", body.get(), RECEIPT)
+        .rewriting(body)
+        .start();
+  }
+
   public CompletableFuture<List<ItemResult<Receipt>>> instruct(
       List<InstructionRequest> instructions) {
     return batch("instructions/batch", instructions, RECEIPTS);
@@ -93,7 +107,7 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   public CompletableFuture<List<ItemResult<Receipt>>> move(List<MoveRequest> moves) {
-    return batch("moves/batch", moves, RECEIPTS);
+    return batch(MOVES, moves, RECEIPTS);
   }
 
   public CompletableFuture<Receipt> issue(SupplyRequest issue) {

@@ -39,7 +39,6 @@ record RelativeDeadline(Duration length) {
         Math.max(
             LEAST_SLACK_MILLIS,
             Math.min(length.toMillis() / PARTS, timeout.toMillis() + LEAST_SLACK_MILLIS));
-    long lateMillis = Duration.between(deadline, instructedAt.plus(length)).toMillis();
-    return lateMillis >= -slackMillis && lateMillis <= timeout.toMillis() + LEAST_SLACK_MILLIS;
+    return Duration.between(instructedAt.plus(length), deadline).abs().toMillis() <= slackMillis;
   }
 }

@@ -3,8 +3,11 @@ package org.tidewater.cli.client;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.ApiError;
@@ -71,6 +74,9 @@ abstract class SettlingCommand extends InstructingCommand {
       description = "Waits for the outcome, and fails unless it is settled.")
   private boolean waits;
 
+  /** The deadlines that this run has counted from now. */
+  private final Set<Instant> offered = ConcurrentHashMap.newKeySet();
+
   /** Sends the instruction that has the given deadline. */
   final boolean settle(LedgerClient client, Function<String, InstructionRequest> withDeadline) {
     Receipt receipt = send(client, withDeadline);
@@ -84,19 +90,17 @@ abstract class SettlingCommand extends InstructingCommand {
     return state.status() == InstructionStatus.SETTLED;
   }
 
-  /** An earlier run's copy may arrive just after the look-up that was to find its deadline. */
+  /** The conflict may be with this run's own copy, or with one that came just after the look-up. */
   private Receipt send(LedgerClient client, Function<String, InstructionRequest> withDeadline) {
-    String first = deadline(client);
+    Supplier<String> first = deadline(client);
     try {
-      return report(client.instruct(withDeadline.apply(first)));
+      return report(client.instructAfresh(() -> withDeadline.apply(first.get())));
     } catch (CompletionException e) {
       ApiError error = ApiException.errorOf(e);
-      String stored =
-          error != null && error.code() == ErrorCode.REFERENCE_CONFLICT ? deadline(client) : first;
-      if (stored.equals(first)) {
+      if (offered.isEmpty() || error == null || error.code() != ErrorCode.REFERENCE_CONFLICT) {
         throw e;
       }
-      return report(client.instruct(withDeadline.apply(stored)));
+      return report(client.instruct(withDeadline.apply(deadline(client).get())));
     }
   }
 
@@ -105,26 +109,30 @@ abstract class SettlingCommand extends InstructingCommand {
     return client.desk().lookUp(reference(), Consistency.AS_IT_STANDS).join();
   }
 
-  private String deadline(LedgerClient client) {
+  private Supplier<String> deadline(LedgerClient client) {
     if (deadline == null && ticket == null && settlementDate != null) {
-      return Fields.required("settlement_date", settlementDate, SettlementDay::cutOffOf).toString();
+      return Fields.required("settlement_date", settlementDate, SettlementDay::cutOffOf)::toString;
     }
     if (deadline == null) {
       return ticket == null
           ? fromNow(client, RelativeDeadline.DEFAULT)
-          : Times.format(Fields.required("ticket", ticket, Ticket::parse).deadline());
+          : Times.format(Fields.required("ticket", ticket, Ticket::parse).deadline())::toString;
     }
     RelativeDeadline term = RelativeDeadline.parse(deadline);
-    return term == null ? deadline : fromNow(client, term);
+    return term == null ? deadline::toString : fromNow(client, term);
   }
 
-  /** A command that is run again keeps its first deadline, or it would conflict with itself. */
-  private String fromNow(LedgerClient client, RelativeDeadline term) {
+  /**
+   * A command that is run again keeps its first deadline, or it would conflict with itself. Its
+   * term is told from when it arrived, so each try of a first run counts from its own start.
+   */
+  private Supplier<String> fromNow(LedgerClient client, RelativeDeadline term) {
     InstructionState earlier = earlier(client);
     if (earlier != null && earlier.instruction() != null && earlier.timeline() != null) {
       String first = requireNonNull(earlier.instruction().deadline());
-      if (term.gave(Instant.parse(first), earlier.timeline().instructedAt(), timeout())) {
-        return first;
+      if (offered.contains(Instant.parse(first))
+          || term.gave(Instant.parse(first), earlier.timeline().instructedAt(), timeout())) {
+        return first::toString;
       }
       throw new ApiException(
           ErrorCode.REFERENCE_CONFLICT,
@@ -132,7 +140,11 @@ abstract class SettlingCommand extends InstructingCommand {
           "this reference was first sent with another term; to send it unchanged, give --deadline "
               + first);
     }
-    return term.from(Instant.now()).toString();
+    return () -> {
+      Instant fresh = term.from(Instant.now());
+      offered.add(fresh);
+      return fresh.toString();
+    };
   }
 
   private @Nullable InstructionState earlier(LedgerClient client) {

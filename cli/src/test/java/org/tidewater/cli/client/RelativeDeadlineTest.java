@@ -17,9 +17,7 @@ class RelativeDeadlineTest {
     "2d, 0, 10m, false",
     "10m, 10, 9m, false",
     "600m, 0, 601m, false",
-    "1m, 9, 1m, true",
-    "40s, 0, 30s, false",
-    "30s, 0, 45s, false"
+    "30s, 0, 40s, false"
   })
   void aSecondRunKeepsTheDeadlineOnlyIfItGivesTheSameTerm(
       String first, int delaySeconds, String second, boolean same) {

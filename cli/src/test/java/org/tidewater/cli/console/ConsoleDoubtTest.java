@@ -7,6 +7,7 @@ import static org.tidewater.cli.live.LiveNetwork.SHARES;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -42,6 +43,29 @@ class ConsoleDoubtTest extends ConsoleFixture {
 
     browser.sees("#upload-report", "1 sent before, 1 in doubt, and 0 refused. Send the file again");
     browser.sees("#upload-doubts", "doubt.csv");
+  }
+
+  @Test
+  void onlyTheSameContentEndsAFilesDoubt() throws IOException {
+    desk("named");
+    fund(ALDER, "named/other");
+    choose("day.csv", "named/main");
+    Path renamed = Files.copy(folder.resolve("day.csv"), folder.resolve("renamed.csv"));
+    intercept("/files", LOST);
+    browser.click("#upload", "Send");
+    browser.sees("#upload-doubts", "day.csv", "may still take effect");
+
+    Path other = Files.createDirectory(folder.resolve("later")).resolve("day.csv");
+    Files.writeString(other, rows("day.csv", "named/other"));
+    browser.fill("#upload", "file", other.toString());
+    browser.click("#upload", "Send");
+    browser.sees("#upload-report", "day.csv: 1 accepted");
+    assertThat(browser.text("#upload")).contains("may still take effect");
+
+    browser.fill("#upload", "file", renamed.toString());
+    browser.click("#upload", "Send");
+    browser.sees("#upload-report", "renamed.csv: 0 accepted, 1 sent before");
+    assertThat(browser.text("#upload")).doesNotContain("may still take effect");
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,7 +36,7 @@ public final class InstructionFile {
   private static final Pattern WORKBOOK = Pattern.compile("PK\\x03\\x04|\\xd0\\xcf\\x11\\xe0");
 
   /** Where a reference was first used. */
-  private record Use(long row, boolean inBlock) {}
+  private record Use(long row, String spelling, boolean inBlock) {}
 
   /** {@code instruction} is null if the draft has problems. */
   private record Checked(InstructionDraft draft, @Nullable InstructionRequest instruction) {}
@@ -119,9 +120,15 @@ public final class InstructionFile {
     boolean inBlock = Boolean.parseBoolean(draft.get(Column.BLOCK));
     String reference = draft.get(Column.REFERENCE);
     Use earlier =
-        reference == null ? null : uses.putIfAbsent(reference, new Use(draft.number(), inBlock));
-    if (earlier != null && !(inBlock && earlier.inBlock)) {
-      draft.refuse(Column.REFERENCE, "is the same as in row " + earlier.row);
+        reference == null
+            ? null
+            : uses.putIfAbsent(
+                Normalizer.normalize(reference, Normalizer.Form.NFC),
+                new Use(draft.number(), reference, inBlock));
+    if (earlier != null && !(inBlock && earlier.inBlock && earlier.spelling.equals(reference))) {
+      String how =
+          earlier.spelling.equals(reference) ? "" : ", with its accents composed otherwise";
+      draft.refuse(Column.REFERENCE, "is the same as in row " + earlier.row + how);
       instruction = null;
     }
     if (instruction == null) {

@@ -165,6 +165,19 @@ public final class Archive {
     return found == null ? null : found.instruction();
   }
 
+  public boolean holdsAnySpelling(ClientId id, Reference reference) {
+    Client client = known(id);
+    return client != null
+        && find(
+                keys.ofReference(client.number, reference),
+                (its, _, _) -> its == client.number,
+                Abridgement.BRIEF,
+                outcome ->
+                    outcome.client() == client.number
+                        && outcome.instruction().reference().readsAs(reference))
+            != null;
+  }
+
   private static boolean beginsWith(ByteReader record, byte[] bytes) {
     boolean same = record.remaining() >= bytes.length;
     // References mostly differ at their ends.

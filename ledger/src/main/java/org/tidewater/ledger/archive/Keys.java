@@ -8,8 +8,9 @@ import org.tidewater.protocol.value.HashLock;
 record Keys(Salt salt) {
   private static final long SECRET_BIT = Long.MIN_VALUE;
 
+  /** All the spellings of one text share it. */
   long ofReference(int client, Reference reference) {
-    return salt.of(reference.value(), client);
+    return salt.of(reference.composed(), client);
   }
 
   /** A hash's two uses share a place in the index, since a buyer asks after both. */

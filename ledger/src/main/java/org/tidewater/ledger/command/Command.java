@@ -20,6 +20,7 @@ public sealed interface Command {
           Access,
           Command.Open,
           Command.Instruct,
+          Command.Resent,
           Command.Admit,
           Command.RaiseLimit,
           Command.ClearAlarms {}
@@ -54,6 +55,9 @@ public sealed interface Command {
       this(client, reference, order, secret, 0);
     }
   }
+
+  /** So many moves follow it in its entry, and an earlier copy of them went unanswered. */
+  record Resent(int moves) implements Request {}
 
   /** Ends an instruction now if it holds no lock, and otherwise if its attempt fails. */
   record Cancel(ClientId client, Reference reference) implements Control {}

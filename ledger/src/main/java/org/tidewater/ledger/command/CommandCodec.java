@@ -34,6 +34,7 @@ public final class CommandCodec {
           instruct.tag().write(out);
         }
       }
+      case Command.Resent resent -> out.writeByte(10).writeInt(resent.moves());
       case Control control -> ControlCodec.write(control, out.writeByte(3));
       case Access access -> AccessCodec.write(access, out.writeByte(ACCESS));
       case Command.ClearAlarms clear -> clear.revision().write(out.writeByte(4));
@@ -85,6 +86,7 @@ public final class CommandCodec {
               in.readNullable(Secret::read),
               tag == 2 ? 0 : in.readLong(),
               tag == TAGGED ? Tag.read(in) : Tag.NONE);
+      case 10 -> new Command.Resent(in.readInt());
       case 3 -> ControlCodec.read(in);
       case ACCESS -> AccessCodec.read(in);
       case 4 -> new Command.ClearAlarms(Revision.read(in));

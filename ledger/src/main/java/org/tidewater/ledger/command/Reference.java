@@ -2,7 +2,6 @@ package org.tidewater.ledger.command;
 
 import java.text.Normalizer;
 import java.text.Normalizer.Form;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -38,18 +37,15 @@ public record Reference(String value) implements Comparable<Reference> {
   }
 
   /**
-   * The same text with its accents composed the other way, or null if there is none. Unicode never
-   * changes how a character that it has assigned is composed, so replicas agree on it.
+   * The one form of all the ways to spell this text's accents. Unicode never changes how a
+   * character that it has assigned is composed, so replicas agree on it.
    */
-  public @Nullable Reference twin() {
-    if (isAscii()) {
-      return null;
-    }
-    String twin =
-        Normalizer.normalize(value, Normalizer.isNormalized(value, Form.NFC) ? Form.NFD : Form.NFC);
-    boolean fits =
-        twin.length() <= MAX_LENGTH && twin.chars().noneMatch(c -> Character.isSurrogate((char) c));
-    return fits && !twin.equals(value) ? new Reference(twin) : null;
+  public String composed() {
+    return isAscii() ? value : Normalizer.normalize(value, Form.NFC);
+  }
+
+  public boolean readsAs(Reference other) {
+    return composed().equals(other.composed());
   }
 
   private boolean isAscii() {

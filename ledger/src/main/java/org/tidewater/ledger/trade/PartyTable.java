@@ -84,12 +84,21 @@ final class PartyTable {
   }
 
   @Nullable PartyRow find(ClientId client, Reference reference) {
+    return find(client, reference, reference::equals);
+  }
+
+  boolean holdsAnySpelling(ClientId client, Reference reference) {
+    return find(client, reference, reference::readsAs) != null;
+  }
+
+  private @Nullable PartyRow find(
+      ClientId client, Reference reference, Predicate<Reference> wanted) {
     long digest = digestOf(client, reference);
     for (int place = byReference.first(digest);
         place != Index.END;
         place = byReference.next(digest, place)) {
       PartyRow row = at(byReference.slot(place));
-      if (row.client().equals(client) && row.reference().equals(reference)) {
+      if (row.client().equals(client) && wanted.test(row.reference())) {
         return row;
       }
     }
@@ -124,6 +133,6 @@ final class PartyTable {
   }
 
   long digestOf(ClientId client, Reference reference) {
-    return salt.of(reference.value(), client.value().hashCode());
+    return salt.of(reference.composed(), client.value().hashCode());
   }
 }

@@ -2,6 +2,7 @@ package org.tidewater.ledger.trade;
 
 import static java.util.Objects.requireNonNull;
 
+import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -73,6 +74,7 @@ public final class Reception {
     return switch (request) {
       case Command.Open open -> open(open.account());
       case Command.Instruct instruct -> instruct(instruct);
+      case Command.Resent _ -> Result.DONE;
       case Command.Admit admit -> roster.admit(admit.child());
       case Control control -> control(control, sender);
       case Access.Issue issue -> credentials.issue(issue.grant());
@@ -89,6 +91,29 @@ public final class Reception {
       case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
       case Command.ClearAlarms clear -> context.clearAlarms(clear.revision());
     };
+  }
+
+  public ResentMoves expectAgain(List<Command> batch) {
+    return new ResentMoves(
+        batch,
+        move -> {
+          Instruction earlier = lookUpBriefly(move.client(), move.reference());
+          return earlier != null && earlier.order().equals(move.order());
+        });
+  }
+
+  /** Serves a move as if its source lacked so many units. */
+  public Result serveWithout(Command.Request request, BigInteger units) {
+    boolean needsThem =
+        rehearse(request, context.nowMillis()) instanceof Result.Done
+            && Access.unsigned(request) instanceof Command.Instruct instruct
+            && instruct.order() instanceof Order.Move(var from, _, var leg)
+            && BigInteger.valueOf(book.get(from).available(leg.asset()) - leg.amount().units())
+                    .compareTo(units)
+                < 0;
+    return needsThem
+        ? new Result.Refused(Refusal.INSUFFICIENT_BALANCE, Field.AMOUNT)
+        : serve(request);
   }
 
   private Result open(AccountPath account) {
@@ -173,8 +198,8 @@ public final class Reception {
     if (!request.reference().isClear()) {
       return new Result.Refused(Refusal.UNCLEAR_REFERENCE, Field.REFERENCE);
     }
-    Reference twin = request.reference().twin();
-    if (twin != null && isHeld(request.client(), twin, enough)) {
+    if (parties.table().holdsAnySpelling(request.client(), request.reference())
+        || archive.holdsAnySpelling(request.client(), request.reference())) {
       return new Result.Refused(Refusal.TWIN_REFERENCE, Field.REFERENCE);
     }
     if (context.isFrozen()) {
@@ -184,11 +209,6 @@ public final class Reception {
       return new Result.Refused(Refusal.DRAINING, Field.NONE);
     }
     return null;
-  }
-
-  private boolean isHeld(ClientId client, Reference reference, Abridgement enough) {
-    return parties.table().find(client, reference) != null
-        || archive.find(client, reference, enough) != null;
   }
 
   private Result instruct(Command.Instruct request) {

@@ -3,7 +3,7 @@
 import { el, redraw } from './dom.js';
 
 export class Doubts {
-  #names = new Set();
+  #names = new Map();
   #place;
   #advice;
 
@@ -13,22 +13,24 @@ export class Doubts {
     this.#advice = advice;
   }
 
-  has(name) {
-    return this.#names.has(name);
+  /** Whether the thing with this key is in doubt, or another of its name. */
+  has(key, name = key) {
+    return this.#names.has(key) || [...this.#names.values()].includes(name);
   }
 
-  set(name, inDoubt) {
-    this.#names[inDoubt ? 'add' : 'delete'](name);
-    redraw(this.#place, [...this.#names].map((each) => el('p', {}, this.#advice(each))));
+  set(key, inDoubt, name = key) {
+    if (inDoubt) this.#names.set(key, name);
+    else this.#names.delete(key);
+    redraw(this.#place, [...new Set(this.#names.values())].map((each) => el('p', {}, this.#advice(each))));
     this.#place.hidden = this.#names.size === 0;
   }
 
-  /** Calls `send` with whether the name is in doubt already, and notes a failure that leaves it so. */
-  async during(name, send) {
+  /** Calls `send` with whether it is in doubt already, and notes a failure that leaves it so. */
+  async during(key, send, name = key) {
     try {
-      return await send(this.has(name));
+      return await send(this.has(key, name));
     } catch (error) {
-      if (error.inDoubt) this.set(name, true);
+      if (error.inDoubt) this.set(key, true, name);
       throw error;
     }
   }

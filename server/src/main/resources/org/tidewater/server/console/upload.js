@@ -26,8 +26,8 @@ export function offerUploadForm(session) {
   onSubmit(form, async ({ file, ...conventions }, action) => {
     redraw(report, 'Working…');
     try {
-      await requireUnchanged(form.elements.file);
-      const [summary, errors] = await (action === 'send' ? send(session, file, conventions, doubts) : check(session, file, conventions));
+      const digest = await digestOf(form.elements.file);
+      const [summary, errors] = await (action === 'send' ? send(session, file, digest, conventions, doubts) : check(session, file, conventions));
       redraw(report, quoted(file.name), ': ', summary, errorTable(form, errors));
       showResult(form);
     } catch (error) {
@@ -39,11 +39,9 @@ export function offerUploadForm(session) {
 }
 
 /** A browser will not read a file that has changed since it was chosen, and reports that as a failure of the network. */
-async function requireUnchanged(input) {
+async function digestOf(input) {
   try {
-    const reader = input.files[0].stream().getReader();
-    await reader.read();
-    await reader.cancel();
+    return new Uint8Array(await crypto.subtle.digest('SHA-256', await input.files[0].arrayBuffer())).join();
   } catch {
     input.value = '';
     throw new ApiError({ field: 'file', message: 'it has changed or moved since you chose it, so nothing was sent. Choose it again.' });
@@ -55,10 +53,11 @@ async function check(session, file, conventions) {
   return [tally(rows, 'would be accepted'), errorsOf(rows)];
 }
 
-async function send(session, file, conventions, doubts) {
-  const answer = await doubts.during(file.name, (resent) => session.ledger.upload(conventions, file, resent));
+/** An edited file may hold rows that are in doubt, but only the same content can end that doubt. */
+async function send(session, file, digest, conventions, doubts) {
+  const answer = await doubts.during(digest, (resent) => session.ledger.upload(conventions, file, resent), file.name);
   const rows = rowsOf(answer);
-  doubts.set(file.name, rows.some(isInDoubt));
+  doubts.set(digest, rows.some(isInDoubt), file.name);
   await download(`${file.name.replace(/\.[^.]*$/, '')}-answer.csv`, new Response(answer));
   session.changed();
   return [[tally(rows, 'accepted'), ' The answer is in your downloads.'], errorsOf(rows)];

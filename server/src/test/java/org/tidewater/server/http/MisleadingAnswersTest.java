@@ -11,6 +11,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +30,7 @@ import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.Failure;
 
 /** Cases in which a plausible answer would mislead the client. */
 class MisleadingAnswersTest extends WithClient {
@@ -50,6 +52,23 @@ class MisleadingAnswersTest extends WithClient {
     assertThat(List.of("", "{}"))
         .allSatisfy(
             body -> assertThat(rig.send(OPERATOR, "POST", path, body).statusCode()).isEqualTo(200));
+  }
+
+  @Test
+  void aDeadlineFromNowCountsFromTheTryThatIsTaken() {
+    rig.replicas.getFirst().failures.add(Failure.OVERLOADED);
+    Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(600);
+    AtomicInteger tries = new AtomicInteger();
+
+    client
+        .instructAfresh(() ->
+            InstructionRequest.receive("in", start.plusSeconds(tries.incrementAndGet()))
+                .leg(SHARES, 1, "a")
+                .build())
+        .join();
+
+    assertThat(Instant.parse(client.lookUp("in").join().instruction().deadline()))
+        .isEqualTo(start.plusSeconds(2));
   }
 
   @Test

@@ -85,7 +85,6 @@ class RefusedMeansNotDoneTest extends WithClient {
   }
 
   @Test
-  @ExpectedToFail("only a row with a secret can be told from a repeat")
   void aRowWithATicketIsNewThoughTheReplicaSentItTwice() throws Exception {
     String ticket =
         Orders.settle(InstructionRequest.receive("in", deadline).leg(SHARES, 1, "a").build())
@@ -159,7 +158,6 @@ class RefusedMeansNotDoneTest extends WithClient {
   }
 
   @Test
-  @ExpectedToFail("a refusal leaves no trace, so the second copy of a batch is judged afresh")
   void aBatchThatIsSentAgainKeepsItsOrder() {
     client.open("c").join();
     client.issue(SupplyRequest.of("i", "a", SHARES, 1)).join();
@@ -169,6 +167,40 @@ class RefusedMeansNotDoneTest extends WithClient {
         List.of(MoveRequest.of("1", "b", "c", SHARES, 1), MoveRequest.of("2", "a", "b", SHARES, 1));
 
     assertThat(client.move(moves).join().getFirst().ok()).isNull();
+  }
+
+  @Test
+  void itsMovesStillSpendWhatWasThereAndWhatThoseAheadBring() throws IOException {
+    client.open("c").join();
+    client.issue(SupplyRequest.of("i", "a", SHARES, 2)).join();
+    MoveRequest repeat = MoveRequest.of("old", "a", "b", SHARES, 1);
+    client.move(List.of(repeat)).join();
+    List<MoveRequest> moves =
+        List.of(
+            MoveRequest.of("1", "a", "b", SHARES, 1),
+            MoveRequest.of("2", "b", "c", SHARES, 1),
+            repeat,
+            MoveRequest.of("3", "b", "c", SHARES, 1));
+
+    assertThat(resend("moves/batch", Json.MAPPER.writeValueAsString(Map.of("items", moves))))
+        .contains(" 200 ", "\"reference\":\"3\"")
+        .doesNotContain("error");
+  }
+
+  @Test
+  void aCheckRefusesTwoSpellingsOfOneReference() throws Exception {
+    String rows = row("Z\u00fcrich", "a", "") + row("Zu\u0308rich", "a", "");
+
+    assertThat(rig.send(OPERATOR, "POST", "files?dry_run=true", HEADER + rows).body())
+        .contains("is the same as in row 2, with its accents composed otherwise");
+  }
+
+  @Test
+  void aTrueRepeatIsNotNewThoughTheReplicaSentItTwice() throws Exception {
+    upload(row("old", "a", ""));
+    rig.replicas.getFirst().failures.add(Failure.UNKNOWN_OUTCOME);
+
+    assertThat(upload(row("old", "a", "")).body()).contains("\"created\":false");
   }
 
   @Test

@@ -117,10 +117,7 @@ final class ScriptedReplica implements Replica {
       return;
     }
     call(
-        books ->
-            requests.stream()
-                .map(request -> books.apply(System.currentTimeMillis(), request))
-                .toList(),
+        books -> books.applyAll(System.currentTimeMillis(), List.copyOf(requests)),
         answer -> {
           while (!afterNextWrite.isEmpty()) {
             missed.add(afterNextWrite.remove());
@@ -135,7 +132,7 @@ final class ScriptedReplica implements Replica {
     if (cutOffAbove && !trees.isEmpty()) {
       calls.add(() -> done.accept(new Answer.Failed<>(Failure.NOT_FRESH)));
     } else if (!waitingAbove || trees.isEmpty()) {
-      call(query, done);
+      call(query, done, false);
     }
   }
 
@@ -221,11 +218,16 @@ final class ScriptedReplica implements Replica {
   }
 
   private <T> void call(Function<Ledger, T> work, Consumer<Answer<T>> done) {
+    call(work, done, true);
+  }
+
+  private <T> void call(Function<Ledger, T> work, Consumer<Answer<T>> done, boolean writes) {
     calls.add(() -> {
       while (!missed.isEmpty()) {
         var _ = locked(books -> books.apply(System.currentTimeMillis(), missed.remove()));
       }
-      Failure failure = failures.poll();
+      Failure failure =
+          writes || failures.peek() != Failure.UNKNOWN_OUTCOME ? failures.poll() : null;
       T value = failure == null || failure == Failure.UNKNOWN_OUTCOME ? locked(work) : null;
       done.accept(failure == null ? new Answer.Ok<>(value) : new Answer.Failed<>(failure));
     });

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -22,11 +23,13 @@ import org.tidewater.files.instruct.FileAnswers;
 import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.files.instruct.NamedAccounts;
 import org.tidewater.files.instruct.RowVerdict;
+import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
-import org.tidewater.protocol.value.HashLock;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.http.caller.Caller;
@@ -42,10 +45,7 @@ final class FileSubmission {
   /** So that preparing, replicating, applying and answering all overlap. */
   private static final int BATCHES_IN_FLIGHT = 4;
 
-  private record Flight(
-      List<Integer> places,
-      List<Command.Request> requests,
-      CompletableFuture<Answer<List<Result>>> answer) {}
+  private record Flight(List<Integer> places, CompletableFuture<Answer<List<Result>>> answer) {}
 
   private static final ApiError NOT_SENT =
       ApiError.of(ErrorCode.UNAVAILABLE, null, "this row was not tried; send the file again");
@@ -62,8 +62,11 @@ final class FileSubmission {
   /** The rows of which some copy went unanswered, and may yet arrive. */
   private final BitSet unanswered = new BitSet();
 
-  /** Of the secrets in this upload's unanswered batches. They tell its own copy from a repeat. */
-  private final Set<HashLock> ownHashes = new HashSet<>();
+  /** The rows of which this upload's own copy went unanswered. */
+  private final BitSet sentUnanswered = new BitSet();
+
+  /** The log's time before any row was sent. It tells this upload's own copy from a repeat. */
+  private OptionalLong beganMillis = OptionalLong.empty();
 
   /** The ledger's time at its latest answer. Only the loop may ask for it. */
   private volatile long nowMillis;
@@ -90,7 +93,9 @@ final class FileSubmission {
     long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(Wire.FILE_RETRY_SECONDS);
     List<Integer> left = all();
     while (true) {
-      send(left);
+      if (begin()) {
+        send(left);
+      }
       left = left.stream().filter(this::isWorthResending).toList();
       if (left.isEmpty() || System.nanoTime() - endNanos > 0) {
         unanswered.stream().forEach(this::doubt);
@@ -119,12 +124,31 @@ final class FileSubmission {
     return new FileAnswers(true, Instant.ofEpochMilli(nowMillis), verdicts);
   }
 
+  private boolean begin() {
+    if (beganMillis.isEmpty()) {
+      switch (sideJob.<Long>visit(this::readTime).join()) {
+        case Answer.Ok<Long>(Long millis) -> beganMillis = OptionalLong.of(millis);
+        case Answer.Failed<Long>(Failure failure) -> {
+          boolean leaderless = failure == Failure.NOT_FRESH || failure == Failure.UNKNOWN_OUTCOME;
+          ApiError error = leaderless ? NOT_SENT : Refusals.of(failure);
+          all().forEach(place -> refuse(place, error));
+        }
+      }
+    }
+    return beganMillis.isPresent();
+  }
+
+  private void readTime(Consumer<Answer<Long>> done) {
+    noteTime();
+    caller.replica().readFresh(Set.of(), Ledger::nowMillis, done);
+  }
+
   /** Stops at a batch that fails as a whole, as those after it would only do the same. */
   private void send(List<Integer> places) {
     Deque<Flight> flights = new ArrayDeque<>();
     for (List<Integer> batch : batches(places)) {
       List<Command.Request> requests = requests(batch);
-      flights.add(new Flight(batch, requests, sideJob.visit(done -> submit(requests, done))));
+      flights.add(new Flight(batch, sideJob.visit(done -> submit(requests, done))));
       if (flights.size() == BATCHES_IN_FLIGHT && !land(flights.remove())) {
         break;
       }
@@ -157,7 +181,7 @@ final class FileSubmission {
       case Answer.Failed<List<Result>>(Failure failure) -> {
         places.forEach(place -> refuse(place, Refusals.of(failure)));
         if (failure == Failure.UNKNOWN_OUTCOME) {
-          flight.requests.forEach(this::noteOwnHash);
+          places.forEach(sentUnanswered::set);
         }
         yield false;
       }
@@ -170,18 +194,18 @@ final class FileSubmission {
       case Result.Accepted(var instruction, var created) -> {
         InstructionState state = InstructionViews.state(caller.client(), instruction, nowMillis);
         verdicts.set(
-            place,
-            new RowVerdict.Accepted(row, state, created || ownHashes.contains(instruction.hash())));
+            place, new RowVerdict.Accepted(row, state, created || isOwn(place, instruction)));
       }
       case Result.Refused refused -> refuse(place, Refusals.of(refused));
       case Result.Done _ -> verdicts.set(place, new RowVerdict.Acceptable(row));
     }
   }
 
-  private void noteOwnHash(Command.Request request) {
-    if (request instanceof Command.Instruct instruct && instruct.secret() != null) {
-      ownHashes.add(instruct.secret().hash());
-    }
+  private boolean isOwn(int place, Instruction instruction) {
+    Milestones timeline = instruction.timeline();
+    return sentUnanswered.get(place)
+        && timeline != null
+        && timeline.instructedMillis() > beganMillis.orElseThrow();
   }
 
   private void refuse(int place, ApiError error) {

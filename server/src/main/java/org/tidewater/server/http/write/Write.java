@@ -19,6 +19,7 @@ import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.Done;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.ItemResult;
+import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.Wire;
@@ -154,8 +155,19 @@ public final class Write<T> {
     if (commands.isEmpty()) {
       return () -> answer.accept(List.of());
     }
-    List<Command.Request> encoded = Requests.encodeAhead(caller.signed(commands));
-    return () -> caller.replica().submit(encoded, reply.onAnswer(answer));
+    List<Command.Request> sent = new ArrayList<>(caller.signed(commands));
+    // Of all that comes in batches, only a move can lift the refusal of an item before it.
+    if (reply.isResent() && type == MoveRequest.class) {
+      sent.addFirst(new Command.Resent(commands.size()));
+    }
+    int first = sent.size() - commands.size();
+    List<Command.Request> encoded = Requests.encodeAhead(sent);
+    return () ->
+        caller
+            .replica()
+            .submit(
+                encoded,
+                reply.onAnswer(results -> answer.accept(results.subList(first, results.size()))));
   }
 
   private static Batch.Reply<Object> merge(

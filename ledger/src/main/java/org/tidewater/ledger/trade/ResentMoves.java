@@ -1,0 +1,49 @@
+package org.tidewater.ledger.trade;
+
+import java.math.BigInteger;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.protocol.value.Asset;
+
+/**
+ * Keeps a later copy of a batch of moves in order. An earlier copy may have refused one move and
+ * booked those behind it, and the refusal left no trace. What they brought is not for it to spend.
+ */
+public final class ResentMoves {
+  public static final ResentMoves NONE = new ResentMoves(List.of(), _ -> false);
+
+  private record Holding(AccountPath account, Asset asset) {}
+
+  private final BigInteger[] fromBehind;
+
+  ResentMoves(List<Command> batch, Predicate<Command.Instruct> isBooked) {
+    fromBehind = new BigInteger[batch.size()];
+    Map<Holding, BigInteger> gained = new LinkedHashMap<>();
+    for (int place = batch.size() - 1; place >= 0; place--) {
+      fromBehind[place] = BigInteger.ZERO;
+      if (batch.get(place) instanceof Command.Request request
+          && Access.unsigned(request) instanceof Command.Instruct instruct
+          && instruct.order() instanceof Order.Move move) {
+        Holding from = new Holding(move.from(), move.leg().asset());
+        fromBehind[place] = gained.getOrDefault(from, BigInteger.ZERO);
+        if (isBooked.test(instruct)) {
+          BigInteger units = BigInteger.valueOf(move.leg().amount().units());
+          gained.merge(new Holding(move.to(), move.leg().asset()), units, BigInteger::add);
+          gained.merge(from, units.negate(), BigInteger::add);
+        }
+      }
+    }
+  }
+
+  /** What the moves behind this place have already added to its source, or null for nothing. */
+  public @Nullable BigInteger fromBehind(int place) {
+    return place < fromBehind.length && fromBehind[place].signum() > 0 ? fromBehind[place] : null;
+  }
+}
