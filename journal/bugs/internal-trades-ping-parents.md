@@ -1,4 +1,4 @@
-# Trades between two funds send PINGs above their institution
+# Trades between two funds sent PINGs above their institution
 
 ## Found by
 
@@ -6,16 +6,18 @@ The tester of the fixes to time and funds. 0.2.0 does not have it.
 
 ## How it showed
 
-During 200 internal trades between two funds, and nothing else, each root logged 15 messages from their institution. They carry no terms, but show that something is busy inside.
+During 200 internal trades between two funds, and nothing else, each root logged 15 messages from their institution. They carried no terms, but showed that something was busy inside.
 
 ## Cause
 
-By reading: a ledger now answers a child's PING by sending one of its own, so that its next answer is fresh. It does so even if none of that child's work went up. That came with the pacing of crowds and liens.
+Since `60cbc6a3`, a ledger answered a child's PING by sending one of its own, so that news of a stall reaches any depth. A fund pings after every 64 messages, internal ones too.
 
 ## Fix
 
-None yet. An institution should pass a PING on only for a child that has work open above it.
+A fund's PING says whether to ask onward, and does so only for a trade with the network that is waiting out a stall. An institution passes on no other. The flag never leaves the institution.
+
+Passing PINGs on for any fund with work open above would not do: one standing sale would then show the rate of all its internal trades.
 
 ## Test
 
-`KnownIssuesTest.tradesBetweenTwoFundsSendNothingAboveTheirInstitution`, in `ledger`. It is expected to fail.
+`RouteTest.tradesBetweenTwoFundsSendNothingAboveTheirInstitution`, with and without a sale open above.

@@ -1,4 +1,4 @@
-# While one root is down, dated transfers in the other tree expire
+# While one root was down, dated transfers in the other tree expired
 
 ## Found by
 
@@ -10,12 +10,20 @@ With the cash root down, 200 funded transfers of shares fell due, and every fift
 
 ## Cause
 
-By reading: an institution reports its stalled link in one tree as lag, and that holds back its fund's crowd in the other. The case of shares has not been traced.
+A ledger had one lag, the worst of both trees and of the link between the roots, and one window for all that falls due. An unanswered PING to the dead root closed that window, and the starts whose receivers were on hold filled what was left of it.
+
+The case of shares had a second cause. The depository admitted no lock at all while the cash root's watermark was stale, so undated transfers failed too.
 
 ## Fix
 
-None yet.
+Lag, the last known stall and the window are each kept by route: for trades, for transfers of securities, and for payments. A PONG carries all three lags. One lag for each tree would not do, since a transfer of shares does not need the link between the roots. One window would not either, since dated trades that do need the dead root would stand in front.
+
+A stale watermark now stops only trades, since the depository ends a transfer by its own clock. It then forgets used attempts by that clock too, 14 s after their cut-off, or a long outage would fill it. By then its relay admits no lock with that cut-off.
 
 ## Test
 
-`KnownIssuesTest.datedTransfersOfSharesSettleWhileTheCashRootIsDown`, in `ledger`. It is expected to fail.
+`RouteTest.datedTransfersSettleWhileTheOtherTreeIsDown`, with each root or parent down, from an institution and from a fund.
+
+## Cost
+
+A PONG has 13 bytes instead of 5. A date with all three kinds of instruction starts up to three first windows at once.

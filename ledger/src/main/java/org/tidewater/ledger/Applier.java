@@ -78,7 +78,7 @@ final class Applier {
     }
     parts.context.runErrands();
     if (!(command instanceof Command.Recovering) && !idle) {
-      parts.lag.pingIfDue(parts.parties.hasCrowd());
+      parts.lag.pingIfDue(parts.parties::hasCrowd);
     }
     parts.journal.upkeep();
     parts.digest.answered(result, parts.archive.added());

@@ -5,7 +5,6 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -94,48 +93,6 @@ class KnownIssuesTest {
     net.acknowledgeAll();
 
     assertThat(remembering - net.ledgers.get("C").usedBytes()).isGreaterThan(500 * 32);
-  }
-
-  @Test
-  @ExpectedToFail(value = "internal-trades-ping-parents", withExceptions = AssertionError.class)
-  void tradesBetweenTwoFundsSendNothingAboveTheirInstitution() {
-    net.fund("fund1", SHARE, 200);
-    net.fund("fund2", EURO, 200);
-    net.pass(3_000);
-    net.hops.clear();
-
-    for (int left = 200; left > 0; left--) {
-      Handle sale = net.sell("fund1", 1, 1, Scope.internal(1));
-      net.instruct("fund2", TestNetwork.answer(sale.ticket(), Scope.internal(1), 0));
-      net.pass(20);
-    }
-
-    assertThat(
-            net.hops.stream().filter(hop -> List.of("cust1", "bank1").contains(hop.to())).count())
-        .isZero();
-  }
-
-  @Test
-  @ExpectedToFail(value = "outage-stops-the-other-tree", withExceptions = AssertionError.class)
-  void datedTransfersOfSharesSettleWhileTheCashRootIsDown() {
-    net.fund("alpha", SHARE, 200);
-    net.hold(hop -> hop.from().equals("C") || hop.to().equals("C"));
-    List<Handle> ready = new ArrayList<>();
-    for (int n = 0; n < 200; n++) {
-      Split one = TestNetwork.split(SHARE, 1);
-      Handle receiver =
-          net.instruct("beta", Orders.receipt(one, net.in(43_000)).deferred(0, n % 5 == 0));
-      Handle payer =
-          net.instruct(
-              "alpha", Orders.payment(one, receiver, 0).deferred(net.nowMillis + 3_000, false));
-      if (n % 5 != 0) {
-        ready.add(payer);
-      }
-    }
-
-    net.pass(50_000);
-
-    assertThat(ready.stream().filter(payer -> payer.status() != Status.SETTLED).count()).isZero();
   }
 
   /** The trade settles, and these parents of the buyer cannot tell it so. */

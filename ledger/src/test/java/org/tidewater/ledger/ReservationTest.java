@@ -23,6 +23,7 @@ import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
@@ -125,6 +126,22 @@ class ReservationTest {
     assertThat(low.status()).isNotEqualTo(SHORT);
     net.pass(15_000);
     assertThat(List.of(low.status(), absent.status())).containsExactly(SETTLED, PENDING);
+  }
+
+  @Test
+  void anotherInstructionsLapsedLockProlongsNoLien() {
+    net.fund("alpha", EURO, 101);
+    net.fund("gamma", SHARE, 1);
+    net.hold(hop -> hop.from().equals("gamma") && hop.message() instanceof Message.Claim);
+    Handle lapsing = instruct(Orders.purchase(split(EURO, 1), net.sell("gamma", 1, 1), 0));
+    net.pass(lapsing.now().timeline().cutoffMillis() - net.nowMillis - 300);
+    instruct(Orders.purchase(split(EURO, 100), offer(100, 60_000, true), 9));
+    Handle low = pay(100);
+    assertThat(low.status()).isEqualTo(SHORT);
+
+    net.pass(2_000);
+
+    assertThat(low.status()).isNotEqualTo(SHORT);
   }
 
   @Test

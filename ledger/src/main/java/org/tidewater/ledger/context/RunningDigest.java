@@ -65,8 +65,11 @@ public final class RunningDigest {
               case Message.Gone m -> 13 + m.hash().word0();
               case Message.Decline m -> 14 + of(m.attempt());
               case Message.Allowance m -> 16 + ((long) m.expects() << 5);
-              case Message.Ping m -> 17 + ((long) m.lagMillis() << 5);
-              case Message.Pong m -> 18 + ((long) m.lagMillis() << 5);
+              case Message.Ping m -> (m.asksOnward() ? 21 : 17) + ((long) m.lagMillis() << 5);
+              case Message.Pong m ->
+                  18
+                      + (((m.tradeMillis() * ODD + m.securitiesMillis()) * ODD + m.cashMillis())
+                          << 5);
               case Message.Watermark m -> 15 + m.reached().epochMillis() * ODD;
             });
   }

@@ -1,26 +1,33 @@
 package org.tidewater.ledger.link;
 
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageCodec;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * The longest that messages queue at any hop between this ledger and the cash root, in either tree.
- * Among its work a ledger sends a PING, which waits in the same queues, and the PONG brings the lag
- * further up. A PING tells the parent of the queue below. It follows from the traffic on links
- * alone, so it says nothing of what is below.
+ * The longest that messages queue at any hop above this ledger, on each {@link Route}. Among its
+ * work a ledger sends a PING, which waits in the same queues, and the PONG brings the lag further
+ * up. A PING tells the parent of the queue below. It follows from the traffic on links alone, so it
+ * says nothing of what is below.
  */
 public final class Lag {
   private static final long NONE = -1;
+  private static final List<Route> ROUTES = List.of(Route.values());
 
   /** So pings add little to a busy link, and nothing to one that is nearly idle. */
   private static final int MESSAGES_A_PING = 64;
@@ -35,7 +42,7 @@ public final class Lag {
   private final List<Hop> hops;
   private long belowMillis;
   private long belowUntilMillis;
-  private long stalledMillis;
+  private final Map<Route, Long> stalledMillis = new EnumMap<>(Route.class);
 
   public Lag(Context context, Links links) {
     this.context = context;
@@ -50,38 +57,59 @@ public final class Lag {
                     .map(Branch::parent))
             .filter(Objects::nonNull)
             .distinct()
-            .map(name -> new Hop(links.get(name)))
+            .map(name -> new Hop(links.get(name), routesThrough(name, config)))
             .toList();
   }
 
-  public long millis() {
+  private static List<Route> routesThrough(LedgerName above, LedgerConfig config) {
+    Stream<Route> transfers =
+        Stream.of(Tree.values())
+            .filter(tree -> isParent(above, config.branch(tree)))
+            .map(Route::ofTransferIn);
+    return Stream.concat(Stream.of(Route.TRADE), transfers).toList();
+  }
+
+  private static boolean isParent(LedgerName name, @Nullable Branch branch) {
+    return branch != null && name.equals(branch.parent());
+  }
+
+  private static int millisOn(Route route, Message.Pong pong) {
+    return switch (route) {
+      case TRADE -> pong.tradeMillis();
+      case SECURITIES_TRANSFER -> pong.securitiesMillis();
+      case CASH_TRANSFER -> pong.cashMillis();
+    };
+  }
+
+  public long millis(Route route) {
     long millis = 0;
     for (Hop hop : hops) {
-      millis = Math.max(millis, hop.millis());
+      millis = Math.max(millis, hop.routes.contains(route) ? hop.millis(route) : 0);
     }
     return millis;
   }
 
-  /** When a stall on the way to the cash root was last known of. */
-  public long stalledMillis() {
-    return reportedMillis() >= MARGINS_OF_A_STALL * marginMillis
+  /** When a stall on this route was last known of. */
+  public long stalledMillis(Route route) {
+    return reportedMillis(route) >= MARGINS_OF_A_STALL * marginMillis
         ? context.nowMillis()
-        : stalledMillis;
-  }
-
-  public void noteStall() {
-    stalledMillis = context.nowMillis();
+        : stalledMillis.getOrDefault(route, 0L);
   }
 
   /** A quiet link has no PING open, so its stall would not show as lag. */
-  private long reportedMillis() {
-    boolean isStalled = hops.stream().anyMatch(hop -> hop.link.isStalled());
-    return Math.max(millis(), isStalled ? MARGINS_OF_A_STALL * marginMillis : 0);
+  private int reportedMillis(Route route) {
+    boolean isStalled =
+        hops.stream().anyMatch(hop -> hop.routes.contains(route) && hop.link.isStalled());
+    return Math.clamp(
+        millis(route),
+        isStalled ? (int) (MARGINS_OF_A_STALL * marginMillis) : 0,
+        Integer.MAX_VALUE);
   }
 
   /** Asks the parents of their lag though there is no work to send, at most twice in a margin. */
   public void probe() {
     for (Hop hop : hops) {
+      hop.curiousUntilMillis = context.nowMillis() + marginMillis;
       if (!hop.isAwaited()
           && !hop.link.isCongested(context.limits())
           && context.nowMillis() - hop.heardAtMillis >= marginMillis / 2) {
@@ -104,7 +132,7 @@ public final class Lag {
   }
 
   /** After each command. A ledger that is {@code keen} to know pings as if there were a queue. */
-  public void pingIfDue(boolean keen) {
+  public void pingIfDue(Predicate<Route> keen) {
     for (Hop hop : hops) {
       hop.pingIfDue(keen);
     }
@@ -117,9 +145,15 @@ public final class Lag {
         if (!sender.neighbour().equals(context.config().otherRoot())) {
           hearFromBelow(ping.lagMillis());
         }
-        sender.send(new Message.Pong(Math.clamp(reportedMillis(), 0, Integer.MAX_VALUE)));
+        sender.send(
+            new Message.Pong(
+                reportedMillis(Route.TRADE),
+                reportedMillis(Route.SECURITIES_TRANSFER),
+                reportedMillis(Route.CASH_TRANSFER)));
         // So that the next answer is fresh, though no work goes up.
-        probe();
+        if (ping.asksOnward() || context.config().role() != Role.INSTITUTION) {
+          probe();
+        }
       }
       case Message.Pong pong when above != null -> above.heard(pong);
       default -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
@@ -129,7 +163,7 @@ public final class Lag {
   public void write(ByteWriter out) {
     out.writeLong(belowMillis).writeLong(belowUntilMillis);
     hops.forEach(hop -> hop.write(out));
-    out.writeLong(stalledMillis);
+    ROUTES.forEach(route -> out.writeLong(stalledMillis.getOrDefault(route, 0L)));
   }
 
   public void restore(ByteReader in) {
@@ -141,23 +175,30 @@ public final class Lag {
       // A PING for all the past would move the links of a drained ledger, and so spoil its backup.
       hops.forEach(hop -> hop.pingedPosition = hop.link.sent());
     }
-    stalledMillis = in.isBefore(3) ? 0 : in.readLong();
+    if (!in.isBefore(3)) {
+      ROUTES.forEach(route -> stalledMillis.put(route, in.readLong()));
+    }
   }
 
-  /** One link towards the cash root. */
+  /** One link towards a root. */
   private final class Hop {
     private final Link link;
+    private final List<Route> routes;
     private long pingedPosition;
     private long pingedMillis = NONE;
-    private long heardMillis;
+    private Message.Pong heard = new Message.Pong(0);
     private long heardAtMillis;
     private long queuedMillis;
+
+    /** A probe may find a PING just sent, so the next one asks onward in its place. */
+    private long curiousUntilMillis;
 
     /** A round trip with no queue, so that a neighbour which is merely far away shows no lag. */
     private long quickestMillis = marginMillis;
 
-    Hop(Link link) {
+    Hop(Link link, List<Route> routes) {
       this.link = link;
+      this.routes = routes;
     }
 
     /** A queue that is not measured again is taken to have gone. */
@@ -165,10 +206,14 @@ public final class Lag {
       return context.nowMillis() - heardAtMillis < 2 * marginMillis;
     }
 
-    long millis() {
+    long millis(Route route) {
       return Math.max(
-          isFresh() ? heardMillis : 0,
+          isFresh() ? heardMillis(route) : 0,
           isAwaited() ? context.nowMillis() - pingedMillis - quickestMillis : 0);
+    }
+
+    private long heardMillis(Route route) {
+      return Math.max(queuedMillis, millisOn(route, heard));
     }
 
     /** A PING is given up in the end, because a restore from a backup may lose it. */
@@ -178,14 +223,26 @@ public final class Lag {
     }
 
     /** While there is a queue, even a little work is worth a PING. */
-    void pingIfDue(boolean keen) {
+    void pingIfDue(Predicate<Route> keen) {
+      if (link.sent() == pingedPosition) {
+        return;
+      }
       long oftenMillis = marginMillis / 4;
       boolean queueing =
-          (keen || heardMillis >= marginMillis / 2)
+          (heardMillis(Route.TRADE) >= marginMillis / 2 || isOnAny(keen))
               && context.nowMillis() - heardAtMillis + queuedMillis >= oftenMillis;
       if (link.sent() - pingedPosition >= (queueing ? 1 : MESSAGES_A_PING) && !isAwaited()) {
         ping();
       }
+    }
+
+    private boolean isOnAny(Predicate<Route> wanted) {
+      for (Route route : routes) {
+        if (wanted.test(route)) {
+          return true;
+        }
+      }
+      return false;
     }
 
     void ping() {
@@ -194,7 +251,8 @@ public final class Lag {
           Math.max(
               isFresh() ? queuedMillis : 0,
               context.config().role() == Role.BANK ? belowMillis() : 0);
-      link.send(new Message.Ping(Math.clamp(lagMillis, 0, Integer.MAX_VALUE)));
+      boolean asksOnward = context.config().isFund() && context.nowMillis() <= curiousUntilMillis;
+      link.send(new Message.Ping(Math.clamp(lagMillis, 0, Integer.MAX_VALUE), asksOnward));
       pingedPosition = link.sent();
       pingedMillis = context.nowMillis();
     }
@@ -207,27 +265,35 @@ public final class Lag {
         long risenMillis = quickestMillis + nowMillis / 1_000 - heardAtMillis / 1_000;
         quickestMillis = Math.min(tripMillis, Math.min(risenMillis, marginMillis));
         queuedMillis = tripMillis - quickestMillis;
-        heardMillis = Math.max(queuedMillis, pong.lagMillis());
+        heard = pong;
         heardAtMillis = nowMillis;
         pingedMillis = NONE;
-        if (heardMillis >= MARGINS_OF_A_STALL * marginMillis) {
-          noteStall();
+        for (Route route : routes) {
+          if (heardMillis(route) >= MARGINS_OF_A_STALL * marginMillis) {
+            stalledMillis.put(route, nowMillis);
+          }
         }
       }
     }
 
     void write(ByteWriter out) {
       out.writeLong(pingedPosition).writeLong(pingedMillis).writeLong(queuedMillis);
-      out.writeLong(heardMillis).writeLong(heardAtMillis).writeLong(quickestMillis);
+      MessageCodec.write(heard, out);
+      out.writeLong(heardAtMillis).writeLong(quickestMillis).writeLong(curiousUntilMillis);
     }
 
     void restore(ByteReader in) {
       pingedPosition = in.readLong();
       pingedMillis = in.readLong();
       queuedMillis = in.readLong();
-      heardMillis = in.readLong();
+      if (in.isBefore(3)) {
+        heard = new Message.Pong(Math.clamp(in.readLong(), 0, Integer.MAX_VALUE));
+      } else {
+        heard = (Message.Pong) MessageCodec.read(in);
+      }
       heardAtMillis = in.readLong();
       quickestMillis = in.readLong();
+      curiousUntilMillis = in.isBefore(3) ? 0 : in.readLong();
     }
   }
 }

@@ -210,7 +210,9 @@ final class Matcher {
     while (transferCutoffs.isDue(Math.max(decidingMillis, context.nowMillis()))) {
       refund(records.at(transferCutoffs.poll()));
     }
-    used.forgetUpTo(decidingMillis);
+    // Transfers go on while the watermark stands still, and the relay admits no lock this old.
+    used.forgetUpTo(
+        Math.max(decidingMillis, context.nowMillis() - context.ladder().furthestCutoffMillis()));
   }
 
   /** An EXPECT holds nothing, so any clock may end it, and at leisure. */

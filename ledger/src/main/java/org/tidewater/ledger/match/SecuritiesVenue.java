@@ -109,13 +109,13 @@ public final class SecuritiesVenue implements Venue {
     return graceMillis > 0
         && toCash.isRemote()
         && lock.terms().kind() == Kind.TRADE
-        && isCurrent(lock.attempt())
+        && isCurrent(lock)
         && matcher.offer(lock.attempt().hash()) == null
         && early.tryHold(lock.attempt(), context.nowMillis() + graceMillis);
   }
 
   private @Nullable OpenRecord offerThatAccepts(Message.Lock lock) {
-    OpenRecord offer = isCurrent(lock.attempt()) ? matcher.offerFor(lock) : null;
+    OpenRecord offer = isCurrent(lock) ? matcher.offerFor(lock) : null;
     return offer != null && matcher.use(lock.attempt()) ? offer : null;
   }
 
@@ -126,10 +126,15 @@ public final class SecuritiesVenue implements Venue {
     }
   }
 
-  /** A lock made while the watermark is stale could be held for as long as the outage lasts. */
-  private boolean isCurrent(Attempt attempt) {
-    return !attempt.cutoff().hasPassed(decidingMillis())
-        && (!toCash.isRemote() || context.nowMillis() <= freshUntilMillis);
+  /**
+   * A trade's lock made while the watermark is stale could be held for as long as the outage lasts.
+   * A transfer's ends by this ledger's own clock.
+   */
+  private boolean isCurrent(Message.Lock lock) {
+    return !lock.attempt().cutoff().hasPassed(decidingMillis())
+        && (!toCash.isRemote()
+            || lock.terms().kind() == Kind.TRANSFER
+            || context.nowMillis() <= freshUntilMillis);
   }
 
   private long decidingMillis() {

@@ -2,6 +2,7 @@ package org.tidewater.ledger.trade;
 
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -112,7 +113,7 @@ final class Crowd {
     return true;
   }
 
-  private void add(long number) {
+  void add(long number) {
     Place place = new Place(expiryMillis.applyAsLong(number), number);
     waiting.add(place);
     byNumber.put(number, place);
@@ -231,7 +232,8 @@ final class Crowd {
     out.writeList(waiting, (place, to) -> to.writeLong(place.number()));
   }
 
-  void restore(ByteReader in) {
+  /** Returns the numbers of those who waited, for the caller to {@link #add}. */
+  List<Long> restore(ByteReader in) {
     window = in.readLong();
     open = in.readLong();
     owed = in.readLong();
@@ -241,6 +243,6 @@ final class Crowd {
     calmMillis = in.readLong();
     advancedMillis = in.readLong();
     untilMillis = in.readLong();
-    in.readList(ByteReader::readLong).forEach(this::add);
+    return in.readList(ByteReader::readLong);
   }
 }

@@ -13,6 +13,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.liquidity.WaitingRoom;
 import org.tidewater.ledger.table.Row;
 import org.tidewater.ledger.table.RowLayout;
@@ -222,6 +223,12 @@ abstract sealed class OrderRow extends Row permits PartyRow {
 
   Kind kind() {
     return has(Direction.OUT) && has(Direction.IN) ? Kind.TRADE : Kind.TRANSFER;
+  }
+
+  Route route() {
+    return kind() == Kind.TRADE
+        ? Route.TRADE
+        : Route.ofTransferIn(tree(has(Direction.OUT) ? Direction.OUT : Direction.IN));
   }
 
   boolean isNetworkSale() {

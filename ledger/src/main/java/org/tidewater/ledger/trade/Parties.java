@@ -23,6 +23,7 @@ import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Lag;
+import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.liquidity.WaitingRoom;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.relay.Relay;
@@ -86,7 +87,7 @@ public final class Parties {
         new WaitingParties(
             context, table, book, relays, lag, hasDesks, advance, row -> party(row).withdraw());
     this.views = new PartyViews(this, context);
-    this.pacer = new Pacer(context, lag::millis);
+    this.pacer = new Pacer(context, () -> lag.millis(Route.TRADE));
   }
 
   PartyRow start(Command.Instruct request, HashLock hash, boolean shadowed, HoldState hold) {
@@ -130,7 +131,7 @@ public final class Parties {
     }
     pacer.ended(row, ending.status() == Status.SETTLED);
     if (ending.status() == Status.SETTLED && row.isDeferred()) {
-      waits.crowd().settled();
+      waits.crowd(row.route()).settled();
     }
     waits.stop(row);
     archive.add(row.client(), ending);
@@ -263,9 +264,9 @@ public final class Parties {
     return waits.room();
   }
 
-  /** Whether some wait for a turn that depends on the lag. */
-  public boolean hasCrowd() {
-    return !waits.crowd().isEmpty();
+  /** Whether some wait for a turn that depends on the lag of this route. */
+  public boolean hasCrowd(Route route) {
+    return !waits.crowd(route).isEmpty();
   }
 
   public int size() {
@@ -295,7 +296,7 @@ public final class Parties {
 
   public void runTimers() {
     pacer.runTimers();
-    waits.runCrowd(size());
+    waits.runCrowds(size());
     timers.fire(row -> party(row).advance());
     waits.runTimers();
   }

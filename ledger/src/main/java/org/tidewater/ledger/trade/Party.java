@@ -225,7 +225,7 @@ final class Party implements Holder.Owner {
       row.become(Getting.OPEN);
     } else {
       if (requireNonNull(row.lockOf(OUT)).hasPassed(context.nowMillis())) {
-        parties.waits().stalls().lapsed();
+        row.noteLapsed(context.nowMillis());
         Backoff.rest(row, parties.staggerMillis(row.tree(OUT)), context);
       }
       row.become(Giving.OPEN);

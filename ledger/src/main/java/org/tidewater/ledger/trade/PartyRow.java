@@ -57,6 +57,7 @@ final class PartyRow extends OrderRow {
   private static final Field FAILURES = LAYOUT.bits(8);
   private static final Field TIMER = LAYOUT.word();
   private static final Field RESTS_UNTIL = LAYOUT.word();
+  private static final Field LAPSED = LAYOUT.word();
   private static final Field PRIORITY_REVISION = LAYOUT.word();
   private static final Field INSTRUCTED = LAYOUT.word();
   private static final Field FUNDED = LAYOUT.word();
@@ -225,6 +226,15 @@ final class PartyRow extends OrderRow {
   void setBackoff(int failures, long untilMillis) {
     set(FAILURES, failures);
     set(RESTS_UNTIL, untilMillis);
+  }
+
+  /** When a lock of its own last came back only after its cut-off, or 0. */
+  long lapsedMillis() {
+    return get(LAPSED);
+  }
+
+  void noteLapsed(long nowMillis) {
+    set(LAPSED, nowMillis);
   }
 
   // Its milestones.

@@ -34,20 +34,16 @@ final class StallWatch {
     }
   }
 
-  /** A lock has come back only after its cut-off. */
-  void lapsed() {
-    lag.noteStall();
-  }
-
   /** How much longer a lien that is due is to last: until a counterparty could have rested. */
   long renewalMillis(PartyRow row) {
     if (!isWatched(row)) {
       return 0;
     }
+    long stalledMillis = Math.max(row.lapsedMillis(), lag.stalledMillis(row.route()));
     long untilMillis =
         Math.max(
             row.restsUntilMillis() + newsMillis(row),
-            lag.stalledMillis() + Backoff.LONGEST_MILLIS + 2 * marginMillis());
+            stalledMillis + Backoff.LONGEST_MILLIS + 2 * marginMillis());
     long millis =
         Math.clamp(untilMillis - context.nowMillis(), 0, MARGINS_A_RENEWAL * marginMillis());
     if (millis > 0) {

@@ -1,18 +1,24 @@
 package org.tidewater.ledger.trade;
 
+import static java.util.Objects.requireNonNull;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.link.Lag;
+import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.liquidity.WaitingRoom;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.table.Frozen;
@@ -36,7 +42,10 @@ final class WaitingParties {
 
   private final CrowdedOut noRoomInSecurities;
   private final CrowdedOut noRoomInCash;
-  private final Crowd crowd;
+
+  /** One for each route, so that a queue on one holds back nobody on another. */
+  private final Map<Route, Crowd> crowds = new EnumMap<>(Route.class);
+
   private final Consumer<PartyRow> withdraw;
 
   /** Of all who start again after being set aside. */
@@ -62,11 +71,11 @@ final class WaitingParties {
     this.stalls = new StallWatch(context, lag);
     this.room =
         new WaitingRoom(context, new EnrolledParties(table, book, stalls, advance), hasDesks);
-    this.crowd =
-        new Crowd(
-            context,
-            lag::millis,
-            number -> context.ladder().expiryMillis(table.get(number).deadline()));
+    LongUnaryOperator expiryMillis =
+        number -> context.ladder().expiryMillis(table.get(number).deadline());
+    for (Route route : Route.values()) {
+      crowds.put(route, new Crowd(context, () -> lag.millis(route), expiryMillis));
+    }
     this.stranded = new StrandedParties(tree -> relay(tree).isParentCongested());
     this.noRoomInSecurities = new CrowdedOut(context, table);
     this.noRoomInCash = new CrowdedOut(context, table);
@@ -148,6 +157,7 @@ final class WaitingParties {
 
   /** Whether a party may begin now. Otherwise it is set aside until it may. */
   boolean takeTurn(PartyRow row) {
+    Crowd crowd = crowd(row.route());
     if (row.number() == admitted) {
       // The room is a window too, and the crowd's would undo the order that both sides share.
       return true;
@@ -169,14 +179,14 @@ final class WaitingParties {
       room.leave(row.number());
       stranded.remove(row.number());
       answered(row);
-      crowd.remove(row.number());
+      crowd(row.route()).remove(row.number());
     }
   }
 
   boolean isStranded(long number) {
     PartyRow row = table.get(number);
     return stranded.contains(number)
-        || crowd.contains(number)
+        || crowd(row.route()).contains(number)
         || (row.has(IN) && crowdedOut(row.tree(IN)).contains(row));
   }
 
@@ -186,7 +196,7 @@ final class WaitingParties {
             stranded.numbers(),
             noRoomInSecurities.numbers(),
             noRoomInCash.numbers(),
-            crowd.numbers())
+            crowds.values().stream().flatMap(Crowd::numbers))
         .flatMap(Function.identity())
         .mapToLong(Long::longValue)
         .toArray();
@@ -196,17 +206,15 @@ final class WaitingParties {
     return room;
   }
 
-  StallWatch stalls() {
-    return stalls;
+  Crowd crowd(Route route) {
+    return requireNonNull(crowds.get(route));
   }
 
-  Crowd crowd() {
-    return crowd;
-  }
-
-  /** The crowd's timers are apart, since they run before the parties' own. */
-  void runCrowd(int parties) {
-    crowd.runTimers(this::hasPace, this::resume, parties);
+  /** The crowds' timers are apart, since they run before the parties' own. */
+  void runCrowds(int parties) {
+    for (Crowd crowd : crowds.values()) {
+      crowd.runTimers(this::hasPace, this::resume, parties);
+    }
   }
 
   void runTimers() {
@@ -248,10 +256,13 @@ final class WaitingParties {
     boolean canResume = stranded.canResume() || canAdmit(Tree.SECURITIES) || canAdmit(Tree.CASH);
     long roundMillis =
         Math.min(noRoomInSecurities.nextRoundMillis(), noRoomInCash.nextRoundMillis());
+    long turnMillis = Timers.NEVER;
+    for (Crowd crowd : crowds.values()) {
+      turnMillis = Math.min(turnMillis, crowd.nextTimerMillis());
+    }
     return Math.min(
         Math.min(canResume ? pace.nextMillis(nowMillis, nowMillis) : Timers.NEVER, roundMillis),
-        Math.min(
-            Math.min(crowd.nextTimerMillis(), room.nextTimerMillis()), stalls.nextTimerMillis()));
+        Math.min(Math.min(turnMillis, room.nextTimerMillis()), stalls.nextTimerMillis()));
   }
 
   /** A snapshot has the pacing state in the middle of this. */
@@ -262,7 +273,7 @@ final class WaitingParties {
         pacing,
         Frozen.copyOf(noRoomInSecurities::write),
         Frozen.copyOf(noRoomInCash::write),
-        Frozen.copyOf(crowd::write),
+        Frozen.copyOf(out -> crowds.values().forEach(crowd -> crowd.write(out))),
         Frozen.copyOf(pace::write),
         Frozen.copyOf(stalls::write));
   }
@@ -274,7 +285,10 @@ final class WaitingParties {
     if (!in.isBefore(2)) {
       noRoomInSecurities.restore(in);
       noRoomInCash.restore(in);
-      crowd.restore(in);
+      // Version 2 has one crowd for all routes.
+      for (Crowd crowd : in.isBefore(3) ? List.of(crowd(Route.TRADE)) : crowds.values()) {
+        crowd.restore(in).forEach(number -> crowd(table.get(number).route()).add(number));
+      }
     }
     if (in.isBefore(3)) {
       table.rows().slots().mapToObj(table::at).filter(this::mayHaveAskedLate).forEach(this::asks);

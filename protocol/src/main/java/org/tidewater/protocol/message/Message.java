@@ -130,11 +130,25 @@ public sealed interface Message {
   /**
    * From a child, or from the securities root to the cash root, among its work. It says how long
    * the sender's last one queued. A bank's counts its children's too.
+   *
+   * @param asksOnward a fund wants its institution to ask in turn. Others always do so, but an
+   *     institution would then show its parents the trades between its funds
    */
-  record Ping(int lagMillis) implements Probe {}
+  record Ping(int lagMillis, boolean asksOnward) implements Probe {
+    public Ping(int lagMillis) {
+      this(lagMillis, false);
+    }
+  }
 
-  /** The answer, with the longest that messages queue at any hop further up. */
-  record Pong(int lagMillis) implements Probe {}
+  /**
+   * The answer, with the longest that messages queue at any hop further up: on a trade's route, and
+   * on that of a transfer in each tree.
+   */
+  record Pong(int tradeMillis, int securitiesMillis, int cashMillis) implements Probe {
+    public Pong(int everywhereMillis) {
+      this(everywhereMillis, everywhereMillis, everywhereMillis);
+    }
+  }
 
   /** The cash root's clock has reached this time, and every earlier decision has been sent. */
   record Watermark(Cutoff reached) implements Across {}

@@ -35,7 +35,7 @@ import org.tidewater.protocol.wire.MalformedException;
 public final class MessageCodec {
   /** The size of each type of message, by its tag. */
   private static final int[] BYTES = {
-    0, 59, 33, 33, 41, 67, 42, 42, 41, 51, 43, 34, 34, 42, 9, 6, 5, 5, 67, 75, 49
+    0, 59, 33, 33, 41, 67, 42, 42, 41, 51, 43, 34, 34, 42, 9, 6, 5, 13, 67, 75, 49, 5
   };
 
   private MessageCodec() {}
@@ -89,8 +89,12 @@ public final class MessageCodec {
       case Decline m -> m.attempt().write(out.writeByte(13).writeEnum(m.tree()));
       case Watermark m -> m.reached().write(out.writeByte(14));
       case Message.Allowance m -> out.writeByte(15).writeEnum(m.tree()).writeInt(m.expects());
-      case Message.Ping m -> out.writeByte(16).writeInt(m.lagMillis());
-      case Message.Pong m -> out.writeByte(17).writeInt(m.lagMillis());
+      case Message.Ping m -> out.writeByte(m.asksOnward() ? 21 : 16).writeInt(m.lagMillis());
+      case Message.Pong m ->
+          out.writeByte(17)
+              .writeInt(m.tradeMillis())
+              .writeInt(m.securitiesMillis())
+              .writeInt(m.cashMillis());
     }
   }
 
@@ -167,10 +171,14 @@ public final class MessageCodec {
       case 14 -> new Watermark(Cutoff.read(in));
       case 15 -> new Message.Allowance(Tree.read(in), in.readInt());
       case 16 -> new Message.Ping(in.readInt());
-      case 17 -> new Message.Pong(in.readInt());
+      case 17 ->
+          in.isBefore(3)
+              ? new Message.Pong(in.readInt())
+              : new Message.Pong(in.readInt(), in.readInt(), in.readInt());
       case 18 -> new Expect(HashLock.read(in), Terms.read(in), readPresent(in));
       case 19 -> new Lock(Attempt.read(in), Terms.read(in), readPresent(in));
       case 20 -> new Message.Matched(Attempt.read(in), readPresent(in));
+      case 21 -> new Message.Ping(in.readInt(), true);
       default -> throw new MalformedException("no such message: " + tag);
     };
   }
