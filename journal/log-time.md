@@ -28,6 +28,6 @@ Capping the log's own step fails: an idle ledger and an honest outage both need 
 A group whose clocks were all wrong at its start has no evidence of its own, and would doubt their correction for ten minutes. So a leader asks its parents for their time. A difference raises an alarm, and a step that lands
 on a parent's time is believed at once. A parent's time never sets a clock, or one operator's error would spread down the tree.
 
-What is left: a majority that is ahead at its start, or for over ten minutes, takes the log with it. That looks exactly like an honest outage, and the log cannot go back, since refunds have followed it.
+A parent's time can also veto [a leap](bugs/clocks-stay-ahead.md), and choose [between two clocks](bugs/slow-clock-after-start.md). Taking it in place of the group's own would backdate entries whenever the parent is the one that is wrong.
 
 The simulator's older clock faults move the uptime too, so that they still reach the log.

@@ -6,7 +6,7 @@ Our own reading, while fixing [clock-ahead](clock-ahead.md).
 
 ## How it showed
 
-If a majority's clocks are ahead when their processes start, or for over ten minutes, the log follows. Once they are right, its timers stand still for as long as the error was.
+If a majority's clocks were ahead when their processes started, or for over ten minutes, the log followed. Once they were right, its timers stood still for as long as the error was.
 
 ## Cause
 
@@ -14,8 +14,16 @@ To the group that is the same as an honest outage, and refunds have followed the
 
 ## Fix
 
-None. `neighbour_time_differs` is raised during the error, and `log_ahead` after it. Waiting for a parent's time at each start would stop claims and timers whenever that parent is away, and would not help if it shared the error.
+A step of over a minute past the time that is carried, or past the log after a start, is a leap. The leader asks its parents first (`NeighbourClocks`), and does not leap while all that answer are over a minute behind.
+A running group goes on from the time that it carries, and one that has just started waits. A parent that is itself over a minute behind this log is ignored.
+
+What is left has no fix within the promises. Take a group that starts an hour after it stopped while its parents are silent, and one that starts at once with its clocks an hour ahead. Their disks, clocks and messages are the same,
+and the first must run its timers and pass on claims. The same holds if the parents share the error. An error of under a minute is followed too, since stopping would cost more than the error does.
 
 ## Test
 
-`KnownIssuesTest.aGroupThatStartedWithItsClocksAheadHasTheRightTimeOnceTheyDo`, in `replica`. It is expected to fail.
+`LogTimeTest.clocksThatAreAheadAtAStartDoNotTakeTheLogWithThem` and the three tests after it. `KnownIssuesTest.aGroupThatStartedAloneWithItsClocksAheadHasTheRightTimeOnceTheyDo`, in `replica`, shows what is left, and is expected to fail.
+
+## Cost
+
+After a start, a first entry waits one round trip to a parent, or 1 s if none answers. A ledger whose only parent's clocks are behind by over a minute, and by less than its own outage, waits for them or for a vouch.

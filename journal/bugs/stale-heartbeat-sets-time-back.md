@@ -1,4 +1,4 @@
-# A heartbeat that lay unread sets the log's time back
+# A heartbeat that lay unread set the log's time back
 
 ## Found by
 
@@ -10,12 +10,18 @@ One clock was slow, both followers were paused for 20 s, and the leader died mea
 
 ## Cause
 
-By reading: `LogClock.follow` counts the pause as proof that an earlier time persists, so it believes a heartbeat that had waited in the socket. It is a hole in the fix for [pause-turns-time-back](pause-turns-time-back.md).
+A follower took an earlier time from its leader once that had persisted for 3 s, and the pause itself counted. It is a hole in the fix for [pause-turns-time-back](pause-turns-time-back.md).
 
 ## Fix
 
-None yet.
+Each acknowledgement bears the follower's monotonic clock, and each append says how early, by that clock, it can have been written. A heartbeat so only bounds the agreed time, as a reply bounds a clock.
+
+Counting persistence only over appends that are read without a gap was not enough: a backlog that trickles in has no gap.
 
 ## Test
 
-None yet.
+`LogTimeTest.heartbeatsThatLayUnreadThroughAPauseBackdateNothing`, and `StaleHeartbeats` in the simulator's seeds.
+
+## Cost
+
+9 bytes in an append, and 8 in an acknowledgement.

@@ -154,7 +154,7 @@ final class ClientCalls {
   Set<ClockAlarm> clockAlarms() {
     Set<ClockAlarm> alarms = EnumSet.noneOf(ClockAlarm.class);
     LogClock clock = member.raft().clock();
-    if (clock.isOwnClockWrong()) {
+    if (clock.isOwnClockWrong() || clock.isSplit()) {
       alarms.add(ClockAlarm.CLOCK_WRONG);
     }
     if (member.ledger().nowMillis() - clock.estimateMillis() > LogClock.ALARMING_MILLIS) {

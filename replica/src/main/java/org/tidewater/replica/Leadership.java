@@ -121,6 +121,10 @@ final class Leadership {
     guard.vouch();
   }
 
+  void vouchForClocks() {
+    neighbourClocks.vouch();
+  }
+
   void excuse(LedgerName child) {
     guard.excuse(child);
   }
@@ -178,11 +182,13 @@ final class Leadership {
     if (guard.needsEntry() && isIdle()) {
       logFindings();
     }
+    if (ledger.recovery().isServing()) {
+      due = Math.min(due, neighbourClocks.step(nowMillis));
+    }
     if (!guard.isOpen()) {
       return due;
     }
     raft.assure();
-    neighbourClocks.step(nowMillis);
     due = Math.min(due, links.step(nowMillis));
     queuedMillis = hasWork() ? Math.min(queuedMillis, nowMillis) : Long.MAX_VALUE;
     if (!handover.isUnderWay() && !guard.needsEntry() && member.appliedIndex() >= findingsIndex) {

@@ -41,8 +41,9 @@ class KnownIssuesTest {
 
   @Test
   @ExpectedToFail(value = "clocks-stay-ahead", withExceptions = AssertionError.class)
-  void aGroupThatStartedWithItsClocksAheadHasTheRightTimeOnceTheyDo() {
+  void aGroupThatStartedAloneWithItsClocksAheadHasTheRightTimeOnceTheyDo() {
     Rig rig = Orders.funded(Rig.network(1));
+    rig.group(Rig.CSD).forEach(Machine::kill);
     for (Machine machine : rig.group(Rig.RESERVE)) {
       machine.clockErrorMillis = 3_600_000;
       machine.restartWith(machine.disk);

@@ -45,6 +45,119 @@ class LogTimeTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void heartbeatsThatLayUnreadThroughAPauseBackdateNothing(boolean trickle) {
+    second.driftTo(-HOUR);
+    rig.run(7_000);
+    rig.latencyMillis = 3;
+    rig.run(2_500);
+    List<Rig.Sent> unread = new ArrayList<>();
+    rig.drop = frame -> frame.from().equals(leader) && unread.add(frame);
+    first.paused = true;
+    second.paused = true;
+    rig.run(2_200);
+    leader.kill();
+    rig.run(18_000);
+    rig.drop = _ -> false;
+    rig.latencyMillis = 1;
+    first.paused = false;
+    for (Rig.Sent frame : unread) {
+      if (frame.to().equals(first)) {
+        frame.deliver();
+        rig.run(trickle ? 1_000 : 0);
+      }
+    }
+    second.paused = false;
+    unread.stream().filter(frame -> frame.to().equals(second)).forEach(Rig.Sent::deliver);
+
+    assertDatedRightly(rig.settled().leader(Rig.SELLER));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void oneSlowClockSetsNoTimeAfterAStartOfTheWholeGroup(int place) {
+    Rig network = Orders.funded(Rig.network(1));
+    List<Machine> group = network.group(Rig.SELLER);
+    group.forEach(Machine::cutPower);
+    network.run(60_000);
+    group.get(place).clockErrorMillis = -30_000;
+    group.subList(0, 2).forEach(Machine::start);
+    group.subList(0, 2).forEach(machine -> machine.replica().vouchForDisk());
+    Machine at = network.settled().leader(Rig.SELLER);
+
+    long sentMillis = network.wallMillis();
+    network.commit(at, Orders.open("a"));
+    assertThat(logMillis(at)).isBetween(sentMillis - 10, network.wallMillis());
+  }
+
+  @Test
+  void clocksThatAreAheadAtAStartDoNotTakeTheLogWithThem() {
+    Rig network = Orders.funded(Rig.network(1));
+    restart(network.group(Rig.RESERVE), HOUR);
+    network.run(5_000);
+    network.submit(network.leader(Rig.RESERVE), Orders.open("early"));
+    assertThat(network.leader(Rig.RESERVE).replica().clockAlarms())
+        .contains(ClockAlarm.NEIGHBOUR_TIME_DIFFERS);
+
+    network.group(Rig.RESERVE).forEach(machine -> machine.clockErrorMillis = 0);
+    network.run(10_000);
+    Orders.trade(network, "trade");
+    Orders.awaitStatus(network, Rig.SELLER, "trade", Status.SETTLED);
+    assertThat(network.wallMillis() - logMillis(network.leader(Rig.RESERVE))).isBetween(0L, 1_000L);
+  }
+
+  @Test
+  void aLastingStepAheadIsNotFollowedWhileAParentContradictsIt() {
+    Rig network = Orders.funded(Rig.network(1));
+    network.group(Rig.RESERVE).forEach(machine -> machine.clockErrorMillis = HOUR);
+    network.run(SteadyClock.PROBATION_MILLIS + 10_000);
+
+    Machine at = network.leader(Rig.RESERVE);
+    network.commit(at, Orders.open("a"));
+    assertThat(network.wallMillis() - logMillis(at)).isBetween(0L, 10L);
+    assertThat(at.replica().clockAlarms()).contains(ClockAlarm.NEIGHBOUR_TIME_DIFFERS);
+  }
+
+  @Test
+  void anOperatorsWordOutweighsAParentWhoseClocksAreBehind() {
+    Rig network = Orders.funded(Rig.network(1));
+    List<Machine> group = network.group(Rig.RESERVE);
+    network.group(Rig.CSD).forEach(Machine::cutPower);
+    group.forEach(Machine::cutPower);
+    network.nowMillis += 2 * HOUR;
+    restart(network.group(Rig.CSD), -HOUR);
+    restart(group, 0);
+    network.run(5_000);
+    Machine at = network.leader(Rig.RESERVE);
+    assertThat(network.wallMillis() - logMillis(at)).isGreaterThan(HOUR);
+
+    at.replica().vouchForDisk();
+    network.commit(at, Orders.open("a"));
+    assertThat(network.wallMillis() - logMillis(at)).isBetween(0L, 10L);
+  }
+
+  @Test
+  void aParentWhoseTimeTheLogHasPassedHoldsNothingUp() {
+    Rig network = Orders.funded(Rig.network(1));
+    network.group(Rig.RESERVE).forEach(Machine::cutPower);
+    restart(network.group(Rig.CSD), -HOUR);
+    network.run(120_000);
+    restart(network.group(Rig.RESERVE), 0);
+    network.run(3_000);
+    Machine at = network.leader(Rig.RESERVE);
+
+    network.commit(at, Orders.open("a"));
+    assertThat(network.wallMillis() - logMillis(at)).isBetween(0L, 10L);
+  }
+
+  private static void restart(List<Machine> group, long errorMillis) {
+    for (Machine machine : group) {
+      machine.clockErrorMillis = errorMillis;
+      machine.restartWith(machine.disk);
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {-600_000, 600_000})
   void oneWrongClockMovesNothingAsItTakesOverWithAnotherSilent(long errorMillis) {
     first.driftTo(errorMillis);

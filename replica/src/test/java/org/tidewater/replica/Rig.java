@@ -160,20 +160,24 @@ public final class Rig {
           }
         }
       } else if (envelope.frame() instanceof LinkFrame.Enquiry enquiry) {
-        answerForAbsent(from, to, envelope.to(), enquiry);
+        answerForAbsent(
+            from, to, envelope.to(), new LinkFrame.Positions(enquiry.nonce(), 0, 0, true));
+      } else if (envelope.frame() instanceof LinkFrame.TimeQuery(long askedMillis)
+          && nowMillis < 1_000
+          && from.host.replica(from.ledger()).inspect().nowMillis() == 0) {
+        // Only a new ledger is told the time, which spares each test its wait for that.
+        answerForAbsent(from, to, envelope.to(), new LinkFrame.Time(askedMillis, wallMillis()));
       }
     }
   }
 
   /** A ledger serves only once its parents have answered, even those that this rig leaves out. */
-  private void answerForAbsent(
-      Machine asker, HostId host, LedgerName neighbour, LinkFrame.Enquiry enquiry) {
+  private void answerForAbsent(Machine asker, HostId host, LedgerName neighbour, Frame answer) {
     ReplicaConfig own = asker.config.replicas().getFirst();
     List<HostId> hosts = own.neighbours().get(neighbour);
     if (hosts != null && host.equals(hosts.getFirst()) && own.ledger().trusts(neighbour)) {
       ReplicaConfig absent = replica(ledger(neighbour), hosts);
       Machine standIn = new Machine(this, new HostConfig(host, List.of(absent), SMALL));
-      Frame answer = new LinkFrame.Positions(enquiry.nonce(), 0, 0, true);
       schedule(
           1, new Sent(nowMillis, standIn, asker, new Envelope(own.name(), neighbour, 0, answer)));
     }

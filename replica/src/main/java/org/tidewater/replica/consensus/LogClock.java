@@ -3,6 +3,7 @@ package org.tidewater.replica.consensus;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.replica.wire.PeerMessage;
 
 /**
  * The <em>agreed time</em>: the latest that a majority of the replicas' clocks have reached. Each
@@ -19,7 +20,8 @@ public final class LogClock {
   /** An answer that comes this soon is taken as just written, which errs only on the slow side. */
   private static final int PROMPT_MILLIS = 10;
 
-  private static final long NEVER = Long.MAX_VALUE;
+  /** A log never goes back, so a longer step ahead than this needs a second opinion. */
+  public static final int LEAP_MILLIS = 60_000;
 
   /** Another clock less this machine's monotonic one, and the monotonic time of that reading. */
   private record Reading(long offsetMillis, long atMillis) {}
@@ -28,7 +30,6 @@ public final class LogClock {
   private final @Nullable Reading[] peers;
   private @Nullable Reading carried;
   private @Nullable Reading neighbour;
-  private long slowerSinceMillis = NEVER;
 
   LogClock(SteadyClock clock, int size) {
     this.clock = clock;
@@ -51,26 +52,38 @@ public final class LogClock {
     }
   }
 
-  /** A leader's word may have been delayed, so an earlier time is taken only if it persists. */
-  void follow(long agreedMillis) {
+  /**
+   * A leader's word may have lain unread too, so it only bounds the agreed time in the same way.
+   * With nothing carried, it is taken only if it cannot be old.
+   */
+  void follow(PeerMessage.Briefing briefing) {
+    var _ = clock.wallMillis(); // It notices a suspension.
     long now = clock.monotonicMillis();
-    Reading told = new Reading(agreedMillis - now, now);
-    if (carried != null && isUsable(carried) && told.offsetMillis() < carried.offsetMillis()) {
-      slowerSinceMillis = Math.min(slowerSinceMillis, now);
-      if (now - slowerSinceMillis < FRESH_MILLIS) {
-        return;
+    long earliest = Math.min(now, briefing.earliestMillis().orElse(clock.startedMillis()));
+    if (earliest < clock.wokeMillis()) {
+      return;
+    }
+    boolean recent = now - earliest <= SteadyClock.TOLERANCE_MILLIS;
+    if (briefing.agreedMillis().isPresent()) {
+      long least = briefing.agreedMillis().getAsLong() - now;
+      long most = least + (now - earliest > PROMPT_MILLIS ? now - earliest : 0);
+      if (carried != null && isUsable(carried)) {
+        carry(new Reading(Math.clamp(carried.offsetMillis(), least, most), now));
+      } else if (recent) {
+        carry(new Reading(least, now));
       }
     }
-    carry(told);
+    if (recent) {
+      briefing.neighbourMillis().ifPresent(clock::confirm);
+    }
   }
 
   private void carry(Reading agreed) {
     carried = agreed;
-    slowerSinceMillis = NEVER;
     clock.confirm(agreed.atMillis() + agreed.offsetMillis());
   }
 
-  /** A neighbour's time sets no clock here. It only bears out a step that has landed on it. */
+  /** A neighbour's time sets no clock here. It only bears out those that are near it. */
   public void hearNeighbour(long itsMillis) {
     long now = clock.monotonicMillis();
     neighbour = new Reading(itsMillis - now, now);
@@ -95,8 +108,61 @@ public final class LogClock {
         : OptionalLong.empty();
   }
 
-  /** For a leader. Empty unless enough peers have reported lately. */
+  /**
+   * For a leader. Empty unless enough peers have reported lately. While their clocks {@linkplain
+   * #leapMillis leap}, it goes on from the time that it carries, if any.
+   */
   OptionalLong agreedMillis() {
+    OptionalLong reached = reachedMillis();
+    if (reached.isEmpty() || !isUsable(carried)) {
+      return OptionalLong.empty();
+    }
+    if (!isLeap(reached.getAsLong())) {
+      accept(reached.getAsLong());
+    }
+    return OptionalLong.of(estimateMillis());
+  }
+
+  /** What a majority's clocks have reached, if that is far past the time carried, or none is. */
+  public OptionalLong leapMillis() {
+    OptionalLong reached = reachedMillis();
+    return reached.isPresent() && isLeap(reached.getAsLong()) ? reached : OptionalLong.empty();
+  }
+
+  private boolean isLeap(long reachedMillis) {
+    return !isUsable(carried) || reachedMillis - estimateMillis() > LEAP_MILLIS;
+  }
+
+  /** Makes what a majority's clocks have just reached the agreed time. */
+  public void accept(long reachedMillis) {
+    long now = clock.monotonicMillis();
+    carry(new Reading(reachedMillis - now, now));
+  }
+
+  /** Whether a majority have reported, and differ too much to tell the time without the rest. */
+  public boolean isSplit() {
+    return heardMillis().length > peers.length / 2 && reachedMillis().isEmpty();
+  }
+
+  private OptionalLong reachedMillis() {
+    long[] heard = heardMillis();
+    int majority = peers.length / 2 + 1;
+    if (heard.length < majority) {
+      return OptionalLong.empty();
+    }
+    // Whatever the others show, the result lies between two clocks that were heard.
+    long least = heard[heard.length - majority];
+    long most = heard[majority - 1];
+    long now = clock.monotonicMillis();
+    Reading standIn = isUsable(carried) ? carried : neighbour;
+    if (standIn != null && isUsable(standIn)) {
+      return OptionalLong.of(Math.clamp(now + standIn.offsetMillis(), least, most));
+    }
+    return most - least <= ALARMING_MILLIS ? OptionalLong.of(least) : OptionalLong.empty();
+  }
+
+  /** This machine's clock and each peer's that has reported lately, earliest first. */
+  private long[] heardMillis() {
     long[] times = new long[peers.length];
     int count = 0;
     times[count++] = clock.wallMillis();
@@ -106,17 +172,8 @@ public final class LogClock {
         times[count++] = now + reading.offsetMillis();
       }
     }
-    int majority = peers.length / 2 + 1;
-    if (count < majority) {
-      return OptionalLong.empty();
-    }
-    // These are a minority, so the result still lies between two clocks that were heard.
-    while (count < times.length && carried != null && isUsable(carried)) {
-      times[count++] = now + carried.offsetMillis();
-    }
     Arrays.sort(times, 0, count);
-    carry(new Reading(times[count - majority] - now, now));
-    return OptionalLong.of(times[count - majority]);
+    return Arrays.copyOf(times, count);
   }
 
   /** The agreed time as it was last known, carried forward; failing that, this machine's. */

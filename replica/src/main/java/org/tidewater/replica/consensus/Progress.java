@@ -1,5 +1,6 @@
 package org.tidewater.replica.consensus;
 
+import java.util.OptionalLong;
 import org.tidewater.replica.wire.PeerMessage;
 
 /** What a leader knows of one follower, and what it has sent there. */
@@ -51,6 +52,12 @@ final class Progress {
   long lastAskedMillis;
   long heardMillis;
 
+  /** Its monotonic clock is at least this far ahead of the leader's. */
+  private long leadMillis = NEVER;
+
+  /** Whether it has been told the agreed time, with the means to judge how old that is. */
+  boolean toldTime;
+
   /** Whether the probe that is due next should bear entries. */
   boolean freshProbe;
 
@@ -70,6 +77,8 @@ final class Progress {
   void forgetAnswers() {
     match = 0;
     assured = false;
+    leadMillis = NEVER;
+    toldTime = false;
     confirmedRound = 0;
     sentRound = 0;
   }
@@ -85,6 +94,19 @@ final class Progress {
     confirmedRound = Math.max(confirmedRound, echo.round());
     heardMillis = nowMillis;
     askedMillis = echo.sentMillis() >= lastAskedMillis ? NEVER : nowMillis;
+  }
+
+  void clockRead(long itsMillis, long nowMillis) {
+    leadMillis = itsMillis - nowMillis;
+  }
+
+  boolean awaitsTime() {
+    return !toldTime && leadMillis != NEVER;
+  }
+
+  /** The least that its monotonic clock can show now. */
+  OptionalLong earliestMillis(long nowMillis) {
+    return leadMillis == NEVER ? OptionalLong.empty() : OptionalLong.of(nowMillis + leadMillis);
   }
 
   void accepted(long index) {

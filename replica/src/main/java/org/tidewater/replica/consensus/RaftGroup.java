@@ -118,8 +118,7 @@ public final class RaftGroup {
     }
     leaderCommitted = Math.max(leaderCommitted, append.committed());
     retention.leaderDropped(append.droppedThrough());
-    append.briefing().agreedMillis().ifPresent(logClock::follow);
-    append.briefing().neighbourMillis().ifPresent(context.clock()::confirm);
+    logClock.follow(append.briefing());
     if (!take(run)) {
       refuse(leader, run, append.echo());
       return;
@@ -139,6 +138,7 @@ public final class RaftGroup {
                   run.last().index(),
                   append.echo(),
                   wallMillis,
+                  nowMillis,
                   quick,
                   hasClient(),
                   currency.isAssured(),

@@ -4,6 +4,7 @@ import static org.tidewater.replica.consensus.Progress.NEVER;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.tidewater.replica.log.EntryRun;
@@ -156,6 +157,7 @@ final class Replication {
   void receive(int peer, PeerMessage.Appended reply, long nowMillis) {
     Progress follower = follower(peer);
     follower.answered(reply.echo(), nowMillis);
+    follower.clockRead(reply.monotonicMillis(), nowMillis);
     follower.hasClient = reply.hasClient();
     follower.assured = reply.assured();
     if (follower.toldOutOfTouch) {
@@ -289,6 +291,7 @@ final class Replication {
         send(follower, nowMillis);
       } while (hasEntriesFor(follower));
     } else if (nowMillis >= follower.dueMillis
+        || (follower.awaitsTime() && clock.agreedMillis().isPresent())
         || (attended && !follower.probing && follower.toldCommitted < committedAt(follower))) {
       send(follower, nowMillis);
     }
@@ -344,6 +347,8 @@ final class Replication {
     follower.sentRound = round;
     follower.toldCommitted = committedAt(follower);
     follower.dueMillis = nextWordMillis(follower, nowMillis);
+    OptionalLong agreed = clock.agreedMillis();
+    follower.toldTime |= follower.awaitsTime() && agreed.isPresent();
     PeerMessage.Pulse pulse =
         new PeerMessage.Pulse(
             (int) (follower.dueMillis - nowMillis),
@@ -361,7 +366,8 @@ final class Replication {
                 new PeerMessage.Echo(round, nowMillis),
                 pulse,
                 new PeerMessage.Briefing(
-                    clock.agreedMillis(),
+                    agreed,
+                    follower.earliestMillis(nowMillis),
                     clock.neighbourMillis(),
                     assured,
                     !follower.toldOutOfTouch),

@@ -22,6 +22,7 @@ public final class SteadyClock implements Clock {
   }
 
   private final Clock machine;
+  private final long startedMillis;
 
   /** The wall clock and the uptime, each less the monotonic clock, when they were last read. */
   private long wallLeadMillis;
@@ -39,6 +40,7 @@ public final class SteadyClock implements Clock {
   public SteadyClock(Clock machine) {
     this.machine = machine;
     long now = machine.monotonicMillis();
+    startedMillis = now;
     wallLeadMillis = machine.wallMillis() - now;
     uptimeLeadMillis = machine.uptimeMillis() - machine.monotonicMillis();
     shown = new Setting(wallLeadMillis - uptimeLeadMillis, now + uptimeLeadMillis);
@@ -100,6 +102,11 @@ public final class SteadyClock implements Clock {
   /** What the machine's own clock shows, believed or not. */
   long shownMillis() {
     return machine.wallMillis();
+  }
+
+  /** No peer's message is older, since each bears a token that this process gave. */
+  long startedMillis() {
+    return startedMillis;
   }
 
   /**

@@ -9,31 +9,48 @@ import org.tidewater.replica.wire.LinkFrame;
 
 /**
  * A leader's comparison of its agreed time with its parents', or the other root's. A group cannot
- * tell by itself that most of its clocks are wrong, or that they have just been put right.
+ * tell by itself that most of its clocks are wrong, or that they have just been put right. So its
+ * log leaps ahead, as after an outage, only if no parent that answers contradicts that.
  */
 public final class NeighbourClocks {
   private static final int CALM_MILLIS = 10_000;
   private static final int WORRIED_MILLIS = 1_000;
+  private static final int HURRIED_MILLIS = 250;
+
+  /** Claims and timers must go on while a parent is away, so a leap waits only this long. */
+  private static final int SILENCE_MILLIS = 1_000;
 
   /** A later answer may have lain unread, and says too little. */
   private static final int PROMPT_MILLIS = 500;
 
+  private static final long NEVER = Long.MAX_VALUE;
+
   private static final class Parent {
     final LinkEnd end;
-    long askedAgreedMillis;
     boolean differs;
+
+    /** Its time less this machine's monotonic clock, if it has answered since a leap was seen. */
+    long offsetMillis = NEVER;
 
     Parent(LinkEnd end) {
       this.end = end;
     }
   }
 
+  private final Ledger ledger;
   private final RaftGroup raft;
+  private final LogClock clock;
   private final List<Parent> parents;
   private long askedMillis;
+  private long askedAgreedMillis;
+
+  /** Since when the group's own clocks have not sufficed to tell the time. */
+  private long unsureSinceMillis = NEVER;
 
   public NeighbourClocks(Ledger ledger, RaftGroup raft, LinkEnds links, long nowMillis) {
+    this.ledger = ledger;
     this.raft = raft;
+    this.clock = raft.clock();
     this.parents =
         ledger.config().neighbours().stream()
             .filter(ledger.config()::trusts)
@@ -42,33 +59,78 @@ public final class NeighbourClocks {
     this.askedMillis = nowMillis;
   }
 
-  /** It needs no timer, since even a resting group has a turn every two seconds. */
-  public void step(long nowMillis) {
+  /** Returns when more is due. In calm it needs no timer, since even a resting group has turns. */
+  public long step(long nowMillis) {
+    OptionalLong leap = clock.leapMillis();
+    if (leap.isPresent() && isBorneOut(leap.getAsLong(), nowMillis)) {
+      clock.accept(leap.getAsLong());
+    } else if (leap.isPresent() || clock.isSplit()) {
+      return enquire(nowMillis);
+    }
+    unsureSinceMillis = NEVER;
+    parents.forEach(parent -> parent.offsetMillis = NEVER);
     long sinceMillis = nowMillis - askedMillis;
-    if (sinceMillis < WORRIED_MILLIS
-        || (sinceMillis < CALM_MILLIS && !differ() && !raft.clock().isOwnClockWrong())) {
-      return;
+    if (sinceMillis >= CALM_MILLIS
+        || (sinceMillis >= WORRIED_MILLIS && (differ() || clock.isOwnClockWrong()))) {
+      LinkFrame query = query(nowMillis);
+      parents.forEach(parent -> parent.end.sendToLeader(query));
     }
-    askedMillis = nowMillis;
-    for (Parent parent : parents) {
-      parent.askedAgreedMillis = raft.clock().estimateMillis();
-      parent.end.sendToLeader(new LinkFrame.TimeQuery(parent.askedAgreedMillis));
-    }
+    return NEVER;
   }
 
+  private boolean isBorneOut(long leapMillis, long nowMillis) {
+    long leastMillis = leapMillis - LogClock.LEAP_MILLIS;
+    boolean contradicted = false;
+    for (Parent parent : parents) {
+      if (parent.offsetMillis != NEVER) {
+        long itsMillis = nowMillis + parent.offsetMillis;
+        if (itsMillis >= leastMillis) {
+          return true;
+        }
+        // One that is far behind this log is no guide to what follows it.
+        contradicted |= itsMillis >= ledger.nowMillis() - LogClock.LEAP_MILLIS;
+      }
+    }
+    return ledger.nowMillis() >= leastMillis
+        || (!contradicted && unsureSinceMillis <= nowMillis - SILENCE_MILLIS);
+  }
+
+  private long enquire(long nowMillis) {
+    if (unsureSinceMillis == NEVER || nowMillis - askedMillis >= HURRIED_MILLIS) {
+      unsureSinceMillis = Math.min(unsureSinceMillis, nowMillis);
+      LinkFrame query = query(nowMillis);
+      parents.forEach(parent -> parent.end.broadcast(query));
+    }
+    return askedMillis + HURRIED_MILLIS;
+  }
+
+  private LinkFrame query(long nowMillis) {
+    askedMillis = nowMillis;
+    askedAgreedMillis = clock.estimateMillis();
+    return new LinkFrame.TimeQuery(askedAgreedMillis);
+  }
+
+  /** An operator's word that the group's clocks are right, whatever a parent's show. */
+  public void vouch() {
+    clock.leapMillis().ifPresent(clock::accept);
+  }
+
+  /** One that waits to leap says where to, since two roots may be waiting for each other. */
   public void receive(LinkEnd from, int replica, LinkFrame.TimeQuery query) {
     OptionalLong agreed = raft.agreedMillis();
-    agreed.ifPresent(millis -> from.reply(replica, new LinkFrame.Time(query.ownMillis(), millis)));
+    (agreed.isPresent() ? agreed : clock.leapMillis())
+        .ifPresent(millis -> from.reply(replica, new LinkFrame.Time(query.ownMillis(), millis)));
   }
 
   public void receive(LinkEnd from, LinkFrame.Time answer, long nowMillis) {
     for (Parent parent : parents) {
       if (parent.end.equals(from)
-          && parent.askedAgreedMillis == answer.askedMillis()
+          && askedAgreedMillis == answer.askedMillis()
           && nowMillis - askedMillis <= PROMPT_MILLIS) {
-        raft.clock().hearNeighbour(answer.agreedMillis());
-        long errorMillis = answer.agreedMillis() - raft.clock().estimateMillis();
-        parent.differs = Math.abs(errorMillis) > LogClock.ALARMING_MILLIS;
+        clock.hearNeighbour(answer.agreedMillis());
+        parent.offsetMillis = answer.agreedMillis() - nowMillis;
+        long ownMillis = clock.leapMillis().orElseGet(clock::estimateMillis);
+        parent.differs = Math.abs(answer.agreedMillis() - ownMillis) > LogClock.ALARMING_MILLIS;
       }
     }
   }

@@ -88,6 +88,7 @@ final class PeerCodec {
       case PeerMessage.Appended m -> {
         write(m.echo(), out.writeByte(2).writeInt(m.term()).writeLong(m.index()));
         out.writeLong(m.wallMillis())
+            .writeLong(m.monotonicMillis())
             .writeByte(
                 (m.quickDisk() ? QUICK_DISK : 0)
                     | (m.hasClient() ? HAS_CLIENT : 0)
@@ -118,12 +119,14 @@ final class PeerCodec {
 
   private static void write(PeerMessage.Briefing briefing, ByteWriter out) {
     write(briefing.agreedMillis(), out);
+    write(briefing.earliestMillis(), out);
     write(briefing.neighbourMillis(), out);
     out.writeBoolean(briefing.assured()).writeBoolean(briefing.inTouch());
   }
 
   private static PeerMessage.Briefing readBriefing(ByteReader in) {
-    return new PeerMessage.Briefing(readTime(in), readTime(in), in.readBoolean(), in.readBoolean());
+    return new PeerMessage.Briefing(
+        readTime(in), readTime(in), readTime(in), in.readBoolean(), in.readBoolean());
   }
 
   private static void write(OptionalLong millis, ByteWriter out) {
@@ -192,6 +195,7 @@ final class PeerCodec {
     long index = in.readLong();
     PeerMessage.Echo echo = readEcho(in);
     long wallMillis = in.readLong();
+    long monotonicMillis = in.readLong();
     int flags = in.readByte();
     if ((flags & ~(QUICK_DISK | HAS_CLIENT | ASSURED)) != 0) {
       throw new MalformedException("no such flags: " + flags);
@@ -201,6 +205,7 @@ final class PeerCodec {
         index,
         echo,
         wallMillis,
+        monotonicMillis,
         (flags & QUICK_DISK) != 0,
         (flags & HAS_CLIENT) != 0,
         (flags & ASSURED) != 0,

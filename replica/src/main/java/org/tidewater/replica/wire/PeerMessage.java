@@ -48,14 +48,20 @@ public sealed interface PeerMessage {
    * What a leader knows that its followers cannot.
    *
    * @param agreedMillis the agreed time, if it has heard enough clocks lately
+   * @param earliestMillis this was written no sooner, on the receiver's own monotonic clock
    * @param neighbourMillis a parent's or the other root's, if it has heard one lately
    * @param assured its log is known not to be one that the whole group has gone back to
    * @param inTouch it hears this follower, and has the entries that it lacks
    */
   record Briefing(
-      OptionalLong agreedMillis, OptionalLong neighbourMillis, boolean assured, boolean inTouch) {
+      OptionalLong agreedMillis,
+      OptionalLong earliestMillis,
+      OptionalLong neighbourMillis,
+      boolean assured,
+      boolean inTouch) {
     public static final Briefing NONE =
-        new Briefing(OptionalLong.empty(), OptionalLong.empty(), false, false);
+        new Briefing(
+            OptionalLong.empty(), OptionalLong.empty(), OptionalLong.empty(), false, false);
   }
 
   /**
@@ -89,6 +95,7 @@ public sealed interface PeerMessage {
       long index,
       Echo echo,
       long wallMillis,
+      long monotonicMillis,
       boolean quickDisk,
       boolean hasClient,
       boolean assured,

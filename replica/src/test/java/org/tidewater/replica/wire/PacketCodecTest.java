@@ -45,10 +45,11 @@ class PacketCodecTest {
                     1,
                     echo,
                     new PeerMessage.Pulse(5, 6, true),
-                    new PeerMessage.Briefing(OptionalLong.of(8), OptionalLong.empty(), true, false),
+                    new PeerMessage.Briefing(
+                        OptionalLong.of(8), OptionalLong.of(9), OptionalLong.empty(), true, false),
                     true,
                     false),
-                new PeerMessage.Appended(1, 2, echo, 5, true, false, true, 7),
+                new PeerMessage.Appended(1, 2, echo, 5, 6, true, false, true, 7),
                 new PeerMessage.Mismatch(1, 2, 5, echo, 6),
                 new PeerMessage.Doubt(2),
                 new PeerMessage.Invitation(3),

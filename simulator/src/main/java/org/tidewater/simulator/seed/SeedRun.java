@@ -96,6 +96,10 @@ public final class SeedRun {
     if (!minorityOnly && deafness.percent(30)) {
       DeafLeader.stage(simulation, traffic, deafness);
     }
+    Dice staleness = dice.fork("stale heartbeats");
+    if (!minorityOnly && staleness.percent(20)) {
+      StaleHeartbeats.stage(simulation, staleness);
+    }
     simulation.finish();
     return tally(deals);
   }
