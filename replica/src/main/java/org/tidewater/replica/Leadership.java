@@ -71,7 +71,7 @@ final class Leadership {
     this.intake = new Intake(term, loop.config().tuning().backlogRequests());
     this.barriers = new Barriers(ledger, raft, links, uplink::noncesFor);
     this.pace = new Pace(place(ledger, loop), depth(ledger.config()), raft::distanceMillis);
-    this.neighbourClocks = new NeighbourClocks(ledger, raft, links, loop.nowMillis());
+    this.neighbourClocks = new NeighbourClocks(ledger, raft, links, uplink, loop.nowMillis());
     this.handover = new Handover(raft);
     this.guard = new RollbackGuard(ledger, raft, loop.config().firstStart(), loop.nowMillis());
     uplink.carriers().keySet().forEach(this::watch);

@@ -162,11 +162,11 @@ public final class Rig {
       } else if (envelope.frame() instanceof LinkFrame.Enquiry enquiry) {
         answerForAbsent(
             from, to, envelope.to(), new LinkFrame.Positions(enquiry.nonce(), 0, 0, true));
-      } else if (envelope.frame() instanceof LinkFrame.TimeQuery(long askedMillis)
+      } else if (envelope.frame() instanceof LinkFrame.TimeQuery(long nonce)
           && nowMillis < 1_000
           && from.host.replica(from.ledger()).inspect().nowMillis() == 0) {
         // Only a new ledger is told the time, which spares each test its wait for that.
-        answerForAbsent(from, to, envelope.to(), new LinkFrame.Time(askedMillis, wallMillis()));
+        answerForAbsent(from, to, envelope.to(), new LinkFrame.Time(nonce, wallMillis()));
       }
     }
   }

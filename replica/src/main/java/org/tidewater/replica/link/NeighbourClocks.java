@@ -2,6 +2,7 @@ package org.tidewater.replica.link;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.replica.consensus.LogClock;
 import org.tidewater.replica.consensus.RaftGroup;
@@ -27,13 +28,21 @@ public final class NeighbourClocks {
 
   private static final class Parent {
     final LinkEnd end;
+    final RandomGenerator nonces;
+    long nonce;
     boolean differs;
 
     /** Its time less this machine's monotonic clock, if it has answered since a leap was seen. */
     long offsetMillis = NEVER;
 
-    Parent(LinkEnd end) {
+    Parent(LinkEnd end, RandomGenerator nonces) {
+      this.nonces = nonces;
       this.end = end;
+    }
+
+    LinkFrame query() {
+      nonce = nonces.nextLong();
+      return new LinkFrame.TimeQuery(nonce);
     }
   }
 
@@ -42,24 +51,24 @@ public final class NeighbourClocks {
   private final LogClock clock;
   private final List<Parent> parents;
   private long askedMillis;
-  private long askedAgreedMillis;
 
   /** Since when the group's own clocks have not sufficed to tell the time. */
   private long unsureSinceMillis = NEVER;
 
-  public NeighbourClocks(Ledger ledger, RaftGroup raft, LinkEnds links, long nowMillis) {
+  public NeighbourClocks(
+      Ledger ledger, RaftGroup raft, LinkEnds links, Uplink uplink, long nowMillis) {
     this.ledger = ledger;
     this.raft = raft;
     this.clock = raft.clock();
     this.parents =
         ledger.config().neighbours().stream()
             .filter(ledger.config()::trusts)
-            .map(name -> new Parent(links.to(name)))
+            .map(name -> new Parent(links.to(name), uplink.noncesFor(name)))
             .toList();
     this.askedMillis = nowMillis;
   }
 
-  /** Returns when more is due. In calm it needs no timer, since even a resting group has turns. */
+  /** Returns when more is due. Asking in any turn would tell a parent when there is work here. */
   public long step(long nowMillis) {
     OptionalLong leap = clock.leapMillis();
     if (leap.isPresent() && isBorneOut(leap.getAsLong(), nowMillis)) {
@@ -69,13 +78,12 @@ public final class NeighbourClocks {
     }
     unsureSinceMillis = NEVER;
     parents.forEach(parent -> parent.offsetMillis = NEVER);
-    long sinceMillis = nowMillis - askedMillis;
-    if (sinceMillis >= CALM_MILLIS
-        || (sinceMillis >= WORRIED_MILLIS && (differ() || clock.isOwnClockWrong()))) {
-      LinkFrame query = query(nowMillis);
-      parents.forEach(parent -> parent.end.sendToLeader(query));
+    int pauseMillis = differ() || clock.isOwnClockWrong() ? WORRIED_MILLIS : CALM_MILLIS;
+    if (nowMillis - askedMillis >= pauseMillis) {
+      askedMillis = nowMillis;
+      parents.forEach(parent -> parent.end.sendToLeader(parent.query()));
     }
-    return NEVER;
+    return askedMillis + pauseMillis;
   }
 
   private boolean isBorneOut(long leapMillis, long nowMillis) {
@@ -98,16 +106,10 @@ public final class NeighbourClocks {
   private long enquire(long nowMillis) {
     if (unsureSinceMillis == NEVER || nowMillis - askedMillis >= HURRIED_MILLIS) {
       unsureSinceMillis = Math.min(unsureSinceMillis, nowMillis);
-      LinkFrame query = query(nowMillis);
-      parents.forEach(parent -> parent.end.broadcast(query));
+      askedMillis = nowMillis;
+      parents.forEach(parent -> parent.end.broadcast(parent.query()));
     }
     return askedMillis + HURRIED_MILLIS;
-  }
-
-  private LinkFrame query(long nowMillis) {
-    askedMillis = nowMillis;
-    askedAgreedMillis = clock.estimateMillis();
-    return new LinkFrame.TimeQuery(askedAgreedMillis);
   }
 
   /** An operator's word that the group's clocks are right, whatever a parent's show. */
@@ -119,13 +121,13 @@ public final class NeighbourClocks {
   public void receive(LinkEnd from, int replica, LinkFrame.TimeQuery query) {
     OptionalLong agreed = raft.agreedMillis();
     (agreed.isPresent() ? agreed : clock.leapMillis())
-        .ifPresent(millis -> from.reply(replica, new LinkFrame.Time(query.ownMillis(), millis)));
+        .ifPresent(millis -> from.reply(replica, new LinkFrame.Time(query.nonce(), millis)));
   }
 
   public void receive(LinkEnd from, LinkFrame.Time answer, long nowMillis) {
     for (Parent parent : parents) {
       if (parent.end.equals(from)
-          && askedAgreedMillis == answer.askedMillis()
+          && parent.nonce == answer.nonce()
           && nowMillis - askedMillis <= PROMPT_MILLIS) {
         clock.hearNeighbour(answer.agreedMillis());
         parent.offsetMillis = answer.agreedMillis() - nowMillis;

@@ -31,9 +31,8 @@ final class LinkCodec {
               .writeLong(m.nonce())
               .writeLong(m.held())
               .writeLong(m.acknowledged());
-      case LinkFrame.TimeQuery m -> out.writeByte(30).writeLong(m.ownMillis());
-      case LinkFrame.Time m ->
-          out.writeByte(31).writeLong(m.askedMillis()).writeLong(m.agreedMillis());
+      case LinkFrame.TimeQuery m -> out.writeByte(30).writeLong(m.nonce());
+      case LinkFrame.Time m -> out.writeByte(31).writeLong(m.nonce()).writeLong(m.agreedMillis());
       case LinkFrame.Probe probe -> out.writeByte(7).writeEnum(probe);
     }
   }

@@ -56,11 +56,11 @@ public sealed interface LinkFrame extends Frame {
   record Positions(long nonce, long held, long acknowledged, boolean witness)
       implements LinkFrame {}
 
-  /** Asks a parent or the other root for its agreed time. {@code ownMillis} is the sender's. */
-  record TimeQuery(long ownMillis) implements LinkFrame {}
+  /** Asks a parent or the other root for its agreed time. */
+  record TimeQuery(long nonce) implements LinkFrame {}
 
-  /** The answer to the query that bore {@code askedMillis}. */
-  record Time(long askedMillis, long agreedMillis) implements LinkFrame {}
+  /** The answer to the query that bore {@code nonce}. */
+  record Time(long nonce, long agreedMillis) implements LinkFrame {}
 
   /** The three steps by which two leaders agree on a path between them. */
   enum Probe implements LinkFrame {
