@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.TestNetwork.Hop;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.view.Health;
@@ -48,6 +49,21 @@ class AdmissionTest {
     assertThat(net.locked("alpha", SHARE)).isEqualTo(WINDOW);
     net.restoreTwin("C");
     net.release();
+    assertThat(buyers).allMatch(buyer -> buyer.status() == SETTLED);
+  }
+
+  @Test
+  void aCrowdedRootOpensNoAttemptThatIsTooShortToFinish() {
+    List<Handle> buyers = jam(WINDOW + 5, 10_000);
+    net.pass(1_100);
+    net.hops.clear();
+
+    net.release();
+
+    assertThat(net.hops.stream().filter(hop -> hop.from().equals("C")).map(Hop::message))
+        .filteredOn(Message.Gone.class::isInstance)
+        .hasSize(4);
+    net.pass(100);
     assertThat(buyers).allMatch(buyer -> buyer.status() == SETTLED);
   }
 

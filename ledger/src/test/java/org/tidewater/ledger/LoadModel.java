@@ -26,6 +26,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
@@ -40,7 +41,7 @@ import org.tidewater.protocol.value.Scope;
 
 /**
  * Bare ledgers in virtual time, with a capacity. Each commits once a beat, and those that are
- * limited share a number of inputs a beat. Clients send a refused sale again after a second.
+ * limited share a number of inputs a beat. Clients send what is refused again after a second.
  */
 final class LoadModel {
   /** What limits the network. */
@@ -49,13 +50,15 @@ final class LoadModel {
     ALL_PROCESSORS,
     /** As on one busy machine: each commit takes all that is waiting, and lasts as long as that. */
     LONG_TURNS,
-    /** The bank of institution 1, which is for {@link #offerTo}. */
-    BUYERS_BANK;
+    /** A parent of institution 1, which then buys all that institution 0 sells. */
+    BUYERS_BANK,
+    BUYERS_CUSTODIAN;
 
     boolean limits(String ledger) {
       return switch (this) {
         case CASH_ROOT -> ledger.equals("C");
         case BUYERS_BANK -> ledger.equals("bank1");
+        case BUYERS_CUSTODIAN -> ledger.equals("cust1");
         case ALL_PROCESSORS, LONG_TURNS -> true;
       };
     }
@@ -68,6 +71,7 @@ final class LoadModel {
     long dueMillis;
     Order.Settle sale;
     int putOffs;
+    boolean isBought;
     long retryMillis;
     int settledSides;
     long toldMillis = Long.MAX_VALUE;
@@ -99,6 +103,7 @@ final class LoadModel {
   private final Map<String, Long> cursors = new HashMap<>();
   private final Map<Link, Long> visible = new HashMap<>();
   private final Map<String, Deque<Trade>> putOff = new LinkedHashMap<>();
+  private final Queue<Request> restingBuyers = new ArrayDeque<>();
   private final Map<String, Integer> salesAhead = new HashMap<>();
   private final Map<Reference, Trade> byReference = new HashMap<>();
   private final Map<String, List<Trade>> unsent = new LinkedHashMap<>();
@@ -111,6 +116,9 @@ final class LoadModel {
 
   /** As the benchmark's driver: any refusal rests all of a seller's sales that were put off. */
   boolean restsTogether;
+
+  /** How far away the deadlines of offered trades are. */
+  long termMillis = 20_000;
 
   /** Of every hundred sales, so many have no buyer. They are left out of {@link #trades}. */
   int absentBuyers;
@@ -167,6 +175,10 @@ final class LoadModel {
 
   /** Offers so many trades a second among all institutions, the first of which is the busiest. */
   void offer(int rate, long millis) {
+    if (bottleneck == Bottleneck.BUYERS_BANK || bottleneck == Bottleneck.BUYERS_CUSTODIAN) {
+      offerTo("i1", rate, millis);
+      return;
+    }
     offer(
         rate,
         millis,
@@ -176,7 +188,7 @@ final class LoadModel {
           while (buyer == seller) {
             buyer = anyInstitution();
           }
-          add("i" + seller, "i" + buyer, now(), 20_000);
+          add("i" + seller, "i" + buyer, now(), termMillis);
           if (absentBuyers > 0 && random.nextInt(100) < absentBuyers) {
             trades.removeLast().buyer = "";
           }
@@ -185,7 +197,7 @@ final class LoadModel {
 
   /** The same, from the first institution to one that sells nothing. */
   void offerTo(String buyer, int rate, long millis) {
-    offer(rate, millis, () -> add("i0", buyer, now(), 20_000));
+    offer(rate, millis, () -> add("i0", buyer, now(), termMillis));
   }
 
   private void offer(int rate, long millis, Runnable addOne) {
@@ -331,13 +343,29 @@ final class LoadModel {
       Order purchase =
           TestNetwork.answer(accepted.instruction().ticket(), Scope.NETWORK, 0)
               .deferred(trade.sale.notBeforeMillis(), false);
-      Request buy = new Request(now(), () -> apply(trade.buyer, request(trade, purchase)));
+      Request buy = purchase(trade, request(trade, purchase));
       if (shufflesBuyers && trade.dueMillis > now()) {
         shuffled.add(() -> requests.get(trade.buyer).add(buy));
       } else {
         requests.get(trade.buyer).add(buy);
       }
     }
+  }
+
+  private Request purchase(Trade trade, Command.Instruct purchase) {
+    return new Request(
+        now(),
+        () -> {
+          Result result = apply(trade.buyer, purchase);
+          if (result instanceof Result.Accepted) {
+            trade.isBought = true;
+          } else if (result instanceof Result.Refused refused
+              && refused.reason() == Refusal.OVERLOADED) {
+            trade.putOffs++;
+            restingBuyers.add(
+                new Request(now(), () -> requests.get(trade.buyer).add(purchase(trade, purchase))));
+          }
+        });
   }
 
   private void putOff(Trade trade) {
@@ -371,6 +399,9 @@ final class LoadModel {
   private void beat() {
     net.nowMillis += nextBeatMillis;
     putOff.forEach(this::bringBack);
+    while (!restingBuyers.isEmpty() && restingBuyers.element().sentMillis() <= now() - 1_000) {
+      restingBuyers.remove().work().run();
+    }
     unsent.forEach(this::sell);
     List<String> running = new ArrayList<>(net.ledgers.keySet());
     running.removeAll(stalled);

@@ -4,11 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.LoadModel.Bottleneck;
 import org.tidewater.ledger.LoadModel.Trade;
 
@@ -32,7 +33,9 @@ class OverloadTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EXCLUDE, names = "BUYERS_BANK")
+  @EnumSource(
+      mode = EXCLUDE,
+      names = {"BUYERS_BANK", "BUYERS_CUSTODIAN"})
   void threeTimesTheCapacitySettlesAtCapacity(Bottleneck bottleneck) {
     LoadModel model = model(bottleneck);
     model.offer(3 * CAPACITY, 16_000);
@@ -47,7 +50,9 @@ class OverloadTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EXCLUDE, names = "BUYERS_BANK")
+  @EnumSource(
+      mode = EXCLUDE,
+      names = {"BUYERS_BANK", "BUYERS_CUSTODIAN"})
   void aFloodIsNoticedWithinTwoSeconds(Bottleneck bottleneck) {
     LoadModel model = model(bottleneck);
     model.offer(3 * CAPACITY, 1_900);
@@ -56,7 +61,7 @@ class OverloadTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EXCLUDE, names = "BUYERS_BANK")
+  @EnumSource
   void theBacklogOfAFailoverIsNotAFlood(Bottleneck bottleneck) {
     LoadModel model = model(bottleneck);
     model.offer(CAPACITY / 2, 2_000);
@@ -95,7 +100,7 @@ class OverloadTest {
 
   /** The backlog of a stall of s seconds at load L takes s L / (1 - L) to drain. */
   @ParameterizedTest
-  @EnumSource(mode = EXCLUDE, names = "BUYERS_BANK")
+  @EnumSource(mode = EXCLUDE, names = "BUYERS_CUSTODIAN")
   void aStallNearCapacityRefusesNothingAndIsOverWhenItsBacklogIs(Bottleneck bottleneck) {
     int rate = CAPACITY * 85 / 100;
     LoadModel model = model(bottleneck);
@@ -109,6 +114,20 @@ class OverloadTest {
     assertThat(model.putOffs()).isZero();
     assertThat(model.lastSlowMillis()).isLessThan(endMillis + 2_000 * 85 / 15);
     assertThat(model.trades).allMatch(Trade::isSettled);
+  }
+
+  /** The bids that the stall held up all fail there, so it takes longer. */
+  @Test
+  void aStallNearTheCapacityOfABuyersCustodianLosesNoTrade() {
+    int rate = CAPACITY * 85 / 100;
+    LoadModel model = model(Bottleneck.BUYERS_CUSTODIAN);
+    model.offer(rate, 2_300);
+    model.stallAll(rate, 2_000);
+    model.offer(rate, 12_000);
+    model.offer(0, 10_000);
+
+    assertThat(model.putOffs()).isZero();
+    assertThat(count(model, trade -> !trade.isSettled())).isZero();
   }
 
   /** None of them sends enough for the usual PING. */
@@ -136,11 +155,10 @@ class OverloadTest {
     LoadModel model = new LoadModel(2, Bottleneck.BUYERS_BANK, CAPACITY / 4, 15);
     model.offerTo("i1", CAPACITY / 2, 40_000);
 
-    assertThat(model.settledASecond(25_000, 40_000)).isGreaterThan(CAPACITY / 4 * 6 / 10);
+    assertThat(model.settledASecond(25_000, 40_000)).isGreaterThan(CAPACITY / 4 * 9 / 10);
   }
 
   @Test
-  @ExpectedToFail(value = "buying-branch-expires", withExceptions = AssertionError.class)
   void whatASlowBankCannotCarryIsRefusedAndNotLeftToExpire() {
     LoadModel model = new LoadModel(2, Bottleneck.BUYERS_BANK, CAPACITY / 4, 15);
     model.offerTo("i1", CAPACITY / 2, 40_000);
@@ -149,6 +167,41 @@ class OverloadTest {
     assertThat(
             model.trades.stream().filter(trade -> trade.putOffs == 0 && !trade.isSettled()).count())
         .isZero();
+  }
+
+  /** Sellers cannot see such a flood, so it is the buyers' ledger that must hold it back. */
+  @ParameterizedTest
+  @CsvSource({"BUYERS_BANK, 3", "BUYERS_BANK, 6", "BUYERS_CUSTODIAN, 3", "BUYERS_CUSTODIAN, 6"})
+  void aFloodOfABuyingBranchSettlesAtCapacityAndTellsNobodyLate(Bottleneck bottleneck, int times) {
+    int capacity = CAPACITY / 4;
+    LoadModel model = new LoadModel(2, bottleneck, capacity, 15);
+    model.offer(times * capacity, 1_900);
+    assertThat(model.net.health("i1").expects())
+        .as("some wait their turn within two seconds")
+        .isLessThan(model.net.health("i1").openInstructions());
+    model.offer(times * capacity, 24_100);
+    assertThat(model.net.health("i1").locks()).isLessThan(8 * capacity);
+    model.offer(0, 21_000);
+
+    assertThat(model.settledASecond(6_000, 26_000)).isGreaterThan(capacity * 9 / 10);
+    assertThat(model.net.health("C").attempts().lapsed()).isZero();
+    assertThat(count(model, trade -> trade.toldMillis > trade.dueMillis + 20_000)).isZero();
+    assertThat(count(model, trade -> trade.isBought && !trade.isSettled())).isZero();
+  }
+
+  @Test
+  void purchasesThatHaveTimeWaitTheirTurnAndAreNotRefused() {
+    LoadModel model = new LoadModel(2, Bottleneck.BUYERS_BANK, CAPACITY / 4, 15);
+    model.termMillis = 120_000;
+    model.offer(CAPACITY, 10_000);
+    model.offer(0, 35_000);
+
+    assertThat(model.putOffs()).isZero();
+    assertThat(count(model, trade -> !trade.isSettled())).isZero();
+  }
+
+  private static long count(LoadModel model, Predicate<Trade> which) {
+    return model.trades.stream().filter(which).count();
   }
 
   private static double share(LoadModel model, String seller) {

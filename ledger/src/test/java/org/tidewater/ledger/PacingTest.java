@@ -294,6 +294,23 @@ class PacingTest {
   }
 
   @Test
+  void buyersWhoseSellersAreAwayDoNotKeepTheLineWaiting() {
+    net.bids = true;
+    lagAlpha(600);
+    Stream.generate(() -> net.buy("alpha", net.instruct("beta", sale(60_000).deferred(0, true))))
+        .limit(1_000)
+        .forEach(_ -> {});
+    Handle last = net.buy("alpha", net.sell("beta", 1, 1));
+    assertThat(net.locked("alpha", EURO)).isEqualTo(128);
+    net.restoreTwin("alpha");
+    net.release();
+
+    net.pass(5_000);
+
+    assertThat(last.status()).isEqualTo(SETTLED);
+  }
+
+  @Test
   void anUrgentInstructionGoesAheadOfACrowdThatHasTime() {
     long dateMillis = net.nowMillis + 1_000;
     Stream.generate(() -> net.instruct("alpha", sale(60_000).deferred(dateMillis, false)))

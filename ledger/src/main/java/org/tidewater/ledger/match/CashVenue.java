@@ -148,8 +148,23 @@ public final class CashVenue implements Venue {
       if (offer == null) {
         return;
       }
-      open(offer);
+      if (admission.hasQueue() && isTooShort(offer)) {
+        matcher.withdraw(offer);
+      } else {
+        open(offer);
+      }
     }
+  }
+
+  /**
+   * At a crowded root such an attempt would lock both legs only to refund them, in a place that
+   * another could use. Its seller asks again, and is served if there is room by then.
+   */
+  private boolean isTooShort(OpenRecord offer) {
+    long nowMillis = context.nowMillis();
+    long leftMillis =
+        context.ladder().cutoff(nowMillis, offer.deadline()).epochMillis() - nowMillis;
+    return leftMillis < context.ladder().longestAttemptMillis() / 2;
   }
 
   /** Whoever is queueing has no room, so a trade that has some passes nobody of its own lane. */

@@ -43,9 +43,6 @@ final class Crowd {
   /** Past this lag even a crowd that is late waits, or its attempts would lapse. */
   private static final long MOST_MARGINS_OF_LAG = 6;
 
-  /** Longer than any queue that paced sales make, and a third of the time that a lock has. */
-  private static final long MARGINS_TO_DETAIN = 12;
-
   /** Parties start in runs, so that a crowd does not cost a commit for each. */
   private static final long TURN_MILLIS = 20;
 
@@ -72,10 +69,6 @@ final class Crowd {
   /** Whether the lag has yet to pass the aim. */
   private boolean searching = true;
 
-  /** The party whose turn has just come, within one command. */
-  private long called;
-
-  private long calmMillis;
   private long advancedMillis;
   private long untilMillis;
 
@@ -84,20 +77,6 @@ final class Crowd {
     this.context = context;
     this.lagMillis = lagMillis;
     this.expiryMillis = expiryMillis;
-  }
-
-  /**
-   * Whether a payer that is not deferred must take its turn all the same. Its seller cannot see
-   * this queue, and so goes on selling, until every lock would be too late and none would settle.
-   */
-  boolean detains(long number) {
-    if (number == called) {
-      return true;
-    }
-    long lag = lagMillis.getAsLong();
-    long limitMillis = MARGINS_TO_DETAIN * context.ladder().hopMillis();
-    // A stall's lag is as old as it is long, and ends by itself. A growing queue is older.
-    return lag >= limitMillis && context.nowMillis() - calmMillis >= lag + limitMillis / 2;
   }
 
   /** Whether this party may begin now. Otherwise it waits until it may. */
@@ -130,20 +109,16 @@ final class Crowd {
   /** {@code parties} counts all that are open here: a date takes some time to reach them all. */
   void runTimers(BooleanSupplier hasPace, LongConsumer advance, int parties) {
     long nowMillis = context.nowMillis();
-    if (nowMillis > advancedMillis && lagMillis.getAsLong() < context.ladder().hopMillis()) {
-      calmMillis = nowMillis;
-    }
     if (!waiting.isEmpty()) {
       if (nowMillis > advancedMillis) {
         resize(nowMillis, parties);
       }
       untilMillis = nowMillis + KEPT_MILLIS;
       while (!waiting.isEmpty() && hasRoom() && hasPace.getAsBoolean()) {
-        called = waiting.first().number();
+        long called = waiting.first().number();
         remove(called);
         advance.accept(called);
       }
-      called = 0;
     } else if (nowMillis >= untilMillis) {
       untilMillis = nowMillis + KEPT_MILLIS;
       window = FEW;
@@ -228,7 +203,7 @@ final class Crowd {
         .writeLong(owedASecond)
         .writeLong(quickMillis)
         .writeBoolean(searching);
-    out.writeLong(calmMillis).writeLong(advancedMillis).writeLong(untilMillis);
+    out.writeLong(advancedMillis).writeLong(untilMillis);
     out.writeList(waiting, (place, to) -> to.writeLong(place.number()));
   }
 
@@ -240,7 +215,9 @@ final class Crowd {
     owedASecond = in.readLong();
     quickMillis = in.readLong();
     searching = in.readBoolean();
-    calmMillis = in.readLong();
+    if (in.isBefore(3)) {
+      var _ = in.readLong(); // When the lag was last short.
+    }
     advancedMillis = in.readLong();
     untilMillis = in.readLong();
     return in.readList(ByteReader::readLong);

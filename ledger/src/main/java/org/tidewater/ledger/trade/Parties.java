@@ -130,10 +130,7 @@ public final class Parties {
       passTicketOn(row);
     }
     pacer.ended(row, ending.status() == Status.SETTLED);
-    if (ending.status() == Status.SETTLED && row.isDeferred()) {
-      waits.crowd(row.route()).settled();
-    }
-    waits.stop(row);
+    waits.ended(row, ending.status() == Status.SETTLED);
     archive.add(row.client(), ending);
   }
 
@@ -266,7 +263,7 @@ public final class Parties {
 
   /** Whether some wait for a turn that depends on the lag of this route. */
   public boolean hasCrowd(Route route) {
-    return !waits.crowd(route).isEmpty();
+    return waits.hasCrowd(route);
   }
 
   public int size() {

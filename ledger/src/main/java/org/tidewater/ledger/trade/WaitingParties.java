@@ -15,6 +15,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.link.Lag;
@@ -23,6 +24,7 @@ import org.tidewater.ledger.liquidity.WaitingRoom;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 
@@ -46,6 +48,7 @@ final class WaitingParties {
   /** One for each route, so that a queue on one holds back nobody on another. */
   private final Map<Route, Crowd> crowds = new EnumMap<>(Route.class);
 
+  private final Map<Route, PayerLine> payers = new EnumMap<>(Route.class);
   private final Consumer<PartyRow> withdraw;
 
   /** Of all who start again after being set aside. */
@@ -75,6 +78,7 @@ final class WaitingParties {
         number -> context.ladder().expiryMillis(table.get(number).deadline());
     for (Route route : Route.values()) {
       crowds.put(route, new Crowd(context, () -> lag.millis(route), expiryMillis));
+      payers.put(route, new PayerLine(context, () -> lag.millis(route)));
     }
     this.stranded = new StrandedParties(tree -> relay(tree).isParentCongested());
     this.noRoomInSecurities = new CrowdedOut(context, table);
@@ -162,10 +166,7 @@ final class WaitingParties {
       // The room is a window too, and the crowd's would undo the order that both sides share.
       return true;
     } else if (!row.isDeferred()) {
-      return row.holdsSecret()
-          || row.scope().isInternal()
-          || !crowd.detains(row.number())
-          || crowd.takeTurn(table.enrol(row));
+      return !isInLine(row) || row.failures() > 0 || takePayersTurn(row);
     } else if (crowd.takeTurn(table.enrol(row))) {
       return true;
     }
@@ -174,12 +175,62 @@ final class WaitingParties {
     return false;
   }
 
+  private boolean takePayersTurn(PartyRow row) {
+    PayerLine line = payers(row.route());
+    if (line.takeTurn(row.number())) {
+      if (wouldBidFail()) {
+        row.dropTag();
+      }
+      return true;
+    }
+    line.add(table.enrol(row));
+    return false;
+  }
+
+  /** The securities root waits only a margin for an EXPECT that its bid has outrun. */
+  private boolean wouldBidFail() {
+    return payers(Route.SECURITIES_TRANSFER).peakLagMillis()
+        > 2 * payers(Route.CASH_TRANSFER).peakLagMillis() + context.ladder().hopMillis();
+  }
+
+  /** Whether its first attempt goes through a {@link PayerLine}. */
+  private static boolean isInLine(PartyRow row) {
+    return !row.holdsSecret() && !row.scope().isInternal() && !row.isDeferred();
+  }
+
+  /** False for a buyer or payer that would start at once, but whose turn would come too late. */
+  boolean hasTimeFor(Order.Settle order) {
+    return order.holdsSecret()
+        || order.scope().isInternal()
+        || order.held()
+        || order.notBeforeMillis() > context.nowMillis()
+        || payers(routeOf(order)).admits(order.deadline());
+  }
+
+  private static Route routeOf(Order.Settle order) {
+    return order.kind() == Kind.TRADE
+        ? Route.TRADE
+        : Route.ofTransferIn(order.cash() == null ? Tree.SECURITIES : Tree.CASH);
+  }
+
+  /** A party has its outcome. */
+  void ended(PartyRow row, boolean settled) {
+    if (settled && row.isDeferred()) {
+      crowd(row.route()).settled();
+    }
+    if (!row.holdsSecret() && !row.scope().isInternal()) {
+      payers(row.route()).ended(row.number(), settled);
+    }
+    stop(row);
+  }
+
   void stop(PartyRow row) {
     if (row.mayBeWaiting()) {
       room.leave(row.number());
       stranded.remove(row.number());
       answered(row);
       crowd(row.route()).remove(row.number());
+      payers(row.route()).remove(row.number());
     }
   }
 
@@ -187,6 +238,7 @@ final class WaitingParties {
     PartyRow row = table.get(number);
     return stranded.contains(number)
         || crowd(row.route()).contains(number)
+        || payers(row.route()).contains(number)
         || (row.has(IN) && crowdedOut(row.tree(IN)).contains(row));
   }
 
@@ -196,7 +248,8 @@ final class WaitingParties {
             stranded.numbers(),
             noRoomInSecurities.numbers(),
             noRoomInCash.numbers(),
-            crowds.values().stream().flatMap(Crowd::numbers))
+            crowds.values().stream().flatMap(Crowd::numbers),
+            payers.values().stream().flatMap(PayerLine::numbers))
         .flatMap(Function.identity())
         .mapToLong(Long::longValue)
         .toArray();
@@ -206,14 +259,25 @@ final class WaitingParties {
     return room;
   }
 
-  Crowd crowd(Route route) {
+  private Crowd crowd(Route route) {
     return requireNonNull(crowds.get(route));
+  }
+
+  private PayerLine payers(Route route) {
+    return requireNonNull(payers.get(route));
+  }
+
+  boolean hasCrowd(Route route) {
+    return !crowd(route).isEmpty() || !payers(route).isEmpty();
   }
 
   /** The crowds' timers are apart, since they run before the parties' own. */
   void runCrowds(int parties) {
     for (Crowd crowd : crowds.values()) {
       crowd.runTimers(this::hasPace, this::resume, parties);
+    }
+    for (PayerLine line : payers.values()) {
+      line.runTimers(this::hasPace, this::resume);
     }
   }
 
@@ -260,6 +324,9 @@ final class WaitingParties {
     for (Crowd crowd : crowds.values()) {
       turnMillis = Math.min(turnMillis, crowd.nextTimerMillis());
     }
+    for (PayerLine line : payers.values()) {
+      turnMillis = Math.min(turnMillis, line.nextTimerMillis());
+    }
     return Math.min(
         Math.min(canResume ? pace.nextMillis(nowMillis, nowMillis) : Timers.NEVER, roundMillis),
         Math.min(Math.min(turnMillis, room.nextTimerMillis()), stalls.nextTimerMillis()));
@@ -275,7 +342,8 @@ final class WaitingParties {
         Frozen.copyOf(noRoomInCash::write),
         Frozen.copyOf(out -> crowds.values().forEach(crowd -> crowd.write(out))),
         Frozen.copyOf(pace::write),
-        Frozen.copyOf(stalls::write));
+        Frozen.copyOf(stalls::write),
+        Frozen.copyOf(out -> payers.values().forEach(line -> line.write(out))));
   }
 
   void restore(ByteReader in, Book book, Runnable restorePacing) {
@@ -295,6 +363,7 @@ final class WaitingParties {
     } else {
       pace.restore(in);
       stalls.restore(in);
+      payers.values().forEach(line -> line.restore(in));
     }
   }
 
