@@ -1,4 +1,4 @@
-# Slow disks make an election take many seconds
+# Slow disks made an election take many seconds
 
 ## Found by
 
@@ -6,16 +6,19 @@ Our own runs, before the release of 0.2.0.
 
 ## How it showed
 
-With the leader dead and syncs of 600 to 900 ms at the survivors, elections took [9 to 15 s](../slow-disks.md#elections-never-ended).
+With the leader dead and syncs of 600 to 900 ms at the survivors, elections took [9 to 15 s](../slow-disks.md#elections-never-ended). That was the earlier Raft library. The present core took 3.0 to 3.7 s at 900 ms.
 
 ## Cause
 
-A vote needs two syncs, and a candidate learns how long to wait only from votes that come too late.
+Three syncs came one after another: the candidate's vote, the voter's, and the new leader's first entry. At 1.5 s a sync, a live leader could also be [deposed seven times](thirty-terms.md).
 
 ## Fix
 
-None yet.
+A candidate asks for votes while it syncs its own, and leads only once that is done. Two syncs remain, which is the least that Raft allows.
+A voter could answer before its sync, since every start spends its vote. But after an operator's word that would let one term have two leaders.
 
 ## Test
 
-`FailoversInTurnTest.survivorsWithSlowDisksElectALeaderWithinThreeSeconds`. It is expected to fail.
+`FailoversInTurnTest.survivorsWithSlowDisksElectALeaderWithinThreeSeconds` and `whenWorkIsWaitingTheirLeaderServesAfterTwoSyncs`, and `SlowGroupTest.aCandidateLeadsOnlyOnceItsOwnVoteIsSynced`.
+
+The first had demanded a committed entry within 3 s. Its group is at rest and takes 1.7 s to miss its leader, so two syncs of 900 ms cannot fit. It now demands the election within 3 s. The second demands the entry within 2.2 s when a client is waiting.

@@ -73,7 +73,10 @@ class ConsensusTest {
     int term = second.status().term();
     while (second.status().term() <= term + 3) {
       rig.run(100);
-      rig.forge(first, second, new PeerMessage.VoteReply(true, second.status().term() + 1, true));
+      rig.forge(
+          first,
+          second,
+          new PeerMessage.VoteReply(true, second.status().term() + 1, true, rig.nowMillis));
     }
 
     rig.drop = frame -> frame.from().equals(second) && frame.is(PeerMessage.VoteRequest.class);

@@ -53,7 +53,7 @@ class GroupOfFiveTest {
     rig.drop = GroupOfFiveTest::isRaft;
     emptied.restartWith(new MemoryDisk());
     rig.run(20);
-    rig.forge(second, first, new PeerMessage.VoteReply(false, term, true));
+    rig.forge(second, first, new PeerMessage.VoteReply(false, term, true, rig.nowMillis));
     rig.run(20);
 
     assertThat(leadersOf(term)).isEmpty();
@@ -198,7 +198,9 @@ class GroupOfFiveTest {
     rig.runUntil(() -> emptied.status().term() > term);
     rig.run(2);
     assertThat(latest(sent -> sent.from().equals(emptied)).peerMessage())
-        .isEqualTo(new PeerMessage.VoteReply(false, term + 1, true));
+        .usingRecursiveComparison()
+        .ignoringFields("askedMillis")
+        .isEqualTo(new PeerMessage.VoteReply(false, term + 1, true, 0));
   }
 
   private void emptyAndAwaitVoting(Machine machine) {

@@ -96,12 +96,12 @@ class RejoinTest {
     rig.sent.removeIf(frame -> frame.is(PeerMessage.VoteReply.class));
 
     Position last = new Position(status.term(), status.lastIndex());
-    rig.forge(second, first, new PeerMessage.VoteRequest(false, status.term(), last));
+    rig.forge(second, first, new PeerMessage.VoteRequest(false, status.term(), last, 7, 0));
     rig.run(1);
     assertThat(rig.sent)
         .map(Rig.Sent::peerMessage)
         .filteredOn(PeerMessage.VoteReply.class::isInstance)
-        .containsExactly(new PeerMessage.VoteReply(false, status.term(), false));
+        .containsExactly(new PeerMessage.VoteReply(false, status.term(), false, 7));
   }
 
   @ParameterizedTest

@@ -116,18 +116,36 @@ class FailoversInTurnTest {
     assertThat(trade.isSettled()).isTrue();
   }
 
+  /** A resting group takes up to two seconds to miss its leader, and the votes take one sync. */
   @Test
-  @ExpectedToFail(value = "slow-disk-elections", withExceptions = AssertionError.class)
   void survivorsWithSlowDisksElectALeaderWithinThreeSeconds() {
     Simulation sim = deepest(0);
-    SimulatedMachine leader = sim.leader("bob");
-    List<SimulatedMachine> group = sim.cluster().group(sim.ledger("bob"));
-    group.forEach(machine -> sim.faults().slowDisk(machine, 900_000));
-    sim.faults().cutPower(leader);
+    int dead = loseLeaderAmongSlowDisks(sim);
 
     sim.runFor(3_000);
 
+    assertThat(sim.cluster().replicas(sim.ledger("bob")))
+        .hasSize(2)
+        .allMatch(replica -> replica.status().leader().orElse(dead) != dead);
+  }
+
+  /** No leader can serve sooner than one sync for the votes, and one for its first entry. */
+  @Test
+  void whenWorkIsWaitingTheirLeaderServesAfterTwoSyncs() {
+    Simulation sim = deepest(0);
+    int dead = loseLeaderAmongSlowDisks(sim);
+    sim.clients().read(sim.ledger("bob"), sim.group("bob").get((dead + 1) % 3), null);
+
+    sim.runFor(2 * 900 + 400);
+
     assertThat(sim.cluster().leader(sim.ledger("bob"))).isPresent();
+  }
+
+  private static int loseLeaderAmongSlowDisks(Simulation sim) {
+    SimulatedMachine leader = sim.leader("bob");
+    sim.group("bob").forEach(machine -> sim.faults().slowDisk(machine, 900_000));
+    sim.faults().cutPower(leader);
+    return sim.group("bob").indexOf(leader);
   }
 
   @ParameterizedTest

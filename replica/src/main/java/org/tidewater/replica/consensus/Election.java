@@ -11,6 +11,9 @@ import org.tidewater.replica.wire.PeerMessage;
  * One replica's term, its vote, and its attempts to be elected. Each attempt begins with a
  * <em>trial</em> (Raft's pre-vote), which changes nobody's term. A candidate goes on counting votes
  * while it holds its next trial, so votes that are slow to sync or to arrive still elect it.
+ *
+ * <p>Replicas time their requests. Whoever has voted gives that term's winner two such round trips
+ * to be heard. With any fixed wait, a group that is slower still would depose each winner in turn.
  */
 final class Election {
   /**
@@ -18,6 +21,11 @@ final class Election {
    * the vote. It may be unable to win, so it insists for only this many trials in a term.
    */
   private static final int INSISTENT_TRIALS = 2;
+
+  /** A reply that took longer met an outage, which says nothing of the next. */
+  private static final int LONGEST_TRIP_MILLIS = 3_000;
+
+  private static final long NEVER = Long.MAX_VALUE;
 
   private final RaftContext context;
   private final RaftLog log;
@@ -32,6 +40,19 @@ final class Election {
   private final Map<Integer, Long> logEnds = new HashMap<>();
 
   private Vote vote;
+
+  /** The last term in which its vote for itself has reached its disk. */
+  private int syncedTerm;
+
+  /** The latest round trip that it or a rival has timed since the last leader. */
+  private int tripMillis;
+
+  /** Until then the term in which it has voted may yet have a winner. */
+  private long undecidedUntilMillis;
+
+  /** When it first backed a rival that goes before it, in this term. */
+  private long yieldedMillis = NEVER;
+
   private boolean mayStand;
   private int trials;
   private long nextTrialMillis;
@@ -60,6 +81,7 @@ final class Election {
     save(new Vote(laterTerm, Vote.NOBODY));
     withdraw();
     trials = 0;
+    yieldedMillis = NEVER;
     postpone(nowMillis);
   }
 
@@ -73,38 +95,49 @@ final class Election {
   void leaderKnown() {
     withdraw();
     logEnds.clear();
+    tripMillis = 0;
+    undecidedUntilMillis = 0;
+    yieldedMillis = NEVER;
     trials = 0;
     nextTrialMillis = 0;
   }
 
   /** Call it only while no leader is known. */
   void runTimers(long nowMillis) {
-    if (nowMillis >= dueMillis()) {
+    if (mayStand && nowMillis >= nextTrialMillis) {
       trials++;
       backers.set(context.self());
       ask(true, term() + 1, nowMillis);
     }
   }
 
-  long dueMillis() {
-    return mayStand ? nextTrialMillis : Long.MAX_VALUE;
+  long dueMillis(long nowMillis) {
+    if (hasVotes()) {
+      return nowMillis + 1; // Its own is being synced beside the loop.
+    }
+    return mayStand ? nextTrialMillis : NEVER;
   }
 
   void allowStanding(boolean allowed) {
     mayStand = allowed;
   }
 
+  /** It asks while it syncs its own vote, so that slow disks cost one wait and not two. */
   void stand(long nowMillis) {
-    save(new Vote(term() + 1, context.self()));
+    int term = term() + 1;
+    save(new Vote(term, context.self()));
+    context.store().afterSync(() -> syncedTerm = term);
     withdraw();
     trials = 0;
+    yieldedMillis = NEVER;
     voters.set(context.self());
-    ask(false, term(), nowMillis);
+    ask(false, term, nowMillis);
+    awaitWinner(nowMillis);
   }
 
   /** Whether this replica, which knows no leader, would vote for that one in the term it names. */
   boolean backs(int candidate, PeerMessage.VoteRequest trial, long nowMillis) {
-    if (trial.term() <= term()) {
+    if (trial.term() <= term() || nowMillis < undecidedUntilMillis) {
       return false;
     }
     int order = trial.last().compareTo(log.last());
@@ -112,13 +145,16 @@ final class Election {
     if (order < 0 || (goesFirst && trials <= INSISTENT_TRIALS)) {
       // It has given up on the leader, perhaps since it refused this replica.
       if (!backers.isEmpty()) {
-        context.peers().send(candidate, new PeerMessage.VoteRequest(true, term() + 1, log.last()));
+        context.peers().send(candidate, request(true, term() + 1, nowMillis));
       }
       return false;
     }
     if (!goesFirst) {
       backers.clear();
       postpone(nowMillis);
+    }
+    if (order > 0 || candidate < context.self()) {
+      yieldedMillis = Math.min(yieldedMillis, nowMillis);
     }
     return true;
   }
@@ -130,24 +166,50 @@ final class Election {
     }
     save(new Vote(term, candidate));
     postpone(nowMillis);
+    awaitWinner(nowMillis);
     return true;
   }
 
-  /** Counts a reply, and returns whether this replica has just been elected. */
-  boolean count(int from, PeerMessage.VoteReply reply, long nowMillis) {
+  private void awaitWinner(long nowMillis) {
+    backers.clear();
+    undecidedUntilMillis = nowMillis + allowanceMillis();
+    nextTrialMillis = Math.max(nextTrialMillis, undecidedUntilMillis);
+  }
+
+  void count(int from, PeerMessage.VoteReply reply, long nowMillis) {
     BitSet tally = reply.trial() ? backers : voters;
     int askedTerm = reply.trial() ? term() + 1 : term();
     if (!reply.granted() || reply.term() != askedTerm || tally.isEmpty()) {
-      return false;
+      return;
     }
+    noteTrip(nowMillis - reply.askedMillis());
     tally.set(from);
-    if (tally.cardinality() < context.majority()) {
-      return false;
-    }
-    if (reply.trial()) {
+    if (backers.cardinality() >= context.majority() && !isYielding(nowMillis)) {
       stand(nowMillis);
     }
-    return !reply.trial();
+  }
+
+  /** Where trials outrun their replies, rivals back each other, and would split the vote. */
+  private boolean isYielding(long nowMillis) {
+    return yieldedMillis != NEVER && nowMillis < yieldedMillis + allowanceMillis();
+  }
+
+  /** Not before its own vote is synced, or after a crash it could lead this term a second time. */
+  boolean isWon() {
+    return hasVotes() && syncedTerm == term();
+  }
+
+  private boolean hasVotes() {
+    return voters.cardinality() >= context.majority();
+  }
+
+  /** How long an answer may take: twice the last, since trips that are slow are also uneven. */
+  int allowanceMillis() {
+    return 2 * tripMillis;
+  }
+
+  private void noteTrip(long millis) {
+    tripMillis = Math.clamp(millis, 0, LONGEST_TRIP_MILLIS);
   }
 
   /** A guess at the first entry that a peer lacks, which saves a new leader a round trip. */
@@ -155,14 +217,21 @@ final class Election {
     return Math.min(logEnds.getOrDefault(peer, Long.MAX_VALUE), log.lastIndex()) + 1;
   }
 
-  void noteLog(int peer, Position itsLast) {
-    logEnds.put(peer, itsLast.index());
+  void note(int peer, PeerMessage.VoteRequest request) {
+    logEnds.put(peer, request.last().index());
+    if (!request.trial()) {
+      noteTrip(request.tripMillis());
+    }
   }
 
   private void ask(boolean trial, int term, long nowMillis) {
-    PeerMessage request = new PeerMessage.VoteRequest(trial, term, log.last());
+    PeerMessage request = request(trial, term, nowMillis);
     context.others().forEach(peer -> context.peers().send(peer, request));
     postpone(nowMillis);
+  }
+
+  private PeerMessage request(boolean trial, int term, long nowMillis) {
+    return new PeerMessage.VoteRequest(trial, term, log.last(), nowMillis, tripMillis);
   }
 
   private void postpone(long nowMillis) {

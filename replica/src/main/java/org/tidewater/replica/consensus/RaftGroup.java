@@ -17,8 +17,8 @@ import org.tidewater.replica.wire.PeerMessage;
  * One replica's Raft node. It orders entries and nothing more: the caller applies them, and
  * snapshots and copies are made elsewhere.
  *
- * <p>It has no thread or I/O. Of what it sends, only a leader's appends leave before all that it
- * has saved is durable.
+ * <p>It has no thread or I/O. Of what it sends, only a leader's appends and requests for votes
+ * leave before all that it has saved is durable.
  */
 public final class RaftGroup {
   /** The time between heartbeats in a group that has nothing to do. */
@@ -89,9 +89,8 @@ public final class RaftGroup {
       case PeerMessage.Doubt _ -> doubted(from, now);
       case PeerMessage.VoteRequest request -> answer(from, request, now);
       case PeerMessage.VoteReply reply -> {
-        if (election.count(from, reply, now)) {
-          lead(now);
-        }
+        election.count(from, reply, now);
+        leadIfElected(now);
       }
       case PeerMessage.Invitation _ -> {
         if (current && from == leader()) {
@@ -191,7 +190,7 @@ public final class RaftGroup {
 
   private void answer(int candidate, PeerMessage.VoteRequest request, long nowMillis) {
     boolean granted = false;
-    election.noteLog(candidate, request.last());
+    election.note(candidate, request);
     if (!request.trial()) {
       granted = election.votesFor(candidate, request.term(), request.last(), nowMillis);
     } else if (leader() == Vote.NOBODY) {
@@ -200,12 +199,22 @@ public final class RaftGroup {
       doubted(candidate, nowMillis);
     }
     int term = granted ? request.term() : term();
-    context.peers().send(candidate, new PeerMessage.VoteReply(request.trial(), term, granted));
+    context
+        .peers()
+        .send(
+            candidate,
+            new PeerMessage.VoteReply(request.trial(), term, granted, request.sentMillis()));
   }
 
-  private void lead(long nowMillis) {
+  private void leadIfElected(long nowMillis) {
+    if (!election.isWon()) {
+      return;
+    }
     leading = new Replication(context, log, term(), committed, logClock, nowMillis);
-    leading.followers().forEach(follower -> follower.next = election.firstLacked(follower.peer));
+    for (Progress follower : leading.followers()) {
+      follower.next = election.firstLacked(follower.peer);
+      follower.roundTrip.expect(election.allowanceMillis());
+    }
     election.leaderKnown();
     // Clients at any replica may have been waiting for this election.
     context.others().forEach(this::attend);
@@ -318,6 +327,7 @@ public final class RaftGroup {
       leading = null;
     }
     leaderWatch.runTimers(nowMillis);
+    leadIfElected(nowMillis);
     election.allowStanding(mayStand);
     if (leader() == Vote.NOBODY) {
       election.runTimers(nowMillis);
@@ -332,7 +342,8 @@ public final class RaftGroup {
       currency.led(leading.answeredMillis());
       return Math.min(due, leading.flush(nowMillis));
     }
-    return Math.min(due, leader() == Vote.NOBODY ? election.dueMillis() : leaderWatch.dueMillis());
+    return Math.min(
+        due, leader() == Vote.NOBODY ? election.dueMillis(nowMillis) : leaderWatch.dueMillis());
   }
 
   /** Keeps what follows a copy for its taker, unless that grows larger than another copy. */
@@ -411,9 +422,11 @@ public final class RaftGroup {
     return logClock;
   }
 
-  /** Whether it leads, or has lately held all that a leader which hears it had committed. */
+  /**
+   * Whether it leads a majority, or has lately held all that a leader which hears it had committed.
+   */
   public boolean isCurrent() {
-    return leading != null || currency.isCurrent(now());
+    return (leading != null && !leading.isStranded()) || currency.isCurrent(now());
   }
 
   /** Whether this leader and its followers show that the group has not gone back to old disks. */

@@ -53,7 +53,9 @@ final class Replication {
   /** A follower that has owed an answer for this long cannot be counted on. */
   private static final int UNHEARD_MILLIS = 1_000;
 
-  private static final int RESIGN_MILLIS = 1_000;
+  /** Followers need not wait for this. Until then, answers that were only slow keep it the lead. */
+  private static final int RESIGN_MILLIS = 3_000;
+
   private static final int APPEND_BYTES = 1 << 20;
   private static final int IN_FLIGHT_BYTES = 4 << 20;
 
@@ -229,6 +231,10 @@ final class Replication {
     }
   }
 
+  boolean isStranded() {
+    return strandedSinceMillis != NEVER;
+  }
+
   /** Whether no majority has answered for so long that this replica should stop leading. */
   boolean isAbandoned(long nowMillis) {
     return strandedSinceMillis <= nowMillis - RESIGN_MILLIS
@@ -257,7 +263,7 @@ final class Replication {
     }
     // A leader that is heard but cannot hear must say so, or nobody would replace it.
     boolean stranded = nowMillis >= strandsAtMillis(nowMillis);
-    if (stranded != (strandedSinceMillis != NEVER)) {
+    if (stranded != isStranded()) {
       strandedSinceMillis = stranded ? nowMillis : NEVER;
       followers.forEach(follower -> follower.dueMillis = 0);
     }
@@ -353,7 +359,7 @@ final class Replication {
         new PeerMessage.Pulse(
             (int) (follower.dueMillis - nowMillis),
             patienceMillis(follower, nowMillis),
-            strandedSinceMillis != NEVER);
+            isStranded());
     context
         .peers()
         .send(

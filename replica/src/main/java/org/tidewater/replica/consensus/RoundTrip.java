@@ -8,6 +8,11 @@ public final class RoundTrip {
 
   private double millis;
 
+  /** Starts from a guess, and not from nothing. */
+  void expect(long guessMillis) {
+    millis = (double) guessMillis;
+  }
+
   public void note(long tookMillis) {
     double believed =
         Math.min((double) tookMillis, Math.min(2 * millis + SURPRISE_MILLIS, LONGEST_MILLIS));

@@ -65,10 +65,13 @@ public final class Outgoing {
 
   /**
    * A link carries only what is committed. A leader's append is safe too: its term was synced
-   * before it asked for votes, and it commits nothing that its own disk lacks.
+   * before it led, and it commits nothing that its own disk lacks. A request for votes promises
+   * nothing.
    */
   private static boolean mayLeaveEarly(Frame frame) {
-    return frame instanceof LinkFrame || frame instanceof Frame.Peer(_, PeerMessage.Append _);
+    return frame instanceof LinkFrame
+        || frame instanceof Frame.Peer(_, PeerMessage.Append _)
+        || frame instanceof Frame.Peer(_, PeerMessage.VoteRequest _);
   }
 
   private boolean isGreeted(HostId host) {

@@ -101,11 +101,17 @@ final class PeerCodec {
         out.writeLong(m.wallMillis());
       }
       case PeerMessage.Doubt m -> out.writeByte(14).writeInt(m.term());
-      case PeerMessage.VoteRequest m ->
-          m.last().write(out.writeByte(4).writeBoolean(m.trial()).writeInt(m.term()));
+      case PeerMessage.VoteRequest m -> {
+        m.last().write(out.writeByte(4).writeBoolean(m.trial()).writeInt(m.term()));
+        out.writeLong(m.sentMillis()).writeInt(m.tripMillis());
+      }
       case PeerMessage.Invitation m -> out.writeByte(20).writeInt(m.term());
       case PeerMessage.VoteReply m ->
-          out.writeByte(5).writeBoolean(m.trial()).writeInt(m.term()).writeBoolean(m.granted());
+          out.writeByte(5)
+              .writeBoolean(m.trial())
+              .writeInt(m.term())
+              .writeBoolean(m.granted())
+              .writeLong(m.askedMillis());
     }
   }
 
@@ -156,8 +162,12 @@ final class PeerCodec {
       case 3 ->
           new PeerMessage.Mismatch(
               in.readInt(), in.readLong(), in.readLong(), readEcho(in), in.readLong());
-      case 4 -> new PeerMessage.VoteRequest(in.readBoolean(), in.readInt(), Position.read(in));
-      case 5 -> new PeerMessage.VoteReply(in.readBoolean(), in.readInt(), in.readBoolean());
+      case 4 ->
+          new PeerMessage.VoteRequest(
+              in.readBoolean(), in.readInt(), Position.read(in), in.readLong(), in.readInt());
+      case 5 ->
+          new PeerMessage.VoteReply(
+              in.readBoolean(), in.readInt(), in.readBoolean(), in.readLong());
       case 6 ->
           new PeerMessage.Forward(
               in.readInt(),

@@ -112,8 +112,11 @@ public sealed interface PeerMessage {
    * Asks for a vote.
    *
    * @param trial a pre-vote, which changes nobody's term
+   * @param sentMillis by the sender's monotonic clock, for the reply to echo
+   * @param tripMillis how long the sender's last reply took
    */
-  record VoteRequest(boolean trial, int term, Position last) implements Raft {
+  record VoteRequest(boolean trial, int term, Position last, long sentMillis, int tripMillis)
+      implements Raft {
     @Override
     public boolean isHypothetical() {
       return trial;
@@ -124,7 +127,7 @@ public sealed interface PeerMessage {
   record Invitation(int term) implements Raft {}
 
   /** {@code term} is the one asked about if the vote is granted, and otherwise the sender's. */
-  record VoteReply(boolean trial, int term, boolean granted) implements Raft {
+  record VoteReply(boolean trial, int term, boolean granted, long askedMillis) implements Raft {
     @Override
     public boolean isHypothetical() {
       return trial && granted;

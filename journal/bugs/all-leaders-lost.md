@@ -1,0 +1,22 @@
+# Overloaded processes lost every leader
+
+## Found by
+
+Our own runs, before the release of 0.1.0.
+
+## How it showed
+
+In [one overload](../timeout-squeeze.md#margins), packed processes lost all their leaders, and a write took 17 s. No turn was logged as slow.
+
+## Cause
+
+That run used the earlier Raft library, and its logs are gone, so its own cause cannot be shown. But answers that wait over a second in a queue, with no slow turn, had the same effect on the present core, for [as long as they lasted](thirty-terms.md).
+Packed ledgers share their queues, so all would lose their leaders together.
+
+## Fix
+
+Elections [follow the round trip](thirty-terms.md#fix).
+
+## Test
+
+`SlowGroupTest.aLeaderWhoseAnswersTurnSlowKeepsTheLead`.
