@@ -67,7 +67,7 @@ Limits counted rows, and knew nothing of the heap. With 396 MB, 824 of the 1,000
 The weights are rounded up from measured sizes. At 2 million accounts and 200,000 instructions they come to 1,007 MiB, where about 920 MiB were live. The heap is 2.5 times the limit because a replica with an old disk
 holds its old ledger while it builds the new one, and that case did reach 2.4 GiB. Dropping the old one first would need it to stop answering its peers meanwhile.
 
-Not counted: the hashes that a root remembers until their cut-offs, and the totals of large groups.
+Not counted: the totals of large groups. [Other gaps](bugs/uncounted-memory.md) were closed later.
 
 ## Slow downloads
 
@@ -81,7 +81,7 @@ A download of a frozen ledger keeps the old version of whatever changes while it
 | **Reserve the whole ledger's size for each, out of one more limit** | Chosen. It needs nothing of the ledger. The price is that a replica over half full serves one at a time |
 
 So that nobody can keep that place, an operator takes it from anyone else at once, and others do after five minutes. Statements read only the disk, and reserve nothing.
-One case is left: a replica that installs a copy, while a download that began before has come to share nothing with its old ledger, holds three ledgers.
+A replica that takes a copy [breaks them off](bugs/uncounted-memory.md), or it could hold three ledgers.
 
 ## The scenario
 

@@ -77,6 +77,11 @@ public final class Ledger {
     return parts.usedBytes();
   }
 
+  /** What its index has taken outside the heap. Replicas may differ in it. */
+  public long directBytes() {
+    return parts.archive.directBytes();
+  }
+
   /** Runs the timers that are due, then the command. An exception means a broken invariant. */
   public Result apply(long timeMillis, Command command) {
     return applyAll(timeMillis, List.of(command)).getFirst();

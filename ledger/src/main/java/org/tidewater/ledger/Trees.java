@@ -57,8 +57,6 @@ final class Trees implements Recovery.Children {
   /** Most institutions seldom trade inside, so their venues' timers are run only after that. */
   private boolean venuesAwake;
 
-  private long venuesUsedMillis;
-
   Trees(Context context, Links links, Lag lag, Book book, IntFunction<Holder.Owner> owners) {
     this.context = context;
     this.book = book;
@@ -99,13 +97,8 @@ final class Trees implements Recovery.Children {
   }
 
   private Venue wake(Tree tree) {
-    wakeVenues();
-    return venue(tree);
-  }
-
-  private void wakeVenues() {
     venuesAwake = true;
-    venuesUsedMillis = context.nowMillis();
+    return venue(tree);
   }
 
   Venue venue(Tree tree) {
@@ -234,7 +227,7 @@ final class Trees implements Recovery.Children {
 
   /** Rule 10: a venue keeps each used attempt until its cut-off. */
   private boolean mayRememberAttempts() {
-    return context.nowMillis() - venuesUsedMillis <= context.ladder().furthestCutoffMillis();
+    return venues.values().stream().anyMatch(venue -> venue.heapBytes() > 0);
   }
 
   long nextTimerMillis() {
@@ -251,7 +244,13 @@ final class Trees implements Recovery.Children {
   }
 
   long heapBytes() {
-    return heapBytes(securities) + heapBytes(cash);
+    long bytes = heapBytes(securities) + heapBytes(cash);
+    if (venuesAwake) {
+      for (Venue venue : venues.values()) {
+        bytes += venue.heapBytes();
+      }
+    }
+    return bytes;
   }
 
   private static long heapBytes(@Nullable Relay relay) {
@@ -273,6 +272,6 @@ final class Trees implements Recovery.Children {
   void restore(ByteReader in, LongFunction<Holder> owners) {
     relays.values().forEach(relay -> relay.restore(in, owners));
     venues.values().forEach(venue -> venue.restore(in));
-    wakeVenues();
+    venuesAwake = true;
   }
 }

@@ -79,22 +79,6 @@ class KnownIssuesTest {
     assertThat(isTakenAmong(100)).isEqualTo(isTakenAmong(1));
   }
 
-  @Test
-  @ExpectedToFail(value = "uncounted-memory", withExceptions = AssertionError.class)
-  void theAttemptsThatARootRemembersCountAsMemory() {
-    net.fund("alpha", SHARE, 500);
-    net.fund("beta", EURO, 500);
-    IntStream.range(0, 500).forEach(_ -> net.buy("beta", net.sell("alpha", 1, 1)));
-    net.pass(500);
-    net.acknowledgeAll();
-    long remembering = net.ledgers.get("C").usedBytes();
-
-    net.pass(30_000);
-    net.acknowledgeAll();
-
-    assertThat(remembering - net.ledgers.get("C").usedBytes()).isGreaterThan(500 * 32);
-  }
-
   /** The trade settles, and these parents of the buyer cannot tell it so. */
   private void tradeUnheardBy(String... parents) {
     net.fund("alpha", SHARE, 40);

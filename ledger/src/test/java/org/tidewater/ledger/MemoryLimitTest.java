@@ -15,6 +15,7 @@ import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
@@ -147,6 +148,43 @@ class MemoryLimitTest {
     Handle buyer = net.buy("beta", net.sell("alpha", 1, 1));
     net.run();
     assertThat(buyer.status()).isEqualTo(Status.SETTLED);
+  }
+
+  @Test
+  void theAttemptsThatARootRemembersCountAsMemory() {
+    net.fund("alpha", SHARE, 500);
+    net.fund("beta", EURO, 500);
+    IntStream.range(0, 500).forEach(_ -> net.buy("beta", net.sell("alpha", 1, 1)));
+    net.pass(500);
+    net.acknowledgeAll();
+    long remembering = used("C");
+
+    net.pass(30_000);
+    net.acknowledgeAll();
+
+    assertThat(remembering - used("C")).isGreaterThan(500 * 32);
+  }
+
+  @Test
+  void aSqueezedLedgerRefusesOnlyNewWorkAndOnlyForSeconds() {
+    net.fund("alpha", SHARE, 1);
+    net.fund("beta", EURO, 1);
+    Handle seller = net.sell("alpha", 1, 1);
+    net.run();
+    net.apply("alpha", new Command.Squeeze());
+    net.restoreTwin("alpha");
+
+    assertThat(net.apply("alpha", open(1))).isEqualTo(FULL);
+    assertThat(net.submit("alpha", receipt(TestNetwork.split(EURO, 1)))).isEqualTo(FULL);
+    Instruction sale = seller.first;
+    Command repeat = new Command.Instruct(TestNetwork.CLIENT, sale.reference(), sale.order(), null);
+    assertThat(net.apply("alpha", repeat)).isInstanceOf(Result.Accepted.class);
+    net.buy("beta", seller);
+    net.run();
+    assertThat(seller.status()).isEqualTo(Status.SETTLED);
+
+    net.pass(3_000);
+    assertThat(net.apply("alpha", open(1))).isEqualTo(Result.DONE);
   }
 
   /** Returns how many were taken. */

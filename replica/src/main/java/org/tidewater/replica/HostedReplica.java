@@ -324,6 +324,11 @@ final class HostedReplica implements Replica {
         submissions.backlog());
   }
 
+  @Override
+  public boolean isCopying() {
+    return member.isCopying();
+  }
+
   LeaderFigures vitals() {
     long delay = leadership == null ? 0 : leadership.queueDelayMillis(loop.nowMillis());
     return new LeaderFigures(config.members().size(), delay, member.raft().followerVitals());

@@ -72,6 +72,9 @@ public interface Replica {
 
   ReplicaStatus status();
 
+  /** Whether it is fetching or opening a peer's copy, which it holds beside its own ledger. */
+  boolean isCopying();
+
   /** The committed books even while rejoining. For metrics and checks, never for a client. */
   Ledger inspect();
 

@@ -285,6 +285,10 @@ public final class Archive {
     return 12 * (recent.weight() + lasting.weight());
   }
 
+  public long directBytes() {
+    return recent.index().reservedBytes() + lasting.index().reservedBytes();
+  }
+
   public long added() {
     return added;
   }

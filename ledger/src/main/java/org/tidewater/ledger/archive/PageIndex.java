@@ -24,6 +24,11 @@ final class PageIndex {
   /** A look-up misses the cache once in each table, so they grow sixteenfold. */
   private static final int GROWTH = 32;
 
+  /** Past a MiB they grow gently, or the index would take many times what it is counted as. */
+  private static final int SMALL_SLOTS = 1 << 18;
+
+  private static final int LATER_GROWTH = 2;
+
   private static final int MOST_SLOTS = 1 << 22;
 
   /**
@@ -58,7 +63,9 @@ final class PageIndex {
   }
 
   private static int slotsAfter(long keys) {
-    return Math.clamp(GROWTH * Long.highestOneBit(keys), FEWEST_SLOTS, MOST_SLOTS);
+    long power = Long.highestOneBit(keys);
+    long slots = Math.min(GROWTH * power, Math.max(SMALL_SLOTS, LATER_GROWTH * power));
+    return Math.clamp(slots, FEWEST_SLOTS, MOST_SLOTS);
   }
 
   private Table newTable(int slots, long firstPage) {

@@ -23,6 +23,7 @@ public sealed interface Command {
           Command.Resent,
           Command.Admit,
           Command.RaiseLimit,
+          Command.Squeeze,
           Command.ClearAlarms {}
 
   /** Opens a leaf account. Opening it again changes nothing. */
@@ -76,6 +77,12 @@ public sealed interface Command {
 
   /** An operator makes more room. Raising a limit to what it is changes nothing. */
   record RaiseLimit(Limit limit, int value) implements Request {}
+
+  /**
+   * A replica's process is short of memory, which no limit of one ledger can see. For a few seconds
+   * the ledger refuses what a full one would. It is logged so that every replica refuses the same.
+   */
+  record Squeeze() implements Request {}
 
   /** An operator clears the ledger's alarms, which also ends a freeze. */
   record ClearAlarms(Revision revision) implements Request {}

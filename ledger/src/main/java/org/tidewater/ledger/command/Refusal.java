@@ -61,7 +61,7 @@ public enum Refusal {
       "the limit is higher than that already, or the ledger has none and that is too near what it uses; a limit is never lowered"),
   /** Worth retrying. */
   MEMORY_FULL(
-      "this ledger is at its memory limit, until open work ends or an operator raises memory_mib");
+      "this ledger is at its memory limit, until open work ends or an operator raises memory_mib, or the heap of a process that is short");
 
   private final String explanation;
 

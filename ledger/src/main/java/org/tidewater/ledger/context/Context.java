@@ -46,7 +46,7 @@ public final class Context {
     this.recentCredits = new RecentCredits(salt);
     this.config = config;
     this.limits = new LoggedLimits(config.limits());
-    this.memory = new Memory(limits);
+    this.memory = new Memory(limits, this::nowMillis);
   }
 
   public LedgerConfig config() {
@@ -186,6 +186,7 @@ public final class Context {
         alarms.entrySet(), (alarm, to) -> to.writeEnum(alarm.getKey()).writeLong(alarm.getValue()));
     recentCredits.write(out);
     out.writeLong(upgradedMillis);
+    memory.write(out);
   }
 
   public void restore(ByteReader in) {
@@ -200,5 +201,6 @@ public final class Context {
       recentCredits.restore(in);
     }
     upgradedMillis = in.isBefore(3) ? nowMillis : in.readLong();
+    memory.restore(in);
   }
 }

@@ -2,6 +2,8 @@ package org.tidewater.ledger.context;
 
 import java.util.function.LongSupplier;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * How much of its memory limit a ledger uses. It is reckoned from what the tables hold and not from
@@ -13,6 +15,9 @@ public final class Memory {
   /** An EXPECT or a lock: its row, and its place in the indexes and timers. */
   public static final int RECORD_BYTES = 160;
 
+  /** A replica that is still short of memory repeats its squeeze well within this. */
+  public static final long SQUEEZE_MILLIS = 3_000;
+
   private static final int SPARE_PERCENT = 75;
   private static final int ACCOUNTS_PERCENT = 85;
   private static final int NEW_WORK_PERCENT = 95;
@@ -21,11 +26,15 @@ public final class Memory {
   private static final int BOOK_PARTS = 32;
 
   private final LoggedLimits limits;
+  private final LongSupplier nowMillis;
   private LongSupplier usedBytes = () -> 0;
   private LongSupplier bookBytes = () -> 0;
 
-  Memory(LoggedLimits limits) {
+  private long squeezedUntilMillis;
+
+  Memory(LoggedLimits limits, LongSupplier nowMillis) {
     this.limits = limits;
+    this.nowMillis = nowMillis;
   }
 
   /** It is asked for each piece of new work, so it may only add up a few counters. */
@@ -51,12 +60,12 @@ public final class Memory {
 
   /** Accounts are never closed, so they must leave room to trade in. */
   public boolean hasRoomForAccount() {
-    return isBelow(ACCOUNTS_PERCENT);
+    return !isSqueezed() && isBelow(ACCOUNTS_PERCENT);
   }
 
   /** For an instruction, or a child's EXPECT. */
   public boolean hasRoomForNewWork() {
-    return isBelow(NEW_WORK_PERCENT);
+    return !isSqueezed() && isBelow(NEW_WORK_PERCENT);
   }
 
   public boolean hasRoomForLock() {
@@ -72,6 +81,22 @@ public final class Memory {
     long part = now.memoryBytes() / BOOK_PARTS;
     long left = now.memoryBytes() / 100 * NEW_WORK_PERCENT - bookBytes.getAsLong() / part * part;
     return (int) Math.min(now.expectsPerChild(), Math.max(left, part) / 2 / RECORD_BYTES);
+  }
+
+  public void squeeze() {
+    squeezedUntilMillis = nowMillis.getAsLong() + SQUEEZE_MILLIS;
+  }
+
+  private boolean isSqueezed() {
+    return nowMillis.getAsLong() < squeezedUntilMillis;
+  }
+
+  void write(ByteWriter out) {
+    out.writeLong(squeezedUntilMillis);
+  }
+
+  void restore(ByteReader in) {
+    squeezedUntilMillis = in.isBefore(3) ? 0 : in.readLong();
   }
 
   private boolean isBelow(int percent) {

@@ -127,6 +127,11 @@ final class Admission implements Matcher.Listener {
     }
   }
 
+  /** Its places and all that queue. */
+  int entries() {
+    return places.size() + size;
+  }
+
   boolean hasQueue() {
     return size > 0;
   }

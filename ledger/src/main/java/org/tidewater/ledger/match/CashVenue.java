@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.Memory;
 import org.tidewater.ledger.relay.FrozenRecords;
 import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.relay.OpenRecord.AtVenue;
@@ -26,6 +27,8 @@ import org.tidewater.protocol.wire.ByteReader;
 public final class CashVenue implements Venue {
   /** How many cut-offs one hash may use up at the same deadline. */
   private static final int MAX_SIBLING_CUTOFFS = 200;
+
+  private static final int WANTED_BYTES = 64;
 
   private final Context context;
   private final Relay relay;
@@ -309,6 +312,13 @@ public final class CashVenue implements Venue {
   @Override
   public int openRecords() {
     return matcher.openRecords() + wanted.size() + bids.size();
+  }
+
+  @Override
+  public long heapBytes() {
+    return matcher.used().heapBytes()
+        + (long) WANTED_BYTES * wanted.size()
+        + (long) Memory.RECORD_BYTES * (bids.size() + admission.entries());
   }
 
   @Override

@@ -32,6 +32,10 @@ final class EarlyLocks {
     return nextMillis() <= nowMillis ? held.pollFirstEntry().getValue().attempt() : null;
   }
 
+  int size() {
+    return held.size();
+  }
+
   long nextMillis() {
     return held.isEmpty() ? Agenda.NEVER : held.firstEntry().getValue().untilMillis();
   }

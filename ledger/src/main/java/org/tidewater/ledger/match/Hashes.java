@@ -44,11 +44,6 @@ final class Hashes {
     return slotOf(hash, salt.of(hash, 0)) != Rows.NONE;
   }
 
-  /** Only starts a load, as {@link Index#touch} does. */
-  long touch(long digest) {
-    return index.touch(digest);
-  }
-
   /** Whether it is new. */
   boolean add(HashLock hash) {
     long digest = salt.of(hash, 0);
@@ -85,15 +80,6 @@ final class Hashes {
         out.writeList(
             frozen.slots().mapToObj(slot -> new Member(frozen, slot).hash()).sorted().toList(),
             HashLock::write);
-  }
-
-  /** For a set that has never had one removed, whose rows are then in the same order everywhere. */
-  Frozen freezeOldestFirst() {
-    Rows<Void> frozen = rows.freeze();
-    return out -> {
-      out.writeInt(frozen.size());
-      frozen.slots().forEach(slot -> new Member(frozen, slot).hash().write(out));
-    };
   }
 
   void restore(ByteReader in) {

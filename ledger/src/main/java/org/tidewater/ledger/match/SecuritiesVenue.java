@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.Memory;
 import org.tidewater.ledger.relay.FrozenRecords;
 import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.relay.Relay;
@@ -186,6 +187,11 @@ public final class SecuritiesVenue implements Venue {
   @Override
   public int openRecords() {
     return matcher.openRecords();
+  }
+
+  @Override
+  public long heapBytes() {
+    return matcher.used().heapBytes() + (long) Memory.RECORD_BYTES * early.size();
   }
 
   @Override

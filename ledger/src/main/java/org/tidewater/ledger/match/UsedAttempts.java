@@ -6,21 +6,60 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Index;
+import org.tidewater.ledger.table.Row;
+import org.tidewater.ledger.table.RowLayout;
+import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
  * Rule 10: the attempts whose cut-off has not passed. A root holds ten seconds of trades here, in a
- * set for each cut-off, so only the newest few sets are ever searched and old ones go whole.
+ * set for each second of cut-offs, so only the newest few are ever searched and old ones go whole.
  */
 final class UsedAttempts {
-  private final NavigableMap<Long, Hashes> byCutoff = new TreeMap<>();
+  private static final long SECOND_MILLIS = 1_000;
+
+  /** A row, and its place in an index that may have just doubled. */
+  private static final int ATTEMPT_BYTES = 72;
+
+  /** A set's first page of rows. */
+  private static final int SET_BYTES = 3_000;
+
+  private static final class Member extends Row {
+    static final RowLayout LAYOUT = new RowLayout();
+    static final RowLayout.Wide HASH = LAYOUT.wide();
+    static final RowLayout.Field CUTOFF = LAYOUT.word();
+
+    Member(Rows<Void> rows, int slot) {
+      super(rows, slot);
+    }
+
+    Attempt attempt() {
+      return new Attempt(getHash(HASH), new Cutoff(get(CUTOFF)));
+    }
+
+    void fill(Attempt attempt) {
+      set(HASH, attempt.hash());
+      set(CUTOFF, attempt.cutoff().epochMillis());
+    }
+  }
+
+  /** None is ever removed, so the rows are in the same order on every replica. */
+  private record Second(Rows<Void> rows, Index index) {}
+
+  /** By the whole second at which all of its cut-offs have passed. */
+  private final NavigableMap<Long, Second> seconds = new TreeMap<>();
+
   private final Salt salt;
   private long earliestMillis = Long.MAX_VALUE;
+  private long size;
 
-  /** Bids' cut-offs are whole seconds, so nearly every look-up is for the same set as the last. */
-  private @Nullable Hashes latest;
+  /** Nearly every look-up is for the same set as the last. */
+  private @Nullable Second latest;
 
   private long latestMillis;
 
@@ -30,45 +69,84 @@ final class UsedAttempts {
 
   /** True the first time only. */
   boolean add(Attempt attempt) {
-    return at(attempt.cutoff().epochMillis()).add(attempt.hash());
+    Second second = at(endOf(attempt.cutoff()));
+    Index index = second.index();
+    long digest = digestOf(attempt);
+    for (int at = index.first(digest); at != Index.END; at = index.next(digest, at)) {
+      if (new Member(second.rows(), index.slot(at)).attempt().equals(attempt)) {
+        return false;
+      }
+    }
+    int slot = second.rows().add();
+    new Member(second.rows(), slot).fill(attempt);
+    index.add(digest, slot);
+    size++;
+    return true;
   }
 
-  @Nullable Hashes find(long cutoffMillis) {
-    if (latest == null || latestMillis != cutoffMillis) {
-      latest = byCutoff.get(cutoffMillis);
-      latestMillis = cutoffMillis;
+  long digestOf(Attempt attempt) {
+    return salt.of(attempt.hash(), attempt.cutoff().epochMillis());
+  }
+
+  @Nullable Index indexOf(Cutoff cutoff) {
+    Second second = find(endOf(cutoff));
+    return second == null ? null : second.index();
+  }
+
+  private static long endOf(Cutoff cutoff) {
+    return Math.ceilDiv(cutoff.epochMillis(), SECOND_MILLIS) * SECOND_MILLIS;
+  }
+
+  private @Nullable Second find(long endMillis) {
+    if (latest == null || latestMillis != endMillis) {
+      latest = seconds.get(endMillis);
+      latestMillis = endMillis;
     }
     return latest;
   }
 
-  private Hashes at(long cutoffMillis) {
-    Hashes set = find(cutoffMillis);
-    if (set == null) {
-      set = new Hashes(salt);
-      byCutoff.put(cutoffMillis, set);
-      earliestMillis = Math.min(earliestMillis, cutoffMillis);
+  private Second at(long endMillis) {
+    Second second = find(endMillis);
+    if (second == null) {
+      second = new Second(new Rows<>(Member.LAYOUT.words()), new Index());
+      seconds.put(endMillis, second);
+      earliestMillis = Math.min(earliestMillis, endMillis);
     }
-    return set;
+    return second;
   }
 
   void forgetUpTo(long decidingMillis) {
     while (earliestMillis <= decidingMillis) {
-      byCutoff.pollFirstEntry();
+      size -= seconds.pollFirstEntry().getValue().rows().size();
       latest = null;
-      earliestMillis = byCutoff.isEmpty() ? Long.MAX_VALUE : byCutoff.firstKey();
+      earliestMillis = seconds.isEmpty() ? Long.MAX_VALUE : seconds.firstKey();
     }
   }
 
-  Frozen freeze() {
-    List<Frozen> sets = new ArrayList<>();
-    byCutoff.forEach((millis, hashes) ->
-        sets.add(Frozen.inOrder(out -> out.writeLong(millis), hashes.freezeOldestFirst())));
-    return out -> out.writeList(sets, Frozen::writeTo);
+  long heapBytes() {
+    return ATTEMPT_BYTES * size + (long) SET_BYTES * seconds.size();
   }
 
+  Frozen freeze() {
+    List<Frozen> parts = new ArrayList<>();
+    int count = Math.toIntExact(size);
+    parts.add(out -> out.writeInt(count));
+    for (Second second : seconds.values()) {
+      Rows<Void> rows = second.rows().freeze();
+      parts.add(out -> rows.slots().forEach(slot -> new Member(rows, slot).attempt().write(out)));
+    }
+    return Frozen.inOrder(parts.toArray(Frozen[]::new));
+  }
+
+  /** Older books have a list of hashes for each cut-off. */
   void restore(ByteReader in) {
     for (int left = in.readCount(); left > 0; left--) {
-      at(in.readLong()).restore(in);
+      if (in.isBefore(3)) {
+        Cutoff cutoff = new Cutoff(in.readLong());
+        in.readList(HashLock::read).forEach(hash -> add(new Attempt(hash, cutoff)));
+      } else {
+        add(Attempt.read(in));
+      }
     }
   }
 }

@@ -21,6 +21,9 @@ public sealed interface Venue permits SecuritiesVenue, CashVenue {
 
   int openRecords();
 
+  /** What it holds besides its relay's records. */
+  long heapBytes();
+
   /** {@code records} are its relay's, frozen at the same moment. */
   Frozen freeze(FrozenRecords records);
 

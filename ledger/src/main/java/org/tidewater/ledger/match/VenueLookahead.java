@@ -2,6 +2,7 @@ package org.tidewater.ledger.match;
 
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.table.Digests;
+import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.message.Message;
@@ -16,7 +17,7 @@ public final class VenueLookahead {
   private final Digests bidDigests;
   private final int[] bidSlots;
   private final Digests usedDigests;
-  private final Hashes[] usedSets;
+  private final Index[] usedSets;
 
   VenueLookahead(Salt salt, UsedAttempts used, @Nullable Bids bids, int mostMessages) {
     this.salt = salt;
@@ -25,7 +26,7 @@ public final class VenueLookahead {
     this.bidDigests = new Digests(mostMessages);
     this.bidSlots = new int[mostMessages];
     this.usedDigests = new Digests(mostMessages);
-    this.usedSets = new Hashes[mostMessages];
+    this.usedSets = new Index[mostMessages];
   }
 
   public void note(@Nullable Message message) {
@@ -46,10 +47,10 @@ public final class VenueLookahead {
 
   private void lock(Attempt attempt) {
     bid(attempt.hash());
-    Hashes set = used.find(attempt.cutoff().epochMillis());
+    Index set = used.indexOf(attempt.cutoff());
     if (set != null) {
       usedSets[usedDigests.size()] = set;
-      usedDigests.add(salt.of(attempt.hash(), 0));
+      usedDigests.add(used.digestOf(attempt));
     }
   }
 

@@ -89,8 +89,16 @@ public final class Reception {
       }
       case Command.Restrict restrict -> restrictions.change(restrict);
       case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
+      case Command.Squeeze _ -> squeeze();
       case Command.ClearAlarms clear -> context.clearAlarms(clear.revision());
     };
+  }
+
+  private Result squeeze() {
+    // An idle ledger's old outcomes would otherwise keep the room that its busy neighbours need.
+    var _ = archive.trim();
+    context.memory().squeeze();
+    return Result.DONE;
   }
 
   public ResentMoves expectAgain(List<Command> batch) {

@@ -29,13 +29,23 @@ class PageIndexTest {
 
   @Test
   void noKeyWaitsForMuchNewMemory() {
+    Random random = new Random(4);
     long mostBytes = 0;
-    for (int i = 0; i < digests.length; i++) {
+    for (int i = 0; i < 3_000_000; i++) {
       long before = index.reservedBytes();
-      index.add(digests[i], i / KEYS_A_PAGE);
+      index.add(random.nextLong(), i / KEYS_A_PAGE);
       mostBytes = Math.max(mostBytes, index.reservedBytes() - before);
     }
     assertThat(index.reservedBytes()).isGreaterThan(16 << 20);
     assertThat(mostBytes).isEqualTo(256 << 10);
+  }
+
+  /** An outcome has two keys, and counts 12 bytes. */
+  @Test
+  void itNeverTakesMuchMoreThanItsKeysCount() {
+    for (int i = 0; i < digests.length; i++) {
+      index.add(digests[i], i / KEYS_A_PAGE);
+      assertThat(index.reservedBytes()).isLessThan((2 << 20) + 15L * i);
+    }
   }
 }

@@ -69,6 +69,10 @@ final class Copies {
     return true;
   }
 
+  boolean isFetching() {
+    return fetch != null;
+  }
+
   void dropFetch() {
     fetch = null;
   }

@@ -382,6 +382,10 @@ public final class GroupMember {
     return crossCheck;
   }
 
+  public boolean isCopying() {
+    return copies.isFetching() || stage == Stage.INSTALLING;
+  }
+
   public boolean isProbing() {
     return stage == Stage.PROBING;
   }

@@ -38,6 +38,11 @@ public final class Heap {
     return FIXED_MIB + Math.ceilDiv(memoryMib * PERCENT_OF_LIMIT, 100);
   }
 
+  /** The most heap that one copy of so many counted bytes takes, with requests beside it. */
+  static long busyBytes(long countedBytes) {
+    return (((long) FIXED_MIB << 20) + countedBytes * PERCENT_OF_LIMIT / 100) / 2;
+  }
+
   /**
    * The memory limit for a ledger whose replicas run alone, with these JVM options. It is {@link
    * Limits#NO_MEMORY_LIMIT} if any of them sets no heap.
@@ -79,7 +84,17 @@ public final class Heap {
 
   /** {@link Runtime#maxMemory} leaves out a survivor space, and so differs from {@code -Xmx}. */
   public static long ownMib() {
+    return option("MaxHeapSize") >> 20;
+  }
+
+  /** The JVM's limit on memory outside the heap, which is the heap's unless one is set. */
+  static long ownDirectBytes() {
+    long bytes = option("MaxDirectMemorySize");
+    return bytes > 0 ? bytes : Runtime.getRuntime().maxMemory();
+  }
+
+  private static long option(String name) {
     var vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    return Long.parseLong(vm.getVMOption("MaxHeapSize").getValue()) >> 20;
+    return Long.parseLong(vm.getVMOption(name).getValue());
   }
 }

@@ -23,6 +23,7 @@ import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.LedgerEntry;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
+import org.tidewater.server.config.ProcessMemory;
 import org.tidewater.server.http.HttpApi;
 import org.tidewater.server.loop.BackgroundThreads;
 import org.tidewater.server.loop.EventLoop;
@@ -150,9 +151,10 @@ final class RunningHost implements AutoCloseable {
   void serve() throws IOException {
     Host host = awaitRecovery();
     AlarmLog alarms = new AlarmLog(host.replicas(), clock);
+    MemoryWatch memory = new MemoryWatch(host.replicas(), clock, ProcessMemory.OWN);
     loop.drive(
         () -> {
-          long dueMillis = host.turn();
+          long dueMillis = Math.min(memory.checkIfDue(), host.turn());
           alarms.checkIfDue();
           return dueMillis;
         },

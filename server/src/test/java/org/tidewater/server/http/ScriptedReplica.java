@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -73,6 +74,9 @@ final class ScriptedReplica implements Replica {
 
   /** While true, it has caught up but knows no leader, as in any election. */
   volatile boolean electing;
+
+  /** It is copying a peer when it is next asked, and then no more. */
+  final AtomicBoolean copying = new AtomicBoolean();
 
   volatile Set<ClockAlarm> clockAlarms = Set.of();
   volatile int leader;
@@ -172,6 +176,11 @@ final class ScriptedReplica implements Replica {
   @Override
   public void onEvents(Runnable listener) {
     listeners.add(listener);
+  }
+
+  @Override
+  public boolean isCopying() {
+    return copying.getAndSet(false);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +38,28 @@ class SlowDownloadTest {
       }
       while (status(rig, "audit") != 200) {
         Thread.sleep(10);
+      }
+    }
+  }
+
+  @Test
+  void andIsBrokenOffWhenTheReplicaTakesACopy(@TempDir Path folder) throws Exception {
+    try (ApiRig rig = new ApiRig(folder, Limits.DEFAULT.withMemoryAtLeast(2))) {
+      fillWithMoreHistoryThanASocketHolds(rig);
+      try (Socket unread =
+          rig.open(
+              "GET /v1/ledgers/csd/audit HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n"
+                  .formatted(ApiRig.OPERATOR))) {
+        assertThat(new String(unread.getInputStream().readNBytes(12), UTF_8)).endsWith("200");
+
+        rig.replicas.forEach(replica -> replica.copying.set(true));
+
+        // An unread download ends by itself only after a minute.
+        long untilNanos = System.nanoTime() + Duration.ofSeconds(45).toNanos();
+        while (status(rig, "audit") != 200) {
+          assertThat(System.nanoTime()).isLessThan(untilNanos);
+          Thread.sleep(10);
+        }
       }
     }
   }

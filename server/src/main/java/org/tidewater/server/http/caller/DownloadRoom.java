@@ -7,6 +7,7 @@ import java.util.function.LongSupplier;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.ledger.command.Rights;
+import org.tidewater.server.config.ProcessMemory;
 
 /**
  * Bounds one replica's downloads, each of which has a thread. It is used on the loop.
@@ -49,11 +50,13 @@ public final class DownloadRoom {
 
   private final LongSupplier limitBytes;
   private final LongSupplier nanoTime;
+  private final ProcessMemory process;
 
   /** Oldest first. */
   private final List<Place> places = new ArrayList<>();
 
-  DownloadRoom(LongSupplier limitBytes, LongSupplier nanoTime) {
+  DownloadRoom(LongSupplier limitBytes, LongSupplier nanoTime, ProcessMemory process) {
+    this.process = process;
     this.limitBytes = limitBytes;
     this.nanoTime = nanoTime;
   }
@@ -71,29 +74,64 @@ public final class DownloadRoom {
             ? places.size() >= MOST
             : places.size() >= MOST_WITH_A_DESK || own >= MOST_OF_A_DESK;
     Place place = new Place(caller, nanoTime.getAsLong(), frozenBytes, breakOff);
-    if (full || !fits(place, places.stream().filter(it -> !it.yieldsTo(place)).toList())) {
+    List<Place> staying = places.stream().filter(it -> !it.yieldsTo(place)).toList();
+    if (full || !fits(place, staying) || !fitsProcess(place, staying)) {
       throw new ApiException(
           ErrorCode.OVERLOADED, null, "too many downloads are in progress here; try again shortly");
     }
     for (Place other : List.copyOf(places)) {
       if (other.yieldsTo(place) && !fits(place, places)) {
-        other.frozenBytes = 0;
-        other.breakOff.run();
+        breakOff(other);
       }
     }
     places.add(place);
+    process.addFrozen(frozenBytes);
     return place;
+  }
+
+  /**
+   * The replica is to hold a peer's copy beside its own ledger, so there is no room for a third.
+   */
+  public void makeWayForCopy(long ledgerBytes) {
+    for (Place place : List.copyOf(places)) {
+      if (place.frozenBytes > 0 && ledgerBytes + frozenBytes(places) > limitBytes.getAsLong()) {
+        breakOff(place);
+      }
+    }
+  }
+
+  private void breakOff(Place place) {
+    thaw(place);
+    place.breakOff.run();
+  }
+
+  private void thaw(Place place) {
+    process.addFrozen(-place.frozenBytes);
+    place.frozenBytes = 0;
+  }
+
+  /** No desk's files can keep an operator from a backup, which at first shares all its pages. */
+  private boolean fitsProcess(Place newcomer, List<Place> staying) {
+    return newcomer.frozenBytes == 0
+        || newcomer.caller.rights().include(Rights.OPERATOR)
+        || process.hasRoomToFreeze(
+            newcomer.frozenBytes, frozenBytes(places) - frozenBytes(staying));
+  }
+
+  private static long frozenBytes(List<Place> some) {
+    return some.stream().mapToLong(place -> place.frozenBytes).sum();
   }
 
   /** One always fits, so that a ledger that is over its limit can still be backed up. */
   private boolean fits(Place newcomer, List<Place> others) {
-    long taken = others.stream().mapToLong(place -> place.frozenBytes).sum();
+    long taken = frozenBytes(others);
     return newcomer.frozenBytes == 0
         || taken == 0
         || taken + newcomer.frozenBytes <= limitBytes.getAsLong();
   }
 
   public void leave(Place place) {
+    thaw(place);
     places.remove(place);
   }
 }

@@ -13,6 +13,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.ReplicaStatus;
+import org.tidewater.server.config.ProcessMemory;
 import org.tidewater.server.translate.Refusals;
 
 /** One replica behind the API, with those who may call it and those who follow it. */
@@ -30,7 +31,8 @@ public final class ServedLedger {
     this.turns = turns;
     this.replica = replica;
     this.downloads =
-        new DownloadRoom(() -> replica.inspect().limits().memoryBytes(), System::nanoTime);
+        new DownloadRoom(
+            () -> replica.inspect().limits().memoryBytes(), System::nanoTime, ProcessMemory.OWN);
     this.authenticator = new Authenticator(this, credentials);
     replica.onEvents(streams::announceEvents);
   }

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
@@ -38,6 +39,9 @@ public final class DownloadReply implements OpenEndedBody {
 
   /** A busy leader sleeps between its beats, and would otherwise pass one piece for each. */
   private static final int PIECES_ON_THEIR_WAY = 8;
+
+  /** A copy that is large enough to matter takes longer than this to arrive and be opened. */
+  private static final int WATCH_MILLIS = 20;
 
   private static final int STALLED_SECONDS = 60;
   private static final ApiError HISTORY_LOST =
@@ -85,6 +89,11 @@ public final class DownloadReply implements OpenEndedBody {
     reply.requireChunks();
     DownloadRoom room = caller.ledger().downloads();
     DownloadRoom.Place place = room.enter(caller, frozenBytes, this::breakOff);
+    Future<?> watch =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                this::makeWayForCopy, WATCH_MILLIS, WATCH_MILLIS, TimeUnit.MILLISECONDS);
     Thread writer =
         Thread.ofPlatform()
             .daemon()
@@ -95,11 +104,18 @@ public final class DownloadReply implements OpenEndedBody {
                 write(source);
               } finally {
                 SideWork.DOWNLOADS.decrementAndGet();
+                watch.cancel(false);
                 onLoop(() -> room.leave(place));
               }
             });
     // A search that finds nothing to send would not notice that its client has gone.
     var _ = channel.closeFuture().addListener(_ -> writer.interrupt());
+  }
+
+  private void makeWayForCopy() {
+    if (caller.replica().isCopying()) {
+      caller.ledger().downloads().makeWayForCopy(caller.replica().inspect().usedBytes());
+    }
   }
 
   private void breakOff() {

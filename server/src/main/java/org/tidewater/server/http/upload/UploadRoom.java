@@ -3,11 +3,13 @@ package org.tidewater.server.http.upload;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.files.instruct.InstructionFile;
+import org.tidewater.server.config.ProcessMemory;
 
 /** The part of a heap that files may take, so that no number of them can exhaust it. */
 public final class UploadRoom {
   /** One for the process, as its loops share a heap. */
-  public static final UploadRoom SHARED = new UploadRoom(Runtime.getRuntime().maxMemory() / 2);
+  public static final UploadRoom SHARED =
+      new UploadRoom(Runtime.getRuntime().maxMemory() / 2, ProcessMemory.OWN);
 
   /** A row, its verdict, and the longest form of its answer. */
   private static final long ROW_COST = 2_560;
@@ -16,9 +18,11 @@ public final class UploadRoom {
   private static final int MAX_FILES = 32;
 
   private final long capacity;
+  private final ProcessMemory process;
   private long taken;
 
-  UploadRoom(long capacity) {
+  UploadRoom(long capacity, ProcessMemory process) {
+    this.process = process;
     this.capacity = capacity;
   }
 
@@ -35,9 +39,11 @@ public final class UploadRoom {
   synchronized long take(long bytes) {
     long rows = Math.min(maxRows(), bytes / SHORTEST_ROW_BYTES);
     long cost = Math.clamp(2 * bytes + rows * ROW_COST, capacity / MAX_FILES, capacity);
-    if (taken + cost > capacity) {
+    if (taken + cost > capacity || !process.tryAddFile(cost)) {
       throw new ApiException(
-          ErrorCode.OVERLOADED, null, "this replica is busy with other files; try again shortly");
+          ErrorCode.OVERLOADED,
+          null,
+          "this replica is busy with other files or downloads; try again shortly");
     }
     taken += cost;
     return cost;
@@ -45,5 +51,6 @@ public final class UploadRoom {
 
   synchronized void giveBack(long cost) {
     taken -= cost;
+    process.removeFile(cost);
   }
 }

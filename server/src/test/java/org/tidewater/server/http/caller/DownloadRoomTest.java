@@ -10,11 +10,13 @@ import org.junit.jupiter.api.Test;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Rights;
+import org.tidewater.server.config.ProcessMemory;
 
 class DownloadRoomTest {
   private final List<String> broken = new ArrayList<>();
   private long nanos;
-  private final DownloadRoom room = new DownloadRoom(() -> 100, () -> nanos);
+  private final ProcessMemory process = new ProcessMemory(64, Long.MAX_VALUE);
+  private final DownloadRoom room = new DownloadRoom(() -> 100, () -> nanos, process);
 
   @Test
   void frozenLedgersShareOneMemoryLimit() {
@@ -50,6 +52,29 @@ class DownloadRoomTest {
     nanos++;
     enter("next", Rights.READER, 101);
     assertThat(broken).containsExactly("slow");
+  }
+
+  @Test
+  void aCopyBreaksOffOnlyWhatLeavesItNoRoom() {
+    enter("statement", Rights.READER, 0);
+    enter("a", Rights.READER, 40);
+    room.makeWayForCopy(40);
+    assertThat(broken).isEmpty();
+
+    enter("b", Rights.OPERATOR, 40);
+    room.makeWayForCopy(40);
+    assertThat(broken).containsExactly("a");
+  }
+
+  @Test
+  void filesThatFillTheHeapKeepOutAllButAnOperator() {
+    assertThat(process.tryAddFile(32 << 20)).isTrue();
+    assertRefused("a", Rights.READER, 40);
+    enter("statement", Rights.READER, 0);
+    enter("backup", Rights.OPERATOR, 40);
+
+    process.removeFile(32 << 20);
+    enter("a", Rights.READER, 40);
   }
 
   private void assertRefused(String client, Rights rights, long bytes) {

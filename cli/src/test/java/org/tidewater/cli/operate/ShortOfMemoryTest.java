@@ -1,0 +1,125 @@
+package org.tidewater.cli.operate;
+
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.api.client.Connector;
+import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.ItemResult;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.layout.Packing;
+import org.tidewater.cli.layout.Settings;
+import org.tidewater.cli.layout.Traffic;
+import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.cli.local.NodeProcess;
+import org.tidewater.cli.local.Polling;
+import org.tidewater.harness.generate.Networks;
+import org.tidewater.network.topology.Topology;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
+
+/** Packed ledgers have no memory limits, and are refused work before their process runs out. */
+@Timeout(300)
+class ShortOfMemoryTest {
+  private static final Asset EURO = Asset.of("EUR");
+
+  @TempDir Path folder;
+  private final Connector connector = new Connector(1);
+  private final Instant deadline = Instant.now().plus(Duration.ofDays(1));
+  private LocalNetwork network;
+
+  @AfterEach
+  void stop() throws IOException {
+    connector.close();
+    network.close();
+  }
+
+  @Test
+  void blocksAreRefusedBeforeTheyFillTheHeapAndTakenAgainOnceSomeEnd() throws Exception {
+    LedgerClient alder = start("-Xmx128m");
+    List<String> accounts = IntStream.range(0, 1_000).mapToObj(n -> "fund/a" + n).toList();
+    alder.open(accounts).join().forEach(ItemResult::orThrow);
+    Map<String, Long> shares = accounts.stream().collect(toMap(account -> account, _ -> 1L));
+
+    int taken = 0;
+    while (isTaken(alder, block("b" + taken, shares))) {
+      // What they count would be twice the heap.
+      assertThat(++taken).isLessThan(1_600);
+    }
+
+    assertThat(taken).isGreaterThan(100);
+    assertThat(isTaken(alder, block("b0", shares))).as("a repeat").isTrue();
+    IntStream.range(50, taken).forEach(n -> alder.cancel("b" + n).join());
+    Polling.KEEN.await(
+        () -> isTaken(alder, block("later", shares)) ? Optional.empty() : Optional.of("room"));
+    network.checkNoneCrashed();
+  }
+
+  @Test
+  void soAreInstructionsBeforeTheirIndexFillsTheDirectMemory() throws Exception {
+    LedgerClient alder = start("-XX:MaxDirectMemorySize=10m");
+    alder.open("main").join();
+
+    for (int batch = 0; ; batch++) {
+      assertThat(batch).isLessThan(1_000);
+      String prefix = "r" + batch + "-";
+      Instant soon = Instant.now().plusSeconds(9);
+      List<InstructionRequest> receipts =
+          IntStream.range(0, 1_000)
+              .mapToObj(n -> InstructionRequest.receive(prefix + n, soon).leg(EURO, 1, "main"))
+              .map(receipt -> receipt.hold(true).build())
+              .toList();
+      if (alder.offer(receipts).join().stream().anyMatch(ShortOfMemoryTest::isForMemory)) {
+        break;
+      }
+    }
+
+    network.checkNoneCrashed();
+  }
+
+  private LedgerClient start(String option) throws IOException, InterruptedException {
+    Topology shape = Networks.tiny();
+    network =
+        LocalNetwork.create(
+            folder, shape, Packing.toFit(shape, 3, 1, Traffic.even(shape)), Settings.DEFAULT);
+    for (NodeProcess process : network.processes()) {
+      Path options = process.home().resolve(NetworkFolder.JVM_OPTIONS);
+      Files.writeString(options, "-Xms64m\n-Xmn32m\n" + option + "\n", StandardOpenOption.APPEND);
+    }
+    network.startAndAwait(_ -> {});
+    return connector.client(network.profile(new LedgerName("alder")));
+  }
+
+  private InstructionRequest block(String reference, Map<String, Long> shares) {
+    return InstructionRequest.receive(reference, deadline).block(EURO, shares).hold(true).build();
+  }
+
+  private static boolean isTaken(LedgerClient client, InstructionRequest instruction) {
+    ItemResult<?> result = client.offer(List.of(instruction)).join().getFirst();
+    return !isForMemory(result) && result.orThrow() != null;
+  }
+
+  private static boolean isForMemory(ItemResult<?> result) {
+    ApiError error = result.error();
+    return error != null
+        && error.code() == ErrorCode.OVERLOADED
+        && error.message().contains("memory");
+  }
+}

@@ -1,0 +1,62 @@
+package org.tidewater.server.node;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.context.Memory;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.Replica;
+import org.tidewater.replica.port.Clock;
+import org.tidewater.server.config.ProcessMemory;
+
+/** Has one loop's ledgers refuse new work while their process is short of memory. */
+final class MemoryWatch {
+  private static final Logger LOG = LoggerFactory.getLogger(MemoryWatch.class);
+  private static final long PERIOD_MILLIS = 20;
+  private static final long RENEWAL_MILLIS = Memory.SQUEEZE_MILLIS / 3;
+
+  private final List<Replica> replicas;
+  private final Clock clock;
+  private final ProcessMemory memory;
+
+  /** When each ledger that is short is to be squeezed again. */
+  private final Map<LedgerName, Long> renewals = new HashMap<>();
+
+  private long nextCheckMillis;
+
+  MemoryWatch(List<Replica> replicas, Clock clock, ProcessMemory memory) {
+    this.replicas = replicas;
+    this.clock = clock;
+    this.memory = memory;
+  }
+
+  /** Call it before each turn. Returns when it needs the next, even if nothing else does. */
+  long checkIfDue() {
+    long nowMillis = clock.monotonicMillis();
+    if (nowMillis >= nextCheckMillis) {
+      nextCheckMillis = nowMillis + PERIOD_MILLIS;
+      replicas.forEach(replica -> check(replica, nowMillis));
+    }
+    return renewals.isEmpty() ? Long.MAX_VALUE : nextCheckMillis;
+  }
+
+  private void check(Replica replica, long nowMillis) {
+    Ledger books = replica.inspect();
+    ProcessMemory.Use use =
+        new ProcessMemory.Use(books.limits().memoryMib(), books.usedBytes(), books.directBytes());
+    if (!memory.isShortWith(replica.name(), use)) {
+      renewals.remove(replica.name());
+    } else if (nowMillis >= renewals.getOrDefault(replica.name(), nowMillis)) {
+      if (renewals.put(replica.name(), nowMillis + RENEWAL_MILLIS) == null) {
+        LOG.warn(
+            "{} takes no new work while this process is short of memory; raise -Xmx, and -XX:MaxDirectMemorySize if it is set",
+            replica.name());
+      }
+      replica.submit(List.of(new Command.Squeeze()), _ -> {});
+    }
+  }
+}
