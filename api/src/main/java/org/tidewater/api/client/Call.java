@@ -178,6 +178,12 @@ final class Call<T> implements Exchange {
   private void refused(ApiError error, long retryAfterMillis) {
     inDoubt |= error.code() == ErrorCode.UNKNOWN_OUTCOME;
     if (error.code() == ErrorCode.OVERLOADED) {
+      // Room for reads and files is each replica's own, and the others may be idle.
+      if ((body == null || lane == Session.Lane.FILES)
+          && lastError != null
+          && lastError.code() == ErrorCode.OVERLOADED) {
+        session.failed(replica);
+      }
       retry(error, retryAfterMillis);
     } else if (error.retry()
         && error.code() != ErrorCode.FROZEN

@@ -223,6 +223,29 @@ class ConsoleDoubtTest extends ConsoleFixture {
   }
 
   @Test
+  void aControlsDoubtIsThereWhenItsInstructionIsOpenedAgain() {
+    open("back", "first");
+    sell("second", "back/main", 1);
+    intercept("/cancel", "Promise.reject(new TypeError())");
+    cancel();
+    browser.sees("#detail", "Cancel is in doubt");
+    browser.click("#instructions", "second");
+    browser.sees("#detail", "second");
+
+    browser.click("#instructions", "first");
+
+    browser.sees("#detail", "first", "Cancel is in doubt");
+  }
+
+  @Test
+  void theIraqiDinarHasThreeDecimals() {
+    desk("dinars");
+    startInstruction("Sell", "dinars", "dinars/main");
+    browser.fill("#instruct", "currency", "IQD", "amount", "1,250" + Keys.ENTER);
+    browser.sees("#instruct .problem", "could be a fraction of IQD");
+  }
+
+  @Test
   void aControlThatComesTooLateSaysSo() {
     DeskClient desk = open("tardy", "gone");
     intercept("/hold", "gate.then(send)");

@@ -70,8 +70,7 @@ final class ColumnLayout {
     for (int position = 0; position < header.width(); position++) {
       boolean skip =
           skipped.contains(Titles.key(name(position)))
-              || (ColumnSynonyms.column(name(position)) == null
-                  && skipped.contains(Titles.key(place(position))));
+              || (isTooLongToQuote(position) && skipped.contains(Titles.key(place(position))));
       columns.add(skip ? null : ColumnSynonyms.column(name(position)));
       uses.add(skip ? Use.IGNORED : Use.UNKNOWN);
     }
@@ -219,8 +218,12 @@ final class ColumnLayout {
 
   /** A comma would part it in two, and a long title would be quoted only in part. */
   private String asOption(int position) {
-    String title = name(position).replace(",", "");
-    return Problems.quote(title.length() > Problems.MAX_QUOTED ? place(position) : title);
+    return Problems.quote(
+        isTooLongToQuote(position) ? place(position) : name(position).replace(",", ""));
+  }
+
+  private boolean isTooLongToQuote(int position) {
+    return name(position).replace(",", "").length() > Problems.MAX_QUOTED;
   }
 
   private static String place(int position) {

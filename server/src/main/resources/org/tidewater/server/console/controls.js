@@ -31,7 +31,22 @@ export const priorityOf = (level) => ({
   done: (state) => state.priority === level && !isDecided(state),
 });
 
+const bySession = new WeakMap();
+
 export class Controls {
+  /** A doubt outlasts the view in which it arose. */
+  static of(session, client, reference) {
+    if (!bySession.has(session)) bySession.set(session, new Map());
+    const all = bySession.get(session);
+    const key = JSON.stringify([client, reference]);
+    const controls = all.get(key) ?? new Controls();
+    for (const [kind, { inDoubt }] of controls.#open) {
+      if (!inDoubt) controls.#open.delete(kind);
+    }
+    all.set(key, controls);
+    return controls;
+  }
+
   /** By kind: those that have not had their effect. */
   #open = new Map();
 

@@ -116,6 +116,7 @@ function plain(field, typed, asset) {
   return text.replaceAll(',', '');
 }
 
-const decimalsOf = (asset) => /^[A-Z]{3}$/.test(asset)
+/** Browsers give the Iraqi dinar no decimals, where ISO 4217 and the ledger give it three. */
+const decimalsOf = (asset) => asset === 'IQD' ? 3 : /^[A-Z]{3}$/.test(asset)
   ? new Intl.NumberFormat('en', { style: 'currency', currency: asset }).resolvedOptions().maximumFractionDigits
   : 0;

@@ -24,7 +24,7 @@ export class InstructionView {
   #timeline = el('div', {});
   #message = el('div', { class: 'actions' });
   #state;
-  #controls = new Controls();
+  #controls;
   #prioritiesOnTheirWay = 0;
   #holdRests = false;
   #priorityRevision = 0;
@@ -36,6 +36,7 @@ export class InstructionView {
     this.#session = session;
     this.#client = client;
     this.#reference = reference;
+    this.#controls = Controls.of(session, client, reference);
   }
 
   load = freshIfPossible((consistency) =>

@@ -1,6 +1,7 @@
 package org.tidewater.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tools.jackson.core.StreamReadFeature.STRICT_DUPLICATE_DETECTION;
 
 import com.networknt.schema.InputFormat;
 import com.networknt.schema.SchemaRegistry;
@@ -54,6 +55,7 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.server.http.route.Endpoint;
 import org.tidewater.server.http.route.Router;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.BooleanNode;
 
 /** Keeps the served OpenAPI document true. */
@@ -68,6 +70,14 @@ class OpenApiTest {
   static void start(@TempDir Path folder) throws Exception {
     rig = new ApiRig(folder, Limits.DEFAULT);
     document = Json.MAPPER.readTree(rig.send(null, "GET", Router.OPENAPI_PATH, "").body());
+  }
+
+  @Test
+  void noObjectRepeatsAKey() throws Exception {
+    String text = rig.send(null, "GET", Router.OPENAPI_PATH, "").body();
+
+    assertThat(JsonMapper.builder().enable(STRICT_DUPLICATE_DETECTION).build().readTree(text))
+        .isEqualTo(document);
   }
 
   @AfterAll

@@ -90,6 +90,8 @@ class CsvMeaningTest {
   void aColumnWithNoTitleGoesByItsPlace() {
     refused("the column 'column 9' holds 'HOLD'", HEADER + ",", A + ",HOLD");
     assertThat(read(ignoring("column 9"), HEADER + ",", A + ",x")).isEqualTo(read(HEADER, A));
+    assertThatThrownBy(() -> read(ignoring("column 9"), HEADER + ",Frozen", A + ",yes"))
+        .hasMessageContaining("the column 'Frozen' holds");
     assertThat(read("," + HEADER, "0," + A)).isEqualTo(read(HEADER, A));
   }
 

@@ -24,6 +24,10 @@ public final class RequestRoom {
     return capacity;
   }
 
+  long heldBytes() {
+    return heldBytes.get();
+  }
+
   void add(long bytes) {
     heldBytes.addAndGet(bytes);
   }

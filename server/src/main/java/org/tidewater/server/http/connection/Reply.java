@@ -64,6 +64,8 @@ public final class Reply {
   private int weight = 1;
   private int heldBytes;
   private boolean released;
+  private boolean isShort;
+  private boolean hasOwnRoom;
   private Runnable onRelease = () -> {};
 
   Reply(HttpConnection connection, HttpRequest head) {
@@ -278,10 +280,24 @@ public final class Reply {
 
   /** Counts against the caller's quota a body that is still to be made. */
   public void expect(int bytes) {
-    if (caller != null && !released) {
+    if (caller != null && !released && !hasOwnRoom) {
       caller.quota().hold(bytes - heldBytes);
       heldBytes = bytes;
     }
+  }
+
+  /** Its body is counted elsewhere, until it is released. */
+  public void noteOwnRoom() {
+    hasOwnRoom = true;
+  }
+
+  /** Others' long answers do not keep a credential that holds little from a short one. */
+  public void setShort(boolean isShort) {
+    this.isShort = isShort;
+  }
+
+  public boolean isShort() {
+    return isShort;
   }
 
   public int heldBytes() {

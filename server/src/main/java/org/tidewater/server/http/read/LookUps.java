@@ -54,6 +54,7 @@ public final class LookUps {
   }
 
   public void run(Consumer<InstructionState> next) {
+    reply.setShort(true);
     ReadEndpoints.fresh(
         caller,
         ledger ->
@@ -111,6 +112,7 @@ public final class LookUps {
   /** Many look-ups may have passed the first read before any of their answers was made. */
   private void answerInTurn(Instruction brief, Consumer<InstructionState> next) {
     if (!reply.isOver()) {
+      reply.setShort(brief.order().weight() == 1);
       ReadSteps.carryOn(caller, reply, () -> reply.begin(() -> answer(brief, next)));
     }
   }

@@ -36,7 +36,8 @@ public final class ReadSteps {
 
   private static Runnable guarded(Caller caller, Reply reply, Runnable step) {
     return () -> {
-      if (caller.quota().isFullBesides(reply.heldBytes())) {
+      Quota quota = caller.quota();
+      if (reply.isShort() ? quota.isFullForShort() : quota.isFullBesides(reply.heldBytes())) {
         reply.fail(Quota.exceeded().error());
       } else if (reply.channel().isActive()) {
         reply.guard(step);

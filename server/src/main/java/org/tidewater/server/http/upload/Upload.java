@@ -82,6 +82,7 @@ public final class Upload implements Body {
                 List.of()));
     roomTaken =
         room.take(request.headers().getInt(HttpHeaderNames.CONTENT_LENGTH, room.maxBytes()));
+    reply.noteOwnRoom();
     timer = hangUpLater();
   }
 
