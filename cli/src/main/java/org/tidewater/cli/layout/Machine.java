@@ -8,6 +8,8 @@ import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
 import org.tidewater.files.csv.CsvRow;
 import org.tidewater.files.csv.CsvTable;
 import org.tidewater.server.config.Address;
@@ -20,7 +22,13 @@ import org.tidewater.server.config.Address;
  */
 public record Machine(String name, int cores, long memoryMib, String site) {
   private static final CsvTable TABLE =
-      new CsvTable(List.of("host", "cores", "memory_gb"), List.of("site"));
+      new CsvTable(
+          List.of("host", "cores", "memory_gb"),
+          List.of("site"),
+          Map.of(
+              "site",
+              Pattern.compile(
+                  "zone|region|location|cent(er|re)$|^(az|dc|city|campus|facility)(id|name)?$")));
   private static final int MOST = 100_000;
 
   /** Checks what a user gave. */

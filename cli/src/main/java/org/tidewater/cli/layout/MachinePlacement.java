@@ -39,13 +39,18 @@ public final class MachinePlacement {
     }
 
     boolean hasRoom() {
-      return !reserved && processes < JvmOptions.mostProcesses(machine);
+      return room() > 0;
+    }
+
+    int room() {
+      return reserved ? 0 : JvmOptions.mostProcesses(machine) - processes;
     }
   }
 
   private final Packing packing;
   private final Traffic traffic;
   private final List<Filling> fillings;
+  private final long sites;
   private final Map<String, String> siteOfOperator = new HashMap<>();
 
   /** Each machine's ports will count up from {@code firstPort}. */
@@ -63,6 +68,7 @@ public final class MachinePlacement {
     }
     this.packing = packing;
     this.traffic = traffic;
+    sites = machines.stream().map(Machine::site).distinct().count();
     fillings = machines.stream().map(machine -> new Filling(machine, firstPort)).toList();
   }
 
@@ -71,9 +77,9 @@ public final class MachinePlacement {
    * centre of its own. Three sites are enough, since a ledger has at most two parents.
    */
   public void keepNeighboursApart(Topology topology) {
-    Map<String, List<Filling>> sites =
+    Map<String, List<Filling>> bySite =
         fillings.stream().collect(groupingBy(each -> each.machine.site(), TreeMap::new, toList()));
-    if (sites.size() < 3 || packing.operators().size() != topology.members().size()) {
+    if (sites < 3 || packing.operators().size() != topology.members().size()) {
       throw new IllegalArgumentException(
           "keeping neighbours apart needs three sites or more, and no packing");
     }
@@ -83,7 +89,7 @@ public final class MachinePlacement {
         comparingInt(
             name -> topology.depth(name, Tree.SECURITIES) + topology.depth(name, Tree.CASH)));
     for (LedgerName ledger : parentsFirst) {
-      List<String> open = new ArrayList<>(sites.keySet());
+      List<String> open = new ArrayList<>(bySite.keySet());
       for (Tree tree : Tree.values()) {
         LedgerName above =
             topology.member(ledger).kind().isRoot()
@@ -93,7 +99,7 @@ public final class MachinePlacement {
       }
       String site =
           open.stream().min(comparingDouble(s -> workByCore.getOrDefault(s, 0.0))).orElseThrow();
-      int cores = cores(requireNonNull(sites.get(site)));
+      int cores = cores(requireNonNull(bySite.get(site)));
       workByCore.merge(site, traffic.cost(List.of(ledger)) / cores, Double::sum);
       siteOfOperator.put(ledger.value(), site);
     }
@@ -109,13 +115,14 @@ public final class MachinePlacement {
     Map<String, List<Filling>> chosen = new HashMap<>();
     for (Packing.Operator operator : operators) {
       List<Filling> own = new ArrayList<>();
+      int later = operators.size() - chosen.size() - 1;
       while (own.size() < packing.replicas()) {
-        own.add(choose(operator, own));
+        own.add(choose(operator, own, later));
       }
       chooseLeader(operator, own);
       chosen.put(operator.name(), own);
       if (operator.loops().stream().flatMap(List::stream).anyMatch(traffic::isRoot)) {
-        reserve(own, (operators.size() - chosen.size()) * packing.replicas());
+        reserve(own, later);
       }
     }
     return packing.plan((operator, replica) -> {
@@ -145,7 +152,8 @@ public final class MachinePlacement {
    * Every trade waits for a root several times, so its replicas share their machines with nothing,
    * as long as that leaves the others half of the cores and room to spare.
    */
-  private void reserve(List<Filling> own, int unplaced) {
+  private void reserve(List<Filling> own, int later) {
+    int unplaced = later * packing.replicas();
     List<Filling> rest =
         fillings.stream().filter(each -> each.hasRoom() && !own.contains(each)).toList();
     int room = rest.stream().mapToInt(each -> JvmOptions.mostProcesses(each.machine)).sum();
@@ -153,6 +161,9 @@ public final class MachinePlacement {
         own.stream().allMatch(each -> inSameSite(each, rest) >= packing.replicas());
     if (2 * cores(rest) >= cores(fillings) && 3 * room >= 4 * unplaced && everySiteHasEnough) {
       own.forEach(each -> each.reserved = true);
+      if (!hasPlacesFor(later)) {
+        own.forEach(each -> each.reserved = false);
+      }
     }
   }
 
@@ -160,21 +171,28 @@ public final class MachinePlacement {
     return some.stream().mapToInt(each -> each.machine.cores()).sum();
   }
 
-  private Filling choose(Packing.Operator operator, List<Filling> own) {
+  private Filling choose(Packing.Operator operator, List<Filling> own, int later) {
     double work = work(operator);
     String site = siteOfOperator.get(operator.name());
-    Filling best =
+    List<Filling> ranked =
         fillings.stream()
             .filter(each -> each.hasRoom() && !own.contains(each))
             .filter(each -> site == null || site.equals(each.machine.site()))
-            .min(
+            .sorted(
                 comparingLong((Filling each) -> inSameSite(each, own))
                     .thenComparingDouble(each -> (each.work + work) / each.machine.cores()))
-            .orElseThrow(() ->
-                new IllegalArgumentException(
-                    "no host has memory left for a replica of %s; add hosts%s"
-                        .formatted(operator.name(), site == null ? "" : " in " + site)));
-    if (site == null && inSameSite(best, own) >= packing.replicas() / 2 && sites() >= 3) {
+            .toList();
+    if (ranked.isEmpty()) {
+      throw new IllegalArgumentException(
+          "no host has memory left for a replica of %s; add hosts%s"
+              .formatted(operator.name(), site == null ? "" : " in " + site));
+    }
+    Filling best =
+        ranked.stream()
+            .filter(each -> inSameSite(each, own) < mostInASite() && leavesPlaces(each, later))
+            .findFirst()
+            .orElse(ranked.getFirst());
+    if (site == null && inSameSite(best, own) >= mostInASite()) {
       throw new IllegalArgumentException(
           "a majority of %s's replicas would be in %s, and losing that site would stop it; add hosts or memory in the other sites"
               .formatted(operator.name(), best.machine.site()));
@@ -184,8 +202,30 @@ public final class MachinePlacement {
     return best;
   }
 
-  private long sites() {
-    return fillings.stream().map(each -> each.machine.site()).distinct().count();
+  /** A small site that fills early may leave the last operators too few to spread over. */
+  private boolean leavesPlaces(Filling candidate, int later) {
+    candidate.processes++;
+    boolean enough = hasPlacesFor(later);
+    candidate.processes--;
+    return enough;
+  }
+
+  /** Each operator can use a machine once, and a site only for a minority. */
+  private boolean hasPlacesFor(int operators) {
+    Map<String, Long> bySite = new HashMap<>();
+    for (Filling each : fillings) {
+      bySite.merge(each.machine.site(), (long) Math.min(each.room(), operators), Long::sum);
+    }
+    long mostEach = (long) operators * mostInASite();
+    return bySite.values().stream().mapToLong(places -> Math.min(places, mostEach)).sum()
+        >= (long) operators * packing.replicas();
+  }
+
+  /** Of one operator's replicas. With fewer than three sites, one must have a majority. */
+  private int mostInASite() {
+    return sites >= 3 && siteOfOperator.isEmpty()
+        ? Math.max(1, packing.replicas() / 2)
+        : packing.replicas();
   }
 
   private static long inSameSite(Filling candidate, List<Filling> own) {

@@ -17,6 +17,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.harness.generate.Networks;
 import org.tidewater.network.topology.Member;
 import org.tidewater.network.topology.Topology;
@@ -123,6 +125,48 @@ class MachinePlacementTest {
     fleet.add(machine(2, 1));
 
     assertThatThrownBy(() -> machines(fleet).place()).hasMessageContaining("a majority of");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"zone", "Region", "Availability Zone", "data_center", "AZ", "location"})
+  void anotherWordForSiteIsNotSkipped(String title, @TempDir Path folder) throws IOException {
+    Path hosts = folder.resolve("hosts.csv");
+    Files.writeString(hosts, "host,cores,memory_gb," + title + "\na1,8,32,north\n");
+    assertThatThrownBy(() -> Machine.readAll(hosts)).hasMessageContaining("may mean site");
+
+    Files.writeString(
+        hosts, "host,cores,memory_gb,owner,site," + title + "\na1,8,32,me,n1,north\n");
+    assertThat(Machine.readAll(hosts)).extracting(Machine::site).containsExactly("n1");
+  }
+
+  @Test
+  void fourSitesOrMoreAreRefusedOnlyIfNoPlanFits() {
+    Topology shape = Networks.tiny();
+    int operators = shape.members().size();
+    SplittableRandom random = new SplittableRandom(1);
+    int tight = 0;
+    for (int round = 0; round < 2_000; round++) {
+      List<Machine> fleet = new ArrayList<>();
+      int places = 0;
+      for (char site = 'a', last = (char) ('d' + random.nextInt(3)); site <= last; site++) {
+        int room = 0;
+        for (int host = random.nextInt(2); host >= 0; host--) {
+          fleet.add(
+              new Machine(
+                  site + "" + host, 1 << random.nextInt(6), random.nextInt(600, 2_500), "" + site));
+          room += JvmOptions.mostProcesses(fleet.getLast());
+        }
+        places += Math.min(room, operators);
+      }
+      if (places >= 3 * operators) {
+        tight += places == 3 * operators ? 1 : 0;
+        Plan plan =
+            new MachinePlacement(Packing.unpacked(shape, 3), Traffic.even(shape), fleet, 7_400)
+                .place();
+        assertThat(sites(plan).values()).allMatch(own -> own.size() == 3);
+      }
+    }
+    assertThat(tight).isGreaterThan(10);
   }
 
   @Test
