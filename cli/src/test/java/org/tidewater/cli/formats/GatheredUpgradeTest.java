@@ -19,7 +19,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
@@ -207,9 +206,6 @@ class GatheredUpgradeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the data of earlier releases names no owner",
-      withExceptions = AssertionError.class)
   void anotherNetworksFolderOnAMachineIsRefused() throws Exception {
     List<Path> others = BusyNetwork.layOut(scratch.resolve("others"));
     Upgrade.run(others, FIRST_RELEASE);
@@ -223,7 +219,12 @@ class GatheredUpgradeTest {
     Folders.deleteIfExists(data(machines, behind, ""));
     Files.move(data(others, behind, ""), data(machines, behind, ""));
 
-    assertThatThrownBy(() -> Upgrade.run(machines, THIS_RELEASE)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> Upgrade.run(machines, THIS_RELEASE))
+        .hasMessageContaining("another history");
+
+    Folders.deleteIfExists(data(machines, behind, ""));
+    assertThat(Upgrade.run(machines, THIS_RELEASE)).isTrue();
+    assertAllStartWithTheLastWrite();
   }
 
   private void assertAllStartWithTheLastWrite() throws IOException {

@@ -19,6 +19,7 @@ import org.tidewater.replica.port.Disk;
 public final class DiskSurvey {
   private final Map<LedgerName, Position> furthest = new HashMap<>();
   private final Set<LedgerName> doubted = new HashSet<>();
+  private final Map<LedgerName, Pedigree> pedigrees = new HashMap<>();
   private final Set<Long> salts = new HashSet<>();
   private boolean used;
   private boolean damaged;
@@ -29,13 +30,22 @@ public final class DiskSurvey {
     return new DiskSurvey();
   }
 
+  /** Whether it has any ledger's log or snapshot. */
+  public static boolean holdsData(Disk disk) throws IOException {
+    return disk.list().stream()
+        .anyMatch(
+            name -> name.startsWith(WriteAheadLog.PREFIX) || name.startsWith(SnapshotFile.PREFIX));
+  }
+
   public static DiskSurvey of(Disk disk, List<LedgerName> ledgers) throws IOException {
     DiskSurvey survey = new DiskSurvey();
     try {
       for (LedgerName ledger : ledgers) {
         if (disk.list().contains(SnapshotFile.name(ledger))) {
           survey.used = true;
-          survey.furthest.put(ledger, SnapshotFile.position(disk, ledger));
+          SnapshotFile.Header header = SnapshotFile.header(disk, ledger);
+          survey.furthest.put(ledger, header.position());
+          survey.pedigree(ledger).startAt(header.position(), header.lineage());
         }
       }
       for (long number : FileNames.numbers(disk, WriteAheadLog.PREFIX)) {
@@ -60,7 +70,10 @@ public final class DiskSurvey {
 
   private void note(LedgerName ledger, LogRecord record) {
     switch (record) {
-      case LogRecord.Entries(long _, EntryRun run) -> reach(ledger, run.last());
+      case LogRecord.Entries(long committed, EntryRun run) -> {
+        reach(ledger, run.last());
+        pedigree(ledger).add(run, committed);
+      }
       case LogRecord.Needs(Position snapshot, long _) -> reach(ledger, snapshot);
       case LogRecord.Doubt doubt when doubt.doubted() -> doubted.add(ledger);
       case LogRecord.Doubt _ -> doubted.remove(ledger);
@@ -70,6 +83,15 @@ public final class DiskSurvey {
 
   private void reach(LedgerName ledger, Position position) {
     furthest.merge(ledger, position, BinaryOperator.maxBy(Position::compareTo));
+  }
+
+  private Pedigree pedigree(LedgerName ledger) {
+    return pedigrees.computeIfAbsent(ledger, _ -> new Pedigree());
+  }
+
+  /** Whether the two disks cannot both be from replicas of one group. */
+  public boolean contradicts(DiskSurvey other, LedgerName ledger) {
+    return pedigree(ledger).contradicts(other.pedigree(ledger));
   }
 
   /** Whether it has a log or a snapshot. */

@@ -22,6 +22,8 @@ import org.tidewater.replica.port.Disk;
  * chunks, and an empty block. Version 1 had their number in the header, and no empty block.
  */
 final class SnapshotFile {
+  static final String PREFIX = "snapshot-";
+
   private static final int MAGIC = 0x5457534e; // "TWSN"
   private static final int VERSION = 2;
   private static final String SCRATCH = "unfinished-snapshot";
@@ -39,7 +41,7 @@ final class SnapshotFile {
   }
 
   static String name(LedgerName ledger) {
-    return "snapshot-" + ledger;
+    return PREFIX + ledger;
   }
 
   /** Only one may be written at a time. Returns the file's size. */
@@ -94,15 +96,17 @@ final class SnapshotFile {
         : null;
   }
 
-  /** Reads only the header. It is {@link Position#START} if that is damaged. */
-  static Position position(Disk disk, LedgerName ledger) throws IOException {
+  record Header(Position position, Lineage lineage) {}
+
+  /** Reads only that. It is at {@link Position#START} if it is damaged. */
+  static Header header(Disk disk, LedgerName ledger) throws IOException {
     List<byte[]> blocks = readSoundBlocks(disk, ledger, 1);
     if (blocks.isEmpty() || blocks.getFirst().length == 0) {
-      return Position.START;
+      return new Header(Position.START, Lineage.NONE);
     }
     ByteReader header = new ByteReader(blocks.getFirst());
     readVersion(header, ledger);
-    return Position.read(header);
+    return new Header(Position.read(header), Lineage.read(header));
   }
 
   private static int readVersion(ByteReader header, LedgerName ledger) {

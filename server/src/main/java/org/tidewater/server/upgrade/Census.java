@@ -44,6 +44,26 @@ final class Census {
         && !damaged.contains(host);
   }
 
+  /** Earlier releases' data names no owner, and the longest log would replace the others. */
+  void requireOneHistory() throws IOException {
+    for (StoppedHost host : hosts) {
+      DiskSurvey survey = requireNonNull(surveys.get(host.config().id()));
+      for (ReplicaConfig replica : host.config().replicas()) {
+        List<HostId> rivals =
+            replica.members().stream()
+                .filter(id ->
+                    !id.equals(host.config().id())
+                        && survey.contradicts(requireNonNull(surveys.get(id)), replica.name()))
+                .toList();
+        if (!rivals.isEmpty()) {
+          throw new IOException(
+              "the data of %s has another history of %s than that of %s, so one is another network's, or is from before a restore; gather the right data, or leave the wrong data out"
+                  .formatted(host.config().id(), replica.name(), rivals));
+        }
+      }
+    }
+  }
+
   /**
    * With every replica's log at hand, there is nothing more that a running ledger could wait for.
    */

@@ -144,6 +144,7 @@ public final class Upgrade implements Closeable {
     }
     Census census = new Census(hosts);
     census.requireMajorities();
+    census.requireOneHistory();
     // Whatever an earlier run drafted, it may have been from other data.
     for (StoppedHost host : hosts) {
       Files.deleteIfExists(host.draftFile());
