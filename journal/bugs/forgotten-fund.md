@@ -22,4 +22,11 @@ Each process records admissions in `known/`, outside its data, and `admit` recor
 
 ## Cost
 
-A process must be able to write in `known/`. If every copy of the record is lost, the fund is still forgotten: `RestoredTogetherTest.oldBooksAreNotServedThoughEveryRecordOfAnAdmissionIsLost` is expected to fail.
+A process must be able to write in `known/`.
+
+## Still open
+
+If every copy of the record is lost, the fund is still forgotten: `RestoredTogetherTest.oldBooksAreNotServedThoughEveryRecordOfAnAdmissionIsLost` is expected to fail.
+
+Take one history in which a fund joined after the backup, was paid, and is now down or cut off, and one in which nobody joined. The backup and the folder are the same. So is all that the parents hold, since nothing of a fund may reach them. The ledger must serve in the second, and so serves in the first.
+A fund that is running could raise an alarm later, if it held a signed admission. It could not stop the ledger from serving first, since a ledger cannot wait for a child that it does not know of. That was not built.

@@ -14,12 +14,13 @@ Nothing checked the names in a certificate.
 
 ## Fix
 
-A reload refuses a certificate that has none of the present one's names, nor the address at which peers dial the host.
+A host notes in `known/` the names of the certificate that it presents. A reload or a start refuses one that has none of those, nor the address at which peers dial the host. With no such note, it refuses one that names another replica's machine and not its own.
+Demanding the peer address would be simpler, but a sound certificate may name only the address that clients use.
 
 ## Test
 
-`ShutOutTest.aRenewalThatReachesTheWrongMachineIsNotTakenUp`.
+`ShutOutTest.aRenewalThatReachesTheWrongMachineIsNotTakenUp` and `aProcessDoesNotStartWithAnotherMachinesCertificate`; `PeerNetworkTest.aFirstStartRefusesAnotherReplicasCertificate`.
 
-## Still open
+## Cost
 
-A start has no earlier certificate to compare with, and a sound one may name only the address that clients use. So a process that starts with the wrong files presents them. `ShutOutTest.aProcessDoesNotStartWithAnotherMachinesCertificate` shows that. It is expected to fail.
+To give a process a certificate with only new names, none of them its peer address, delete the note first. The refusal names the file.

@@ -16,14 +16,16 @@ Only the books remembered used tokens.
 
 Once a second, each process notes new tokens' marks in `known/`. It refuses to issue one that is there and not in the books. Issuing now reads fresh books first, which also stops a lagging follower from choosing the wrong default client.
 
+For machines that have lost `known/` too, a token now ends with the time at which it was drawn. The client sends its age, and a ledger refuses one that is older than its latest restore. An age, unlike a time, does not depend on the client's clock being right.
+
 ## Test
 
-`ShutOutTest.aTokenThatWasIssuedAfterTheBackupCannotBeIssuedAgain`.
+`ShutOutTest.aTokenThatWasIssuedAfterTheBackupCannotBeIssuedAgain` and `norOnMachinesThatHaveLostAllRecordOfIt`.
 
 ## Cost
 
-An issue takes one more round trip. A process that has lost `known/` too, or died within a second of the issue, does not know the token.
+An issue takes one more round trip. A token that was drawn before a restore and never issued is refused too.
 
 ## Still open
 
-With `known/` lost too, nothing knows the token. `ShutOutTest.norOnMachinesThatHaveLostAllRecordOfIt` shows that. It is expected to fail.
+A caller that draws its own token and gives no age is not covered once `known/` is lost. The restored ledger has the same state and gets the same request whether that token was revoked after the backup or never sent, and must accept the second. `ShutOutTest.norThereIfItsAgeIsNotKnown` is expected to fail.

@@ -18,14 +18,13 @@ Every command that signs or issues asks the running processes first. It takes up
 
 Two interrupted commands had like effects. `renew` after half a `replace` gave the old machine a certificate that counted, and `retire-authority` after half a `new-authority` kept the old authority. Both now refuse.
 
+That left an edition that enters at a process which never heard of the revocation, while all that did are silent. Peers took it for its higher number. Now no edition undoes another: a card keeps each that shuts out more than the rest, even one with a lower number, and a retired authority never counts again.
+Refusing such an edition between peers would have lost its own revocations, and left the process where it entered open to the stolen key.
+
 ## Test
 
-`ShutOutTest.aFolderThatMissedARevocationKeepsIt`, `aFolderThatMissedAChangeOfAuthoritySignsNothing` and `aProcessTakesNoEditionThatForgetsARevocation`; `KeyringTest`.
+`ShutOutTest.aFolderThatMissedARevocationKeepsIt`, `aFolderThatMissedAChangeOfAuthoritySignsNothing` and `aProcessTakesNoEditionThatForgetsARevocation`; `KeyringTest`. `OperatorTest` gives a host five cards from forked folders in 40 orders.
 
 ## Cost
 
-Each command waits up to 10 s more for each process that hangs.
-
-## Still open
-
-An edition is checked where it enters, and not between peers. One that enters at a process that never heard of the revocation, while all that did are silent, is passed on and undoes it. `OperatorTest.aLaterEditionThatAPeerPassesOnDoesNotUndoARevocation` shows that. It is expected to fail.
+Each command waits up to 10 s more for each process that hangs. A card keeps one more edition for each change of authority, so it has room for 128 and not 64.

@@ -57,6 +57,7 @@ final class Applier {
     if (!(command instanceof Command.Recovering)) {
       parts.context.advanceTo(timeMillis);
       parts.archive.followClock();
+      parts.reception.credentials().followClock();
       parts.trees.runTimers();
       parts.context.runErrands();
       parts.parties.runTimers();

@@ -17,7 +17,7 @@ import org.tidewater.replica.port.Ports;
 
 /** One host of a {@link Rig}, with its disk and clock. */
 final class Machine implements Background, Clock, Observer {
-  final HostConfig config;
+  HostConfig config;
   final List<String> warnings = new ArrayList<>();
   final List<String> notices = new ArrayList<>();
   MemoryDisk disk = new MemoryDisk();

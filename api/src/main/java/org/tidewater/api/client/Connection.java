@@ -14,6 +14,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequestEncoder;
 import io.netty.handler.codec.http.HttpResponse;
@@ -26,20 +27,42 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.operator.Card;
 
 /** One TLS connection to one replica. Requests are pipelined, so load needs no more handshakes. */
 final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_CHUNK_BYTES = 64 << 10;
 
+  /**
+   * Finds out what has been revoked, before the first request leaves and whenever there is news.
+   */
+  interface Screen {
+    /** For a connection that carries no token. */
+    Screen NONE = Runnable::run;
+
+    default void connected() {}
+
+    void whenInformed(Runnable go);
+
+    default void replied(HttpHeaders headers) {}
+  }
+
   private final EventLoop loop;
+  private final Revocations revocations;
+  private final Screen screen;
+  private List<X509Certificate> chain = List.of();
+  private Map<String, Card> judgedBy = Map.of();
   private final Deque<Exchange> waiting = new ArrayDeque<>();
   private final Deque<Integer> waitingSizes = new ArrayDeque<>();
   private final List<FullHttpRequest> unsent = new ArrayList<>();
@@ -55,7 +78,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private long unansweredBytes;
 
   /** {@code patience} says how long a request that has failed so often may wait in silence. */
-  Connection(EventLoop loop, IntFunction<Duration> patience) {
+  Connection(
+      EventLoop loop, IntFunction<Duration> patience, Revocations revocations, Screen screen) {
+    this.revocations = revocations;
+    this.screen = screen;
     this.loop = loop;
     this.patience = patience;
   }
@@ -83,6 +109,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
           if (!result.isSuccess()) {
             // Later, so that the request that asked for this connection is waiting on it.
             loop.execute(() -> close(result.cause()));
+          } else if (!closed) {
+            screen.connected();
           }
         });
   }
@@ -116,6 +144,14 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   void send(FullHttpRequest request, Exchange exchange) {
+    if (secured && isShutOut()) {
+      request.release();
+      loop.execute(() -> {
+        close(revoked());
+        exchange.onLost(revoked(), false);
+      });
+      return;
+    }
     if (waiting.isEmpty()) {
       heardNanos = System.nanoTime();
     }
@@ -153,7 +189,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       close(new IOException("the reply is cut short, or is not HTTP"));
       return;
     }
+    if (isShutOut()) {
+      close(revoked());
+      return;
+    }
     if (part instanceof HttpResponse head) {
+      screen.replied(head.headers());
       inHeartbeat = head.status().codeClass() == HttpStatusClass.INFORMATIONAL;
       if (!inHeartbeat) {
         exchange.onHead(head);
@@ -196,14 +237,42 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
               if (!handshake.isSuccess()) {
                 loop.execute(() -> close(handshake.cause()));
               } else if (!closed) {
-                secured = true;
                 heardNanos = System.nanoTime();
-                for (FullHttpRequest request : unsent) {
-                  var _ = opened.writeAndFlush(request);
-                }
-                unsent.clear();
+                chain =
+                    Stream.of(tls.engine().getSession().getPeerCertificates())
+                        .map(X509Certificate.class::cast)
+                        .toList();
+                screen.whenInformed(() -> begin(opened));
               }
             });
+  }
+
+  private void begin(Channel opened) {
+    if (isShutOut()) {
+      loop.execute(() -> close(revoked()));
+    } else if (!closed) {
+      secured = true;
+      heardNanos = System.nanoTime();
+      for (FullHttpRequest request : unsent) {
+        var _ = opened.writeAndFlush(request);
+      }
+      unsent.clear();
+    }
+  }
+
+  private boolean isShutOut() {
+    Map<String, Card> cards = revocations.cards();
+    if (chain.isEmpty() || cards.equals(judgedBy)) {
+      return false;
+    } else if (revocations.shutsOut(chain)) {
+      return true;
+    }
+    judgedBy = cards;
+    return false;
+  }
+
+  private static IOException revoked() {
+    return new IOException("its certificate has been revoked, or its authority retired");
   }
 
   private static Throwable explained(Throwable failure) {

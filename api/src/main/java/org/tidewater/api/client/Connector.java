@@ -12,17 +12,28 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.tidewater.api.operator.Certificates;
 
 /** Threads and TLS contexts that any number of clients share. Each client lives on one thread. */
 public final class Connector implements AutoCloseable {
+  /** A CA file may hold other blocks and text, which TLS skips too. */
+  private static final Pattern PEM = Pattern.compile("-BEGIN CERTIFICATE-+([^-]+)-+END");
+
+  private record CaFile(Path path, String pem) {}
+
   private final EventLoopGroup loops;
 
   /** By the text of the file, so that a new client trusts what the file says now. */
   private final Map<String, SslContext> contexts = new ConcurrentHashMap<>();
+
+  private final Map<CaFile, Revocations> revocations = new ConcurrentHashMap<>();
 
   private final Set<LedgerClient> clients = ConcurrentHashMap.newKeySet();
 
@@ -38,9 +49,14 @@ public final class Connector implements AutoCloseable {
 
   /** Connects on first use. */
   public LedgerClient client(ClientProfile profile, ClientOptions options) {
-    SslContext tls = trusting(profile.caFile());
+    CaFile ca = read(profile.caFile());
+    SslContext tls = contexts.computeIfAbsent(ca.pem, _ -> trusting(ca));
+    Revocations revoked =
+        revocations.computeIfAbsent(ca, _ -> new Revocations(ca.path, authoritiesIn(ca)));
+    revoked.recall();
     LedgerClient client =
-        new LedgerClient(new Session(loops.next(), tls, profile, options), clients::remove);
+        new LedgerClient(
+            new Session(loops.next(), tls, revoked, profile, options), clients::remove);
     clients.add(client);
     return client;
   }
@@ -52,23 +68,34 @@ public final class Connector implements AutoCloseable {
     var _ = loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private SslContext trusting(Path caFile) {
+  private static CaFile read(Path file) {
     try {
-      String pem = Files.readString(caFile, ISO_8859_1);
-      SslContext known = contexts.get(pem);
-      if (known != null) {
-        return known;
-      }
-      SslContext made =
-          SslContextBuilder.forClient()
-              .trustManager(new ByteArrayInputStream(pem.getBytes(ISO_8859_1)))
-              .endpointIdentificationAlgorithm("HTTPS")
-              .protocols("TLSv1.3")
-              .build();
-      contexts.put(pem, made);
-      return made;
-    } catch (IOException | IllegalArgumentException e) {
-      throw new IllegalArgumentException("cannot read a PEM certificate from " + caFile, e);
+      return new CaFile(file, Files.readString(file, ISO_8859_1));
+    } catch (IOException e) {
+      throw unreadable(file, e);
     }
+  }
+
+  private static SslContext trusting(CaFile ca) {
+    try {
+      return SslContextBuilder.forClient()
+          .trustManager(new ByteArrayInputStream(ca.pem.getBytes(ISO_8859_1)))
+          .endpointIdentificationAlgorithm("HTTPS")
+          .protocols("TLSv1.3")
+          .build();
+    } catch (IOException | IllegalArgumentException e) {
+      throw unreadable(ca.path, e);
+    }
+  }
+
+  private static List<X509Certificate> authoritiesIn(CaFile ca) {
+    return PEM.matcher(ca.pem)
+        .results()
+        .map(block -> Certificates.decode(block.group(1).replaceAll("\\s", "")))
+        .toList();
+  }
+
+  private static IllegalArgumentException unreadable(Path file, Exception cause) {
+    return new IllegalArgumentException("cannot read a PEM certificate from " + file, cause);
   }
 }

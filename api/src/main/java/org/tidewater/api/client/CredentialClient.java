@@ -44,7 +44,8 @@ public final class CredentialClient {
       String token) {
     return ledger.post(
         "credentials",
-        new CredentialRequest(name, client, role, account, Tokens.sha256(token)),
+        new CredentialRequest(
+            name, client, role, account, Tokens.sha256(token), Tokens.ageMillis(token)),
         ONE);
   }
 

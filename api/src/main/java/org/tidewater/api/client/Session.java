@@ -59,6 +59,8 @@ final class Session {
 
   private final EventLoop loop;
   private final SslContext tls;
+  private final Revocations revocations;
+  private final CardWatch cardWatch;
   private final ClientProfile profile;
   private final ClientOptions options;
   private final String basePath;
@@ -77,7 +79,14 @@ final class Session {
   private int failuresInARow;
   private boolean closed;
 
-  Session(EventLoop loop, SslContext tls, ClientProfile profile, ClientOptions options) {
+  Session(
+      EventLoop loop,
+      SslContext tls,
+      Revocations revocations,
+      ClientProfile profile,
+      ClientOptions options) {
+    this.revocations = revocations;
+    this.cardWatch = new CardWatch(loop, tls, profile.addresses(), revocations);
     this.loop = loop;
     this.tls = tls;
     this.profile = profile;
@@ -212,7 +221,9 @@ final class Session {
   }
 
   Connection connect(int replica, boolean forFiles) {
-    Connection connection = new Connection(loop, failures -> patience(failures, forFiles));
+    Connection connection =
+        new Connection(
+            loop, failures -> patience(failures, forFiles), revocations, cardWatch.screen(replica));
     connection.connect(tls, ClientProfile.socketAddress(profile.addresses().get(replica)));
     return connection;
   }
@@ -279,6 +290,7 @@ final class Session {
     closed = true;
     List.copyOf(subscriptions).forEach(Subscription::close);
     connections.values().forEach(open -> open.close(new IOException("the client was closed")));
+    cardWatch.close();
     List.copyOf(postponed).forEach(Runnable::run);
   }
 

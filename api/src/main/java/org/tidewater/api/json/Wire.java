@@ -24,6 +24,12 @@ public final class Wire {
   /** In a follower's reply: its own place among the ledger's replicas. */
   public static final String REPLICA_HEADER = "tidewater-replica";
 
+  /** The operator's card. It needs no token, since it says who may be sent one. */
+  public static final String CARD_PATH = "/v1/card";
+
+  /** The number of that card's latest edition, if it has one. */
+  public static final String EDITION_HEADER = "tidewater-edition";
+
   /** In a follower's reply: the leader's place. */
   public static final String LEADER_HEADER = "tidewater-leader";
 

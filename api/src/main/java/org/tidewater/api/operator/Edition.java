@@ -1,11 +1,13 @@
 package org.tidewater.api.operator;
 
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * One state of a {@link Card}. It replaces the edition before it whole.
+ * One state of a {@link Card}, as the folder that signed it knew things.
  *
  * @param authorities the CA certificates that now count, as Base64 of their DER
  * @param revoked serial numbers of certificates, in lower-case hexadecimal
@@ -47,6 +49,17 @@ public record Edition(
 
   public Optional<Move> moveOf(String host) {
     return moves.stream().filter(move -> move.host().equals(host)).findFirst();
+  }
+
+  public boolean isSignedBy(List<X509Certificate> signers, String operator) {
+    byte[] signed = signedBytes(operator);
+    return signers.stream().anyMatch(signer -> Certificates.verifies(signer, signed, signature));
+  }
+
+  /** Whether it shuts out every certificate and machine that the other does. */
+  public boolean covers(Edition other) {
+    return Set.copyOf(revoked).containsAll(other.revoked)
+        && other.moves.stream().allMatch(this::keeps);
   }
 
   /** Whether it has that move, or a later one of the same host. */

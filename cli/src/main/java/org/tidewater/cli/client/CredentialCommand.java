@@ -158,6 +158,9 @@ public final class CredentialCommand {
         ApiError error = ApiException.errorOf(e);
         if (error != null && "token_sha256".equals(error.field())) {
           throw holdsAnotherToken(source);
+        } else if (error != null && "token_age_millis".equals(error.field())) {
+          throw new IOException(
+              source + " holds a token from before the restore; delete it, and run this again");
         }
         throw e;
       }

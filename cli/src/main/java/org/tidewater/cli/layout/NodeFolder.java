@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.tidewater.api.operator.Cards;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.config.ConfigFiles;
@@ -22,7 +23,6 @@ import org.tidewater.server.config.OperatorConfig;
 import org.tidewater.server.disk.PrivateFiles;
 import org.tidewater.server.http.caller.Credential;
 import org.tidewater.server.pki.Identity;
-import org.tidewater.server.trust.Cards;
 import org.tidewater.server.trust.Known;
 
 /** All that one process needs, and nothing else. */
@@ -59,6 +59,7 @@ public record NodeFolder(Path path) {
       List<Credential> allowed)
       throws IOException {
     PrivateFiles.createDirectories(path);
+    new Known(path).noteFounder();
     identity.write(path.resolve(config.certificate()), path.resolve(config.privateKey()));
     for (Map.Entry<String, OperatorConfig> trusted : config.operators().entrySet()) {
       Files.writeString(
@@ -84,7 +85,7 @@ public record NodeFolder(Path path) {
     if (Files.isDirectory(path.resolve(Known.FOLDER))) {
       try (Stream<Path> files = Files.walk(path.resolve(Known.FOLDER))) {
         files
-            .filter(Files::isRegularFile)
+            .filter(file -> Files.isRegularFile(file) && !file.endsWith(Known.FOUNDER))
             .forEach(file -> names.add(path.relativize(file).toString()));
       }
     }

@@ -15,12 +15,12 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.disk.WholeFile;
+import org.tidewater.api.operator.Cards;
+import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.Edition;
 import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.server.pki.Authority;
 import org.tidewater.server.pki.Identity;
-import org.tidewater.server.trust.Cards;
-import org.tidewater.server.trust.Certificates;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -167,7 +167,7 @@ public final class CertificateCommand {
       serials.forEach(serial -> say("revoked " + serial));
       if (!given.isEmpty()) {
         say(
-            "API clients do not hear of this. If the key was stolen, also change the authority and their tokens; see docs/runbooks/certificates.md.");
+            "Only Tidewater's own clients hear of this. If the key was stolen, also change the authority and their tokens; see docs/runbooks/certificates.md.");
       }
       return publish(keyring, null);
     }

@@ -1,10 +1,10 @@
 package org.tidewater.cli.membership;
 
 import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.Introduction;
 import org.tidewater.api.operator.PublicFiles;
 import org.tidewater.cli.client.LedgerCommand;
-import org.tidewater.server.trust.Certificates;
 import picocli.CommandLine.Command;
 
 @Command(

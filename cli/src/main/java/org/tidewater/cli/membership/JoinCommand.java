@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.Contact;
 import org.tidewater.api.operator.Introduction;
 import org.tidewater.api.operator.PublicFiles;
@@ -13,7 +14,6 @@ import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.server.trust.Certificates;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

@@ -15,9 +15,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.tidewater.api.client.Revocations;
 import org.tidewater.api.disk.Sync;
 import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.operator.Card;
+import org.tidewater.api.operator.Cards;
+import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.Edition;
 import org.tidewater.api.operator.PublicFiles;
 import org.tidewater.cli.layout.LoopPlan;
@@ -28,8 +31,7 @@ import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.disk.PrivateFiles;
 import org.tidewater.server.pki.Authority;
 import org.tidewater.server.pki.Identity;
-import org.tidewater.server.trust.Cards;
-import org.tidewater.server.trust.Certificates;
+import org.tidewater.server.trust.PemFiles;
 
 /** One operator's authority, card and issued certificates, as its own folder holds them. */
 final class Keyring {
@@ -78,7 +80,8 @@ final class Keyring {
    * the folder that made it has.
    */
   boolean catchUp(Card held, ProcessPlan holder) throws IOException {
-    if (held.latest().isEmpty() || held.latest().equals(card.latest())) {
+    if (held.latest().isEmpty()
+        || (held.latest().equals(card.latest()) && !card.lacksAnyOf(held))) {
       return false;
     }
     if (card.undoesChangeIn(held)) {
@@ -91,10 +94,13 @@ final class Keyring {
       return false;
     }
     Edition theirs = held.latest().orElseThrow();
-    checkSigned(theirs, holder);
+    for (Edition edition : held.editions()) {
+      checkSigned(edition, holder);
+    }
     if (held.number() > card.number()
-        && !held.undoesChangeIn(card)
-        && held.forgetsRevoked(card).isEmpty()) {
+        && theirs.authorities().equals(edition().authorities())
+        && theirs.covers(edition())
+        && theirs.revoked().containsAll(missed)) {
       adopt(theirs);
     } else {
       int number = Math.max(card.number(), held.number()) + 1;
@@ -107,11 +113,13 @@ final class Keyring {
   }
 
   private void checkSigned(Edition edition, ProcessPlan holder) throws IOException {
-    byte[] signed = edition.signedBytes(operator);
-    if (Stream.concat(card.editions().stream(), Stream.of(edition()))
-        .flatMap(each -> each.authorities().stream())
-        .map(Certificates::decode)
-        .noneMatch(signer -> Certificates.verifies(signer, signed, edition.signature()))) {
+    List<X509Certificate> signers =
+        Stream.concat(card.editions().stream(), Stream.of(edition()))
+            .flatMap(each -> each.authorities().stream())
+            .distinct()
+            .map(Certificates::decode)
+            .toList();
+    if (!edition.isSignedBy(signers, operator)) {
       throw new IOException(holder.name() + " shows a card that this operator did not sign");
     }
   }
@@ -135,7 +143,7 @@ final class Keyring {
     NodeConfig config = ConfigFiles.readNode(home.resolve(NetworkFolder.CONFIG));
     Path certificateFile = home.resolve(config.certificate());
     if (Files.exists(certificateFile)) {
-      X509Certificate old = Certificates.read(certificateFile).getFirst();
+      X509Certificate old = PemFiles.read(certificateFile).getFirst();
       Path shelf = PrivateFiles.createDirectories(shelf(process));
       WholeFile.save(shelf.resolve(Certificates.serial(old) + ".crt"), Identity.pem(List.of(old)));
       Sync.tree(file(".superseded"));
@@ -153,7 +161,7 @@ final class Keyring {
   X509Certificate current(ProcessPlan process) throws IOException {
     Path home = folder.node(process);
     NodeConfig config = ConfigFiles.readNode(home.resolve(NetworkFolder.CONFIG));
-    return Certificates.read(home.resolve(config.certificate())).getFirst();
+    return PemFiles.read(home.resolve(config.certificate())).getFirst();
   }
 
   /** Those that its place had before, oldest first. */
@@ -162,7 +170,7 @@ final class Keyring {
     if (Files.isDirectory(shelf(process))) {
       try (Stream<Path> files = Files.list(shelf(process))) {
         for (Path file : files.filter(name -> name.toString().endsWith(".crt")).toList()) {
-          all.add(Certificates.read(file).getFirst());
+          all.add(PemFiles.read(file).getFirst());
         }
       }
     }
@@ -281,10 +289,11 @@ final class Keyring {
     WholeFile.save(file(".card.json"), PublicFiles.toJson(card));
     String pem = Identity.pem(next.authorities().stream().map(Certificates::decode).toList());
     WholeFile.save(folder.clientAuthority(operator), pem);
+    Revocations.keepBeside(folder.clientAuthority(operator), card);
   }
 
   private List<X509Certificate> links() throws IOException {
-    return Files.exists(file(".links.crt")) ? Certificates.read(file(".links.crt")) : List.of();
+    return Files.exists(file(".links.crt")) ? PemFiles.read(file(".links.crt")) : List.of();
   }
 
   private Path shelf(ProcessPlan process) {

@@ -16,6 +16,8 @@ import org.tidewater.api.disk.Sync;
 import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.operator.Card;
+import org.tidewater.api.operator.Cards;
+import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.Contact;
 import org.tidewater.api.operator.Introduction;
 import org.tidewater.api.operator.JoinRequest;
@@ -42,8 +44,6 @@ import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.config.OperatorConfig;
 import org.tidewater.server.http.caller.Credential;
 import org.tidewater.server.pki.Authority;
-import org.tidewater.server.trust.Cards;
-import org.tidewater.server.trust.Certificates;
 import org.tidewater.server.trust.Operator;
 
 /**

@@ -86,9 +86,9 @@ abstract class OperatorCommand extends Subcommand {
   }
 
   /**
-   * Compares the card with each running process's, before anything is signed or issued. An edition
-   * replaces the last one whole, so one from a folder that had missed a change would undo it. A
-   * silent process stops nothing, or nobody could revoke during an outage.
+   * Compares the card with each running process's, before anything is signed or issued. A folder
+   * that had missed a change has the wrong keys or addresses. A silent process stops nothing, or
+   * nobody could revoke during an outage.
    *
    * @param shunned are not called, for whoever answers there would be sent the operator's token
    */

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.disk.Sync;
 import org.tidewater.api.disk.WholeFile;
+import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.Peers;
 import org.tidewater.cli.layout.LoopPlan;
 import org.tidewater.cli.layout.NetworkFolder;
@@ -24,7 +25,6 @@ import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.pki.Authority;
-import org.tidewater.server.trust.Certificates;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -78,6 +78,8 @@ public final class ReplaceCommand extends OperatorCommand {
     keyring.superseded(old).forEach(earlier -> serials.add(Certificates.serial(earlier)));
     keyring.move(successor, serials);
     stopIfHere(old);
+    // So that nothing starts there, or is restored there.
+    keyring.hand(old);
     new NodeFolder(folder().node(old)).copyTo(folder().node(successor), config);
     keyring.issue(successor, Authority.PROCESS_LIFE);
     Sync.tree(folder().node(successor));

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.api.client.ClientProfile;
+import org.tidewater.api.operator.Cards;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.live.CommandRun;
 import org.tidewater.ledger.Ledger;
@@ -25,7 +26,6 @@ import org.tidewater.protocol.value.Ticket;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.translate.Listings;
-import org.tidewater.server.trust.Cards;
 
 /** Each sample, as a later release might write it: sound, but with another version. */
 class UnknownVersionTest {

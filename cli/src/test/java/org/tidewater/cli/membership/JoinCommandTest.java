@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.api.operator.Card;
+import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.Contact;
 import org.tidewater.api.operator.Introduction;
 import org.tidewater.api.operator.PublicFiles;
@@ -30,7 +31,6 @@ import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.server.pki.Authority;
 import org.tidewater.server.pki.Identity;
-import org.tidewater.server.trust.Certificates;
 
 /** What a newcomer is told before anything is written, and what is then on its disk. */
 class JoinCommandTest {

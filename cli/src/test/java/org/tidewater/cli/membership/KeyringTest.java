@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.api.operator.Certificates;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.ProcessPlan;
@@ -25,7 +26,7 @@ import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.live.CommandRun;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.server.pki.Authority;
-import org.tidewater.server.trust.Certificates;
+import org.tidewater.server.trust.PemFiles;
 
 /** An operator's folder, with no process running. */
 @SuppressWarnings("NullAway.Init")
@@ -64,7 +65,7 @@ class KeyringTest {
       keyring.changeAuthority();
       keyring.issue(process, Authority.PROCESS_LIFE);
       keyring.retireOldAuthorities(List.of(process));
-      List<X509Certificate> chain = Certificates.read(folder.node(process).resolve("node.crt"));
+      List<X509Certificate> chain = PemFiles.read(folder.node(process).resolve("node.crt"));
       ((X509TrustManager) client.getTrustManagers()[0])
           .checkServerTrusted(chain.toArray(X509Certificate[]::new), "ECDHE_ECDSA");
     }

@@ -7,13 +7,22 @@ import static org.tidewater.cli.live.LiveNetwork.await;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -21,6 +30,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.LedgerStatus;
+import org.tidewater.api.operator.Cards;
 import org.tidewater.api.operator.Peers;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Settings;
@@ -36,7 +47,7 @@ import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Member;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.Address;
-import org.tidewater.server.trust.Cards;
+import org.tidewater.server.trust.PemFiles;
 
 /**
  * Follows the runbooks for joining, replacing and certificates, on running processes under load.
@@ -131,6 +142,8 @@ class MembershipTest {
       harbor.get(2).kill();
       assertThat(live.fail("replace --ledger harbor-custody --replica 1 --host 127.0.0.1:9"))
           .contains("can lose settled trades");
+      ClientProfile oldProfile = new NetworkFolder(home()).readProfile(HARBOR);
+      int logged = log(harbor.get(2)).length();
       String address = host();
       terminal.type("host=" + address);
       terminal.follow(Manual.read("docs/runbooks/replace-replica.md"));
@@ -140,6 +153,8 @@ class MembershipTest {
           () -> hostAt(ALDER, 1, "harbor-custody-2").address().equals(address));
 
       // The old process comes back, and a peer that knew of the change forgets everything.
+      // On a machine of its own, it would not have the card that is in the operator's folder.
+      Files.delete(harbor.get(2).home().resolve(Cards.GIVEN));
       harbor.get(2).start();
       harbor.get(0).kill();
       trading.awaitMoreSettled();
@@ -149,9 +164,12 @@ class MembershipTest {
       await("the peer has caught up", () -> live.network().isCaughtUp(harbor.get(0)));
       assertThat(hostAt(HARBOR, 0, "harbor-custody-2").address()).isEqualTo(address);
       await("the old one is refused", () -> log(harbor.get(1)).contains("refused a connection"));
-      await("the old one answers", () -> live.network().survey().ask(HARBOR, 2).join().isPresent());
+      await(
+          "the old one answers",
+          () -> log(harbor.get(2)).substring(logged).contains("serves peers"));
       trading.awaitMoreSettled();
-      assertThat(live.network().isCaughtUp(harbor.get(2))).isFalse();
+      assertThat(overPlainHttps(oldProfile, 2, "status", LedgerStatus.class).isCaughtUp())
+          .isFalse();
       harbor.get(2).kill();
       trading.finish();
     }
@@ -194,10 +212,13 @@ class MembershipTest {
       String stolen = peers(BIRCH, 1).certificate();
       assertThat(live.fail("certificate revoke --ledger birch abc")).contains("--unlisted");
       assertThat(live.succeed("certificate revoke --ledger birch " + stolen))
-          .contains("API clients do not hear");
+          .contains("Only Tidewater's own clients hear");
+      assertThat(live.fail("peers --timeout 2 --ledger birch --replica 1")).contains("revoked");
       await(
           "it is cut off",
-          () -> peers(BIRCH, 1).hosts().stream().filter(Peers.Host::connected).count() == 1);
+          () ->
+              peersOverPlainHttps(BIRCH, 1).hosts().stream().filter(Peers.Host::connected).count()
+                  == 1);
       trading.awaitMoreSettled();
 
       await("a neighbour has heard", () -> hostAt(GRANITE, 1, "birch-1").edition() == 1);
@@ -210,7 +231,10 @@ class MembershipTest {
       await(
           "it refuses the process",
           () -> log(neighbour).substring(logged).contains("refused a connection"));
-      assertThat(hostAt(BIRCH, 1, "granite-bank-1").connected()).isFalse();
+      assertThat(peersOverPlainHttps(BIRCH, 1).hosts())
+          .filteredOn(host -> host.name().equals("granite-bank-1"))
+          .singleElement()
+          .matches(host -> !host.connected());
 
       Optional<Long> pid = victim.pid();
       live.succeed("certificate renew --ledger birch --replica 1 --days 30");
@@ -263,6 +287,42 @@ class MembershipTest {
   private static Peers peers(LedgerName ledger, int replica) {
     return Json.MAPPER.readValue(
         live.succeed("peers --json --ledger " + ledger + " --replica " + replica), Peers.class);
+  }
+
+  /** The commands do not call a process whose certificate is revoked. */
+  private static Peers peersOverPlainHttps(LedgerName ledger, int replica) {
+    try {
+      return overPlainHttps(
+          new NetworkFolder(home()).readProfile(ledger), replica, "peers", Peers.class);
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static <T> T overPlainHttps(
+      ClientProfile profile, int replica, String path, Class<T> reply) {
+    try {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      for (X509Certificate authority : PemFiles.read(profile.caFile())) {
+        store.setCertificateEntry(authority.getSerialNumber().toString(), authority);
+      }
+      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(store);
+      SSLContext tls = SSLContext.getInstance("TLSv1.3");
+      tls.init(null, trust.getTrustManagers(), null);
+      URI uri =
+          URI.create(
+              "https://%s/v1/ledgers/%s/%s"
+                  .formatted(profile.addresses().get(replica), profile.ledger(), path));
+      HttpRequest request =
+          HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + profile.token()).build();
+      try (HttpClient http = HttpClient.newBuilder().sslContext(tls).build()) {
+        return Json.MAPPER.readValue(http.send(request, BodyHandlers.ofString()).body(), reply);
+      }
+    } catch (IOException | GeneralSecurityException | InterruptedException e) {
+      throw new AssertionError(e);
+    }
   }
 
   private static Peers.Host hostAt(LedgerName ledger, int replica, String name) {

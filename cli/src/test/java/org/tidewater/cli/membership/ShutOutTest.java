@@ -17,6 +17,7 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
@@ -29,16 +30,21 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.json.CredentialRole;
 import org.tidewater.api.operator.Card;
+import org.tidewater.api.operator.Cards;
+import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.Edition;
 import org.tidewater.api.operator.Introduction;
 import org.tidewater.api.operator.PublicFiles;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.live.LiveNetwork;
+import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Rights;
@@ -51,8 +57,6 @@ import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.http.caller.Credential;
 import org.tidewater.server.pki.Authority;
 import org.tidewater.server.pki.Identity;
-import org.tidewater.server.trust.Cards;
-import org.tidewater.server.trust.Certificates;
 import org.tidewater.server.trust.Known;
 
 /**
@@ -63,6 +67,13 @@ import org.tidewater.server.trust.Known;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @SuppressWarnings("NullAway.Init")
 class ShutOutTest {
+  private static final Topology SHAPE =
+      new Topology(
+          List.of(
+              new Member(MERIDIAN, LedgerKind.DEPOSITORY, null, null),
+              new Member(CALDERA, LedgerKind.CENTRAL_BANK, null, null),
+              new Member(ALDER, LedgerKind.INSTITUTION, MERIDIAN, CALDERA)));
+
   @TempDir static Path folder;
   private static LiveNetwork live;
   private static Path office;
@@ -70,13 +81,7 @@ class ShutOutTest {
 
   @BeforeAll
   static void start() throws IOException, InterruptedException {
-    Topology shape =
-        new Topology(
-            List.of(
-                new Member(MERIDIAN, LedgerKind.DEPOSITORY, null, null),
-                new Member(CALDERA, LedgerKind.CENTRAL_BANK, null, null),
-                new Member(ALDER, LedgerKind.INSTITUTION, MERIDIAN, CALDERA)));
-    live = LiveNetwork.start(folder.resolve("machines"), shape, Settings.DEFAULT);
+    live = LiveNetwork.start(folder.resolve("machines"), SHAPE, Settings.DEFAULT);
     office = copyOf(folder.resolve("machines"));
   }
 
@@ -121,18 +126,28 @@ class ShutOutTest {
 
   @Test
   void aTokenThatWasIssuedAfterTheBackupCannotBeIssuedAgain() throws Exception {
-    assertNotIssuedAgain("late", true);
+    assertNotIssuedAgain("late", "a-token-with-no-date", true);
+  }
+
+  @Test
+  void norOnMachinesThatHaveLostAllRecordOfIt() throws Exception {
+    assertNotIssuedAgain("later", Tokens.draw(), false);
+
+    live.client(ALDER)
+        .credentials()
+        .issue("later", null, CredentialRole.READER, null, Tokens.draw())
+        .join();
   }
 
   @Test
   @ExpectedToFail(value = "restore-forgets-token", withExceptions = AssertionError.class)
-  void norOnMachinesThatHaveLostAllRecordOfIt() throws Exception {
-    assertNotIssuedAgain("later", false);
+  void norThereIfItsAgeIsNotKnown() throws Exception {
+    assertNotIssuedAgain("latest", "another-with-no-date", false);
   }
 
-  private static void assertNotIssuedAgain(String name, boolean keepsKnown) throws Exception {
+  private static void assertNotIssuedAgain(String name, String token, boolean keepsKnown)
+      throws Exception {
     Path backup = backUp();
-    String token = Tokens.draw();
     var credentials = live.client(ALDER).credentials();
     credentials.issue(name, null, CredentialRole.READER, null, token).join();
     live.succeed("credential revoke --ledger alder " + name);
@@ -159,15 +174,37 @@ class ShutOutTest {
   void aBackupIsNotRestoredIntoAReplacedFolder() throws Exception {
     Path backup = backUp();
     NetworkFolder own = new NetworkFolder(copyOf(office));
-    Keyring keyring = new Keyring(own, "alder");
     ProcessPlan old = replicas().getFirst().plan();
-    keyring.move(old, List.of());
-    keyring.hand(old);
+    // Its profile reaches nobody, so that the running ledger does not hear of this.
+    ClientProfile real = own.readProfile(ALDER);
+    new ClientProfile("alder", Collections.nCopies(3, "127.0.0.1:1"), real.caFile(), real.token())
+        .write(own.profileFile(ALDER));
+    live.succeed(
+        "replace --ledger alder --replica 0 --host 127.0.0.1:9 --others-hold-the-data --dir",
+        own.path().toString());
 
     String config = own.node(old).resolve(NetworkFolder.CONFIG).toString();
     assertThat(
             live.fail("restore --accept-local-loss --config", config, "--from", backup.toString()))
         .contains("successor's folder");
+  }
+
+  @Test
+  void anotherNetworksBackupIsRefused() throws Exception {
+    Path backup = backUp();
+    try (LocalNetwork other =
+        LocalNetwork.create(
+            folder.resolve("other"), SHAPE, Packing.unpacked(SHAPE, 3), Settings.DEFAULT)) {
+      NodeProcess target = other.processesOf(ALDER).getFirst();
+      String config = target.home().resolve(NetworkFolder.CONFIG).toString();
+
+      assertThat(
+              live.fail(
+                  "restore --accept-local-loss --config", config, "--from", backup.toString()))
+          .contains("another network's alder");
+      assertThat(target.dataDirectory().resolve("alder-0")).doesNotExist();
+      assertThat(new Known(target.home()).cardsFile(new HostId("alder-0"))).doesNotExist();
+    }
   }
 
   @Test
@@ -300,9 +337,6 @@ class ShutOutTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "renew-takes-other-hosts-certificate",
-      withExceptions = AssertionError.class)
   void aProcessDoesNotStartWithAnotherMachinesCertificate() throws Exception {
     NodeProcess process = live.network().processesOf(CALDERA).getFirst();
     Path authorities = new NetworkFolder(office).authorities();

@@ -16,6 +16,7 @@ import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.cli.local.Polling;
 import org.tidewater.harness.generate.Networks;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.server.trust.Known;
 
 @Timeout(300)
 class NewLedgerTest {
@@ -38,14 +39,35 @@ class NewLedgerTest {
           NetworkFolder.deleteTree(replica.dataDirectory());
           replica.start();
         }
-        CommandRun refused =
-            new Polling(LocalNetwork.START_TIMEOUT)
-                .poll(() -> open("3"), run -> run.exitCode() == 0 || run.err().contains("parents"));
-        assertThat(refused.err()).contains("waits for its parents");
+        assertWaitsForParents();
       } finally {
         network.stop();
       }
     }
+  }
+
+  @Test
+  void aFolderOfAnEarlierReleaseIsNotTakenForANewLedgers() throws Exception {
+    try (LocalNetwork network =
+        LocalNetwork.create(
+            folder, Networks.tiny(), Packing.unpacked(Networks.tiny(), 3), Settings.DEFAULT)) {
+      try {
+        for (NodeProcess replica : network.processesOf(new LedgerName("alder"))) {
+          NetworkFolder.deleteTree(replica.home().resolve(Known.FOLDER));
+          replica.start();
+        }
+        assertWaitsForParents();
+      } finally {
+        network.stop();
+      }
+    }
+  }
+
+  private void assertWaitsForParents() throws Exception {
+    CommandRun refused =
+        new Polling(LocalNetwork.START_TIMEOUT)
+            .poll(() -> open("3"), run -> run.exitCode() == 0 || run.err().contains("parents"));
+    assertThat(refused.err()).contains("waits for its parents");
   }
 
   private CommandRun open(String seconds) {

@@ -50,6 +50,10 @@ public final class Credentials {
   private final Map<ClientId, Subtree> subtrees = new TreeMap<>();
 
   private boolean hasDesks;
+  private long restoredMillis;
+
+  /** The books' clock is the backup's until the first entry after the restore. */
+  private boolean resuming;
 
   public Credentials(Context context, Predicate<ClientId> hasInstructed) {
     this.context = context;
@@ -129,12 +133,26 @@ public final class Credentials {
 
   /** A revocation that came after the backup is lost, and nobody can tell whose it was. */
   public void revokeAllAfterRestore() {
+    resuming = true;
     for (Issued issued : all()) {
       if (!issued.isRevoked()) {
         revoke(issued);
         awaitReplacement(issued.grant());
       }
     }
+  }
+
+  /** Call it whenever the log's clock may have moved. */
+  public void followClock() {
+    if (resuming) {
+      resuming = false;
+      restoredMillis = context.nowMillis();
+    }
+  }
+
+  /** Whether a token that was drawn then may have been issued in books that a restore replaced. */
+  public boolean mayHaveForgotten(long drawnMillis) {
+    return restoredMillis != 0 && drawnMillis < restoredMillis;
   }
 
   private void awaitReplacement(Grant grant) {
@@ -232,7 +250,9 @@ public final class Credentials {
               .write(to.writeLong(issued.issuedMillis()).writeLong(issued.revokedMillis()));
         });
     spent.write(out);
-    out.writeList(unreplaced.values(), Grant::write);
+    out.writeList(unreplaced.values(), Grant::write)
+        .writeLong(restoredMillis)
+        .writeBoolean(resuming);
   }
 
   public void restore(ByteReader in) {
@@ -256,6 +276,8 @@ public final class Credentials {
       unreplaced.keySet().removeIf(client -> tradersOf(client).anyMatch(one -> !one.isRevoked()));
     } else {
       in.readList(Grant::read).forEach(this::awaitReplacement);
+      restoredMillis = in.readLong();
+      resuming = in.readBoolean();
     }
   }
 }

@@ -56,7 +56,10 @@ public final class Recovery {
   /** The children that an operator has said a restored ledger need not wait for. */
   private final Set<LedgerName> excused = new TreeSet<>();
 
-  /** Neighbours whose positions agree with a restored ledger's, but may be just as old. */
+  /**
+   * Neighbours whose positions agree with a restored ledger's, but may be just as old. In a ledger
+   * that is serving, the parents that have not confirmed it since it began with empty books.
+   */
   private final Set<LedgerName> unwitnessed = new TreeSet<>();
 
   /** The children that were ahead already in the backup, and have not answered since. */
@@ -100,7 +103,12 @@ public final class Recovery {
 
   /** Whether a restored ledger still waits for this neighbour, whose answer proved nothing. */
   public boolean isUnwitnessed(LedgerName neighbour) {
-    return unwitnessed.contains(neighbour) && awaits(neighbour);
+    return !isServing() && unwitnessed.contains(neighbour) && awaits(neighbour);
+  }
+
+  /** Whether these books began empty, and only that parent can say that none came before them. */
+  public boolean isUnproved(LedgerName parent) {
+    return isServing() && unwitnessed.contains(parent);
   }
 
   /**
@@ -235,6 +243,7 @@ public final class Recovery {
       case Command.Restored(List<Newcomer> admitted) -> {
         if (isServing()) {
           stage = Stage.CONFIRMING;
+          unwitnessed.clear();
           disputed.addAll(compared.keySet());
           admitted.forEach(roster::admit);
         }
@@ -259,6 +268,9 @@ public final class Recovery {
   private void note(Command.Compared comparison) {
     LedgerName neighbour = comparison.neighbour();
     unheard.remove(neighbour);
+    if (isServing()) {
+      unwitnessed.remove(neighbour);
+    }
     if (links.find(neighbour) == null || (isServing() && !comparison.isGap())) {
       return;
     }
@@ -276,6 +288,9 @@ public final class Recovery {
   }
 
   private void noteUnwitnessed(LedgerName neighbour) {
+    if (isServing() && context.config().trusts(neighbour)) {
+      unwitnessed.add(neighbour);
+    }
     if (stage != Stage.CONFIRMING || links.find(neighbour) == null) {
       return;
     }

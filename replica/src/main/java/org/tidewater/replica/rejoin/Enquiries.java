@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.link.Link;
@@ -24,6 +25,7 @@ final class Enquiries {
   private final Ledger ledger;
   private final RaftGroup raft;
   private final BooleanSupplier isOpen;
+  private final Predicate<LedgerName> isUnprovedTo;
 
   /** Only each neighbour's latest, so that none can fill it. */
   private final Map<LedgerName, Asker> arrived = new LinkedHashMap<>();
@@ -31,7 +33,9 @@ final class Enquiries {
   private final List<Asker> confirming = new ArrayList<>();
   private boolean confirmed;
 
-  Enquiries(Ledger ledger, RaftGroup raft, BooleanSupplier isOpen) {
+  Enquiries(
+      Ledger ledger, RaftGroup raft, BooleanSupplier isOpen, Predicate<LedgerName> isUnprovedTo) {
+    this.isUnprovedTo = isUnprovedTo;
     this.isOpen = isOpen;
     this.ledger = ledger;
     this.raft = raft;
@@ -67,7 +71,8 @@ final class Enquiries {
 
   private boolean isWitness(Link link, boolean toRestored) {
     Recovery recovery = ledger.recovery();
-    if (!recovery.isWitnessTo(link.neighbour())) {
+    if (!recovery.isWitnessTo(link.neighbour())
+        || (toRestored && isUnprovedTo.test(link.neighbour()))) {
       return false;
     }
     boolean unconfirmed = !isOpen.getAsBoolean() || (toRestored && recovery.awaitsParent());

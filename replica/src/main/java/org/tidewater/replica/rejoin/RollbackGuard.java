@@ -67,6 +67,9 @@ public final class RollbackGuard {
     /** Whether the log says that it is unheard, or soon will. */
     boolean unheard;
 
+    /** A parent that has not confirmed these books since they began empty. */
+    boolean unproved;
+
     Watch(LinkEnd end, RandomGenerator nonces) {
       this.end = end;
       this.neighbour = end.link().neighbour();
@@ -75,6 +78,7 @@ public final class RollbackGuard {
       this.sentAtElection = recovery.mostHeldBy(end.link());
       this.unheard = recovery.isUnheard(neighbour);
       this.awaited = trusted && mayBeOld;
+      this.unproved = trusted && (founding || recovery.isUnproved(neighbour));
       enquire();
     }
 
@@ -109,6 +113,9 @@ public final class RollbackGuard {
   private final RaftGroup raft;
   private final long waitUntilMillis;
 
+  /** Empty books serve as new ones if their leader has never run before. */
+  private final boolean founding;
+
   /** Until a majority is known to have stayed up, every replica may be on an old disk. */
   private boolean mayBeOld;
 
@@ -120,10 +127,9 @@ public final class RollbackGuard {
   public RollbackGuard(Ledger ledger, RaftGroup raft, boolean firstStart, long nowMillis) {
     this.ledger = ledger;
     this.recovery = ledger.recovery();
-    this.enquiries = new Enquiries(ledger, raft, this::isOpen);
+    this.enquiries = new Enquiries(ledger, raft, this::isOpen, this::isUnprovedTo);
     this.raft = raft;
-    // Empty books are new, and not lost, if their leader has never run before.
-    boolean founding = firstStart && ledger.nowMillis() == 0;
+    this.founding = firstStart && ledger.nowMillis() == 0;
     this.mayBeOld = !founding && !raft.isMajorityAssured();
     this.waitUntilMillis = mayBeOld ? nowMillis + OUTAGE_WAIT_MILLIS : nowMillis;
   }
@@ -133,7 +139,17 @@ public final class RollbackGuard {
     watches.put(watch.neighbour, watch);
     if (watch.trusted) {
       trusted.add(watch);
+      if (founding) {
+        undecided.add(new Command.Unwitnessed(watch.neighbour));
+      }
     }
+  }
+
+  /** An old ledger that is started on new machines looks just like a new one. */
+  private boolean isUnprovedTo(LedgerName asker) {
+    boolean isParent = ledger.config().trusts(asker);
+    return trusted.stream()
+        .anyMatch(watch -> watch.unproved && (!isParent || watch.neighbour.equals(asker)));
   }
 
   /** Whether the leader may speak on its links and let time pass. */
@@ -218,10 +234,15 @@ public final class RollbackGuard {
     watch.awaited = false;
     watch.disputed = comparison.isGap() && !watch.trusted;
     stopping |= comparison.isGap() && watch.trusted;
-    if (comparison.isGap() || !recovery.isServing() || stopping || watch.unheard) {
+    if (comparison.isGap()
+        || !recovery.isServing()
+        || stopping
+        || watch.unheard
+        || watch.unproved) {
       findings.merge(watch.neighbour, comparison, Command.Compared::widest);
     }
     watch.unheard = false;
+    watch.unproved = false;
   }
 
   /** An operator's word stands in for each parent that is unheard. One may still answer later. */
@@ -302,10 +323,10 @@ public final class RollbackGuard {
     }
     silences.forEach(body::add);
     silences.clear();
-    findings.values().forEach(body::add);
-    findings.clear();
     undecided.forEach(body::add);
     undecided.clear();
+    findings.values().forEach(body::add);
+    findings.clear();
     excuses.forEach(body::add);
     excuses.clear();
   }

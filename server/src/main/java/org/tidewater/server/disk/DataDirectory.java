@@ -10,11 +10,15 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import org.tidewater.api.disk.Sync;
 import org.tidewater.api.disk.WholeFile;
 import org.tidewater.replica.port.Disk;
 import org.tidewater.replica.port.HostId;
+import org.tidewater.replica.store.DiskSurvey;
 
 /** A process's data: one folder for each host, under a lock that ends with the process. */
 public final class DataDirectory implements Closeable {
@@ -53,6 +57,31 @@ public final class DataDirectory implements Closeable {
     Path folder = path.resolve(host.value()).toAbsolutePath();
     createDurably(folder);
     return new FileDisk(folder);
+  }
+
+  /** Fails if it holds another host's data and none of these hosts', which would start empty. */
+  public void checkIsOf(List<HostId> hosts) throws IOException {
+    List<String> found = new ArrayList<>();
+    try (DirectoryStream<Path> folders = Files.newDirectoryStream(path, Files::isDirectory)) {
+      for (Path folder : folders) {
+        // A volume's lost+found is not readable.
+        if (Files.isReadable(folder) && DiskSurvey.holdsData(diskAt(folder))) {
+          found.add(folder.getFileName().toString());
+        }
+      }
+    }
+    List<String> own = hosts.stream().map(HostId::value).toList();
+    // A folder that was set aside has its host's name, a dot and more.
+    List<String> others =
+        found.stream()
+            .filter(name -> own.stream().noneMatch(host -> (name + ".").startsWith(host + ".")))
+            .sorted()
+            .toList();
+    if (!others.isEmpty() && Collections.disjoint(found, own)) {
+      throw new IOException(
+          "dataDirectory: %s holds the data of %s, and none of %s; give this process its own disk, or an empty one"
+              .formatted(path, String.join(", ", others), String.join(", ", own)));
+    }
   }
 
   /** A folder of a host's files, under any name. It takes no lock, and creates no folder. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.tidewater.api.operator.Card;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
 import org.tidewater.server.http.caller.Caller;
@@ -56,6 +57,7 @@ public final class HttpApi {
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
   private final Router router;
+  private final KnownOperators knownOperators;
   private final MembershipEndpoints membership;
   private final CredentialEndpoints issuing;
   private final Function<LedgerName, String> metrics;
@@ -82,6 +84,7 @@ public final class HttpApi {
     this.issuing = new CredentialEndpoints(knownOperators);
     this.router = new Router(replicas, credentials);
     this.metrics = metrics;
+    this.knownOperators = knownOperators;
   }
 
   /** Serves a new connection, which lives on the replicas' loop and already has its TLS handler. */
@@ -102,6 +105,10 @@ public final class HttpApi {
 
   Router router() {
     return router;
+  }
+
+  Card card() {
+    return knownOperators.card();
   }
 
   byte[] openApi() {

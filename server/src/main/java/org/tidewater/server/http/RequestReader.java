@@ -105,6 +105,9 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
       // It is long and counts against nobody's quota, so a connection gets it once.
       connection.endAfter(reply);
       reply.bytes(HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, api.openApi());
+    } else if (head.method().equals(HttpMethod.GET) && head.uri().equals(Wire.CARD_PATH)) {
+      connection.endAfter(reply);
+      reply.ok(api.card());
     } else if (HealthChecks.isCheck(head)) {
       connection.endAfter(reply);
       HealthChecks.serve(head, api.router(), reply);
@@ -119,6 +122,10 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         Request request = api.router().route(head, reply);
         if (request == null) {
           return;
+        }
+        int edition = api.card().number();
+        if (edition > 0) {
+          reply.headers().setInt(Wire.EDITION_HEADER, edition);
         }
         connection.admit(reply, request.caller(), request.endpoint().isBulky());
         incoming =

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tidewater.api.operator.Card;
+import org.tidewater.api.operator.Cards;
+import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.Contact;
 import org.tidewater.api.operator.JoinRequest;
 import org.tidewater.api.operator.Peers;
@@ -38,8 +40,6 @@ import org.tidewater.server.disk.DataDirectory;
 import org.tidewater.server.http.control.KnownOperators;
 import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.peer.PeerNetwork;
-import org.tidewater.server.trust.Cards;
-import org.tidewater.server.trust.Certificates;
 import org.tidewater.server.trust.Directory;
 import org.tidewater.server.trust.Known;
 import org.tidewater.server.trust.NodeTls;
@@ -92,7 +92,7 @@ final class Connections implements KnownOperators {
   }
 
   private void offer(List<Card> cards) {
-    cards.forEach(directory::publish);
+    cards.forEach(directory::offer);
   }
 
   private static void take(Path file, List<Card> cards, Consumer<List<Card>> taker)

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tidewater.api.operator.Cards;
 import org.tidewater.server.config.NodeConfig;
-import org.tidewater.server.trust.Cards;
 
 /** Looks at a process's certificate, key and cards each second, and reloads them if they change. */
 final class KeyWatch implements AutoCloseable {

@@ -50,6 +50,7 @@ public final class Node implements AutoCloseable {
     Node node = new Node(DataDirectory.lock(folder.resolve(config.dataDirectory())), keys);
     NodeFiles files = new NodeFiles(config, folder, credentials, node.data);
     try {
+      node.data.checkIsOf(config.loops().stream().map(LoopConfig::host).toList());
       for (LoopConfig loop : config.loops()) {
         Upgrade.adopt(config.hostConfig(loop), node.data);
         if (Files.exists(node.data.file(settingsOf(loop)))) {

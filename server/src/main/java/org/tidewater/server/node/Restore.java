@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.tidewater.api.operator.Card;
+import org.tidewater.api.operator.Cards;
+import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.PublicFiles;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.config.LedgerConfig;
@@ -22,9 +24,8 @@ import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.disk.DataDirectory;
 import org.tidewater.server.trust.Admissions;
-import org.tidewater.server.trust.Cards;
-import org.tidewater.server.trust.Certificates;
 import org.tidewater.server.trust.Known;
+import org.tidewater.server.trust.PemFiles;
 
 /** Reads a backup by the configuration of a process that is not running. */
 public final class Restore {
@@ -65,10 +66,10 @@ public final class Restore {
 
   /** Its process would never start, and the others would start as a new ledger. */
   private static void checkNotReplaced(Place place, List<Card> cards) throws IOException {
-    int issuedAt = Certificates.edition(Certificates.read(place.certificate()).getFirst());
+    int issuedAt = Certificates.edition(PemFiles.read(place.certificate()).getFirst());
     if (cards.stream()
         .filter(card -> card.operator().equals(place.operator()))
-        .flatMap(card -> card.latest().flatMap(last -> last.moveOf(place.host().value())).stream())
+        .flatMap(card -> card.moveOf(place.host().value()).stream())
         .anyMatch(move -> move.edition() > issuedAt)) {
       throw new IOException(
           "another machine has replaced " + place.host() + "; restore into its successor's folder");
@@ -76,7 +77,7 @@ public final class Restore {
   }
 
   private static void checkOwner(Place place, String owner) throws IOException {
-    String founding = Certificates.encode(Certificates.read(place.authority()).getFirst());
+    String founding = Certificates.encode(PemFiles.read(place.authority()).getFirst());
     if (!owner.isEmpty() && !owner.equals(Certificates.fingerprint(founding))) {
       throw new IOException(
           "the backup is of another network's %s: it was not founded with the authority in %s"

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tidewater.api.operator.Certificates;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.port.Clock;
@@ -31,9 +32,9 @@ import org.tidewater.server.loop.SystemClock;
 import org.tidewater.server.loop.SystemRandomness;
 import org.tidewater.server.metrics.AlarmLog;
 import org.tidewater.server.metrics.Metrics;
-import org.tidewater.server.trust.Certificates;
 import org.tidewater.server.trust.Known;
 import org.tidewater.server.trust.NodeTls;
+import org.tidewater.server.trust.PemFiles;
 
 /** One host on its own loop, joined to the real ports and the API. */
 final class RunningHost implements AutoCloseable {
@@ -64,7 +65,7 @@ final class RunningHost implements AutoCloseable {
             .config()
             .hostConfig(config)
             .ownedBy(owner(files))
-            .withFirstStart(!new Known(files.folder()).hasRun());
+            .withFirstStart(new Known(files.folder()).isFirstStart());
     Disk disk = files.data().disk(id);
     dataFolder = files.data().file(id.value()).toFile();
     loop =
@@ -95,7 +96,7 @@ final class RunningHost implements AutoCloseable {
     NodeConfig node = files.config();
     String authority = requireNonNull(node.operators().get(node.operator())).authority();
     return Certificates.fingerprint(
-        Certificates.encode(Certificates.read(files.folder().resolve(authority)).getFirst()));
+        Certificates.encode(PemFiles.read(files.folder().resolve(authority)).getFirst()));
   }
 
   /** Every trade passes a root's loop, and such a root has the cores to take TLS off it. */

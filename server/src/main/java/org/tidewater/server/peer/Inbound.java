@@ -1,5 +1,7 @@
 package org.tidewater.server.peer;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
@@ -7,8 +9,6 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.api.operator.Card;
-import org.tidewater.api.operator.PublicFiles;
 import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.loop.Errors;
@@ -16,11 +16,18 @@ import tools.jackson.core.JacksonException;
 
 /** The receiving end of one connection. It passes nothing on until it knows who is speaking. */
 final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
+  /** For the cards that follow a greeting. */
+  private static final long CARDS_MILLIS = 500;
+
   private final PeerNetwork network;
 
   private final BiConsumer<HostId, byte[]> receiver;
   private @Nullable HostId from;
   private boolean refused;
+
+  /** A peer with other settings. Its cards count, and nothing else does. */
+  private @Nullable HostId estranged;
+
   private long nextReceiptMillis = Long.MIN_VALUE;
 
   Inbound(PeerNetwork network, BiConsumer<HostId, byte[]> receiver) {
@@ -44,6 +51,9 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
     if (refused) {
+      if (estranged != null && frame.readByte() == FrameKind.CARD) {
+        takeCard(context, estranged, ByteBufUtil.getBytes(frame));
+      }
       return;
     }
     if (from == null) {
@@ -64,26 +74,37 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
   private void acknowledge(ChannelHandlerContext context) {
     if (!refused && network.nowMillis() >= nextReceiptMillis && context.channel().isWritable()) {
       nextReceiptMillis = network.nowMillis() + Receipts.GAP_MILLIS;
-      var _ = context.writeAndFlush(context.alloc().buffer(1).writeByte(0));
+      Returns.sendReceipt(context.channel());
     }
   }
 
   private void takeCard(ChannelHandlerContext context, HostId sender, byte[] json) {
-    Card card = PublicFiles.readerFor(Card.class).readValue(json);
-    String objection = card == null ? "an empty card" : network.take(sender, card);
+    String objection = network.take(sender, json);
     if (objection != null) {
       refuse(context, objection);
     }
   }
 
   private void identify(ChannelHandlerContext context, Hello hello) {
-    String objection = network.objection(hello, context.channel());
-    if (objection != null) {
-      refuse(context, objection);
-      return;
+    if (!network.isProved(hello, context.channel())) {
+      // The names stay out of the log: they are a stranger's text, and may be a non-neighbour's.
+      refuse(context, "its certificate may not connect those two hosts");
+    } else if (network.agreesWith(hello)) {
+      network.admit(hello, context.channel());
+      from = hello.from();
+    } else {
+      refused = true;
+      estranged = hello.from();
+      network.refused(
+          context.channel(),
+          estranged
+              + " runs another release, or is configured with another ladder, other limits or other ledgers; make them agree");
+      Runnable close =
+          () -> {
+            var _ = context.close();
+          };
+      var _ = context.executor().schedule(close, CARDS_MILLIS, MILLISECONDS);
     }
-    network.admit(hello, context.channel());
-    from = hello.from();
   }
 
   @Override
@@ -107,6 +128,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
       refused = true;
       network.refused(context.channel(), reason);
     }
+    estranged = null;
     var _ = context.close();
   }
 }

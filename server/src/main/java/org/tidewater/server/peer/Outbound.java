@@ -1,6 +1,7 @@
 package org.tidewater.server.peer;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -46,7 +47,13 @@ final class Outbound {
   private static final long FIRST_BACKOFF_MILLIS = 50;
   private static final long LONGEST_BACKOFF_MILLIS = 500;
 
+  interface CardTaker {
+    /** Returns why the connection must be closed, if it must. */
+    @Nullable String take(byte[] json);
+  }
+
   private final Hello hello;
+  private final CardTaker taker;
   private final Supplier<Address> address;
   private final EventLoop loop;
   private final NodeTls tls;
@@ -64,9 +71,10 @@ final class Outbound {
   private long backoffMillis;
   private boolean reportedDown;
 
-  Outbound(Hello hello, Supplier<Address> address, EventLoop loop, NodeTls tls) {
+  Outbound(Hello hello, Supplier<Address> address, CardTaker taker, EventLoop loop, NodeTls tls) {
     this.hello = hello;
     this.address = address;
+    this.taker = taker;
     this.loop = loop;
     this.tls = tls;
   }
@@ -122,6 +130,10 @@ final class Outbound {
     open();
   }
 
+  Set<Card> cards() {
+    return cards;
+  }
+
   /** Hangs up if the other end no longer speaks for the peer. */
   void review() {
     if (up != null && !tls.speaksFor(up.channel(), hello.to())) {
@@ -173,6 +185,7 @@ final class Outbound {
                 channel
                     .pipeline()
                     .addLast(tls.dialling().newHandler(channel.alloc()))
+                    .addLast(new Returns())
                     .addLast(OnLoop.of(loop, channel, new Connection())))
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .option(
@@ -240,9 +253,21 @@ final class Outbound {
       }
     }
 
-    /** A receipt, which shows that the peer has accepted us. */
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf receipt) {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf card) {
+      if (!card.isReadable()) {
+        takeReceipt(context);
+      } else if (up != null && up.channel().equals(context.channel())) {
+        String objection = taker.take(ByteBufUtil.getBytes(card));
+        if (objection != null) {
+          failure = objection;
+          hangUp(context.channel());
+        }
+      }
+    }
+
+    /** It shows that the peer has accepted us. */
+    private void takeReceipt(ChannelHandlerContext context) {
       receipts.received(loop.nowMillis());
       if (up != null && up.channel().equals(context.channel())) {
         up.accepted();

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -19,6 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.JoinRequest;
+import org.tidewater.api.operator.PublicFiles;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.port.HostId;
@@ -34,8 +36,8 @@ import tools.jackson.core.JacksonException;
 
 /**
  * One host's connections. Each carries length-framed cards and packets one way, from the host that
- * dialled, and receipts the other way. Apart from {@link #listen}, it is used only on its loop,
- * though the loop's {@link EventLoop#socketLoop} carries the connections.
+ * dialled, and receipts and cards the other way. Apart from {@link #listen}, it is used only on its
+ * loop, though the loop's {@link EventLoop#socketLoop} carries the connections.
  *
  * <p>A host shows its cards before any packet that it sends after learning them. So whoever counts
  * its vote or its answer already shuts out all that it shuts out.
@@ -146,16 +148,27 @@ public final class PeerNetwork implements Network {
         .forEach((host, cards) -> {
           Outbound connection = connectionTo(host);
           if (connection != null) {
+            showBack(host, cards, connection.cards());
             connection.show(cards);
           }
         });
+  }
+
+  private void showBack(HostId host, Set<Card> cards, Set<Card> shown) {
+    Channel from = inbound.get(host);
+    for (Card card : cards) {
+      if (from != null && from.isWritable() && !shown.contains(card)) {
+        Returns.send(from, card);
+      }
+    }
   }
 
   private @Nullable Outbound connectionTo(HostId host) {
     Outbound connection = outbound.get(host);
     if (connection == null && !host.equals(self) && directory.operatorOf(host) != null) {
       Hello hello = new Hello(self, host, settingsDigest.apply(host));
-      connection = new Outbound(hello, () -> directory.address(host), loop, tls);
+      connection =
+          new Outbound(hello, () -> directory.address(host), json -> take(host, json), loop, tls);
       outbound.put(host, connection);
     }
     return connection;
@@ -211,17 +224,14 @@ public final class PeerNetwork implements Network {
     var _ = channel.closeFuture().addListener(_ -> loop.post(task));
   }
 
-  /** Why a connection that greets like this must be refused, or null if it need not be. */
-  @Nullable String objection(Hello hello, Channel channel) {
+  /** Whether a connection may greet like this. */
+  boolean isProved(Hello hello, Channel channel) {
     HostId from = hello.from();
-    if (from.equals(self) || !hello.to().equals(self) || !tls.speaksFor(channel, from)) {
-      // The names stay out of the log: they are a stranger's text, and may be a non-neighbour's.
-      return "its certificate may not connect those two hosts";
-    }
-    return hello.settingsDigest().equals(settingsDigest.apply(from))
-        ? null
-        : from
-            + " runs another release, or is configured with another ladder, other limits or other ledgers; make them agree";
+    return !from.equals(self) && hello.to().equals(self) && tls.speaksFor(channel, from);
+  }
+
+  boolean agreesWith(Hello hello) {
+    return hello.settingsDigest().equals(settingsDigest.apply(hello.from()));
   }
 
   /** Takes an authenticated connection as the only one from its host. */
@@ -241,18 +251,23 @@ public final class PeerNetwork implements Network {
         });
     Outbound back = outbound.get(hello.from());
     if (back != null) {
+      back.cards().forEach(card -> Returns.send(channel, card));
       back.peerIsBack();
     }
   }
 
   /** Takes a card, or says why its connection must be closed. */
-  @Nullable String take(HostId from, Card card) {
+  @Nullable String take(HostId from, byte[] json) {
+    Card card = PublicFiles.readerFor(Card.class).readValue(json);
+    if (card == null) {
+      return "an empty card";
+    }
     Operator sender = requireNonNull(directory.operatorOf(from));
     boolean itsOwn = card.operator().equals(sender.name());
     if (!sender.name().equals(directory.own().name())) {
       if (!itsOwn && !card.operator().equals(directory.own().name())) {
         return from + " showed another operator's card";
-      } else if (itsOwn && card.number() > sender.card().number() && isTooSoon(sender)) {
+      } else if (itsOwn && sender.card().lacksAnyOf(card) && isTooSoon(sender)) {
         return from + " changes its card too often";
       }
     }

@@ -36,8 +36,8 @@ import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.Edition;
-import org.tidewater.server.trust.Certificates;
 
 /** One operator's certificate authority, which signs its processes, its card and its successor. */
 public final class Authority {

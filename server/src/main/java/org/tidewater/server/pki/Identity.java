@@ -10,13 +10,13 @@ import java.util.List;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.tidewater.server.disk.PrivateFiles;
-import org.tidewater.server.trust.Certificates;
+import org.tidewater.server.trust.PemFiles;
 
 /** A certificate and its private key. */
 public record Identity(X509Certificate certificate, PrivateKey key) {
   public static Identity read(Path certificateFile, Path keyFile) throws IOException {
-    X509Certificate certificate = Certificates.read(certificateFile).getFirst();
-    return new Identity(certificate, Certificates.readKey(keyFile, certificate));
+    X509Certificate certificate = PemFiles.read(certificateFile).getFirst();
+    return new Identity(certificate, PemFiles.readKey(keyFile, certificate));
   }
 
   public String certificatePem() throws IOException {

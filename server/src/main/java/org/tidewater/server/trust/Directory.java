@@ -19,6 +19,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.operator.Card;
+import org.tidewater.api.operator.Cards;
+import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.Contact;
 import org.tidewater.api.operator.JoinRequest;
 import org.tidewater.protocol.value.LedgerName;
@@ -57,7 +59,7 @@ public final class Directory {
   private final Map<LedgerName, Map<LedgerName, List<HostId>>> circles = new HashMap<>();
 
   /** Not yet verified: they are of children that the log here has not yet reached. */
-  private final Map<String, Card> early = new TreeMap<>();
+  private final Map<String, List<Card>> early = new TreeMap<>();
 
   /** Reads the authorities that the configuration names, relative to {@code folder}. */
   public Directory(NodeConfig node, LoopConfig loop, Path folder, Listener listener)
@@ -67,7 +69,7 @@ public final class Directory {
     for (Map.Entry<String, OperatorConfig> entry : node.operators().entrySet()) {
       String name = entry.getKey();
       Path authority = folder.resolve(entry.getValue().authority());
-      operators.put(name, Operator.founded(name, Certificates.read(authority).getFirst()));
+      operators.put(name, Operator.founded(name, PemFiles.read(authority).getFirst()));
       entry.getValue().hosts().forEach((host, address) -> sites.put(host, new Site(name, address)));
     }
     for (LedgerEntry ledger : loop.ledgers()) {
@@ -88,13 +90,18 @@ public final class Directory {
   }
 
   private void putAside(Card card) {
-    early.merge(card.operator(), card, (kept, _) -> card.number() > kept.number() ? card : kept);
+    early.merge(
+        card.operator(),
+        List.of(card),
+        (kept, _) -> Cards.newest(Stream.concat(kept.stream(), Stream.of(card))));
   }
 
   /** Every card that has an edition, in order of name. */
   public List<Card> cards() {
     return Cards.newest(
-        Stream.concat(operators.values().stream().map(Operator::card), early.values().stream())
+        Stream.concat(
+                operators.values().stream().map(Operator::card),
+                early.values().stream().flatMap(List::stream))
             .filter(card -> card.number() > 0));
   }
 
@@ -108,7 +115,7 @@ public final class Directory {
 
   /**
    * As {@link #offer}, for a card that comes straight from the operator. One that was signed in an
-   * out-of-date folder must get no further, since every peer would take it.
+   * out-of-date folder is refused, so that its sender finds out.
    */
   public void publish(Card card) {
     Card held = own().card();
@@ -135,10 +142,11 @@ public final class Directory {
       return false;
     }
     Operator next = known.updated(card);
-    if (next.card().number() == known.card().number()) {
+    if (next.card().equals(known.card())) {
       return false;
     }
-    listener.save(Cards.newest(Stream.concat(Stream.of(next.card()), cards().stream())));
+    Stream<Card> others = cards().stream().filter(other -> !other.operator().equals(next.name()));
+    listener.save(Cards.newest(Stream.concat(Stream.of(next.card()), others)));
     operators.put(next.name(), next);
     listener.changed(
         next,
@@ -181,9 +189,9 @@ public final class Directory {
     }
     requireNonNull(circles.get(parent))
         .put(child, contact.hostNames().stream().map(HostId::new).toList());
-    Card waiting = early.remove(name);
+    List<Card> waiting = early.remove(name);
     if (waiting != null) {
-      offer(waiting);
+      waiting.forEach(this::offer);
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.tidewater.api.disk.Sync;
 import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.operator.Card;
+import org.tidewater.api.operator.Cards;
 import org.tidewater.api.operator.JoinRequest;
 import org.tidewater.api.operator.PublicFiles;
 import org.tidewater.ledger.command.Grant;
@@ -32,6 +33,7 @@ import org.tidewater.server.disk.PrivateFiles;
 public record Known(Path home) {
   public static final String FOLDER = "known";
   private static final String HAS_RUN = "has-run";
+  public static final String FOUNDER = "founder";
 
   public static String cardsName(HostId host) {
     return host + ".cards.json";
@@ -98,8 +100,34 @@ public record Known(Path home) {
     save(tokensFile(ledger), bytes.array());
   }
 
+  /** Those in the certificate that the host last presented, or none if it has presented none. */
+  Set<String> namesOf(HostId host) throws IOException {
+    return Files.exists(namesFile(host))
+        ? Set.copyOf(Files.readAllLines(namesFile(host)))
+        : Set.of();
+  }
+
+  void keepNames(HostId host, Set<String> names) throws IOException {
+    if (!names.equals(namesOf(host))) {
+      save(namesFile(host), String.join("\n", names).getBytes(UTF_8));
+    }
+  }
+
+  Path namesFile(HostId host) {
+    return home.resolve(FOLDER).resolve(host + ".names");
+  }
+
+  /** Marks the folder of a new ledger's process. One that an earlier release wrote has no mark. */
+  public void noteFounder() throws IOException {
+    Files.write(PrivateFiles.createDirectories(home.resolve(FOLDER)).resolve(FOUNDER), new byte[0]);
+  }
+
   /** An emptied data directory looks like a new one, so this is kept apart from it. */
-  public boolean hasRun() {
+  public boolean isFirstStart() {
+    return Files.exists(home.resolve(FOLDER).resolve(FOUNDER)) && !hasRun();
+  }
+
+  private boolean hasRun() {
     return Files.exists(home.resolve(FOLDER).resolve(HAS_RUN));
   }
 

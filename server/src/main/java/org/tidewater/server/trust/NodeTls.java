@@ -6,6 +6,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,11 +19,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.operator.Cards;
+import org.tidewater.api.operator.Certificates;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.ConfigException;
 import org.tidewater.server.config.NodeConfig;
@@ -41,6 +46,11 @@ public final class NodeTls {
   private final Path certificateFile;
   private final Path keyFile;
   private final Directory directory;
+  private final Known known;
+
+  /** The machines of this operator's hosts. */
+  private final Set<String> siblings;
+
   private volatile Contexts contexts;
 
   /** Reads the files that the configuration names, relative to {@code folder}. */
@@ -48,6 +58,9 @@ public final class NodeTls {
       throws IOException {
     this.host = host;
     this.directory = directory;
+    known = new Known(folder);
+    siblings = new TreeSet<>();
+    directory.hostsOf(directory.own().name()).forEach(each -> siblings.add(machineOf(each)));
     certificateFile = folder.resolve(config.certificate());
     keyFile = folder.resolve(config.privateKey());
     contexts = load();
@@ -55,21 +68,11 @@ public final class NodeTls {
 
   /** Reads the files again, on any thread. If they will not do, the old certificate stays. */
   public void reload() throws IOException {
-    Contexts next = load();
-    Set<String> names = Certificates.names(next.certificate());
-    if (Collections.disjoint(names, Certificates.names(certificate()))
-        && !names.contains(directory.address(host).host().toLowerCase(Locale.ROOT))) {
-      throw new ConfigException(
-          certificateFile,
-          "certificate: it is for %s, so no client could reach %s; copy this process's own files"
-              .formatted(String.join(", ", names), host),
-          null);
-    }
-    contexts = next;
+    contexts = load();
   }
 
   private Contexts load() throws IOException {
-    List<X509Certificate> chain = Certificates.read(certificateFile);
+    List<X509Certificate> chain = PemFiles.read(certificateFile);
     String fault = faultIn(chain);
     if (fault != null) {
       throw new ConfigException(certificateFile, "certificate: " + fault, null);
@@ -78,7 +81,11 @@ public final class NodeTls {
       throw new ConfigException(
           keyFile, "privateKey: every user can read this key; run chmod 600 on it", null);
     }
-    PrivateKey key = Certificates.readKey(keyFile, chain.getFirst());
+    PrivateKey key = PemFiles.readKey(keyFile, chain.getFirst());
+    checkNames(
+        Certificates.names(chain.getFirst()).stream()
+            .map(NodeTls::canonical)
+            .collect(Collectors.toCollection(TreeSet::new)));
     OperatorTrust trust = new OperatorTrust(directory);
     SslContextBuilder server =
         SslContextBuilder.forServer(key, chain).protocols(PROTOCOL).trustManager(trust);
@@ -92,6 +99,41 @@ public final class NodeTls {
             .build();
     return new Contexts(
         chain.getFirst(), server.clientAuth(ClientAuth.REQUIRE).build(), dialling, api);
+  }
+
+  /**
+   * A sound certificate may have only a name that clients use, which nothing here lists. So it must
+   * share one with the last that was presented, and a first must not be plainly another replica's.
+   */
+  private void checkNames(Set<String> names) throws IOException {
+    Set<String> before = known.namesOf(host);
+    boolean foreign =
+        before.isEmpty()
+            ? !Collections.disjoint(names, siblings)
+            : Collections.disjoint(names, before);
+    if (foreign && !names.contains(machineOf(host))) {
+      throw new ConfigException(
+          certificateFile,
+          "certificate: it is for %s, so no client could reach %s; copy this process's own files%s"
+              .formatted(
+                  String.join(", ", names),
+                  host,
+                  before.isEmpty()
+                      ? ""
+                      : ", or if it has a new name, delete " + known.namesFile(host)),
+          null);
+    }
+    known.keepNames(host, names);
+  }
+
+  private String machineOf(HostId each) {
+    return canonical(directory.address(each).host());
+  }
+
+  /** An IPv6 address has many spellings. */
+  private static String canonical(String name) {
+    byte[] address = NetUtil.createByteArrayFromIpAddressString(name);
+    return address == null ? name.toLowerCase(Locale.ROOT) : NetUtil.bytesToIpAddress(address);
   }
 
   private @Nullable String faultIn(List<X509Certificate> chain) {

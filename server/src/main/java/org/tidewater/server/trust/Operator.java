@@ -4,6 +4,7 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
 import org.tidewater.api.operator.Card;
+import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.Edition;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.Address;
@@ -25,45 +26,43 @@ public record Operator(X509Certificate founding, Card card, List<X509Certificate
   }
 
   /**
-   * Takes each edition that is newer than the one here. An old card changes nothing, so nobody can
-   * undo a revocation by showing one.
+   * Takes each edition that has news. None undoes what another shut out, in whatever order they
+   * come.
    *
    * @throws IllegalArgumentException if a newer edition is unsound
    */
   public Operator updated(Card offered) {
     Operator known = this;
     for (Edition edition : offered.editions()) {
-      if (edition.number() > known.card.number()) {
+      if (!known.card.lacks(edition)) {
+        continue;
+      }
+      if (edition.isSignedBy(known.authorities, name())) {
         known = known.next(edition);
+      } else if (edition.number() > known.card.number()) {
+        throw new IllegalArgumentException(
+            "edition %d is not signed by a present authority of %s"
+                .formatted(edition.number(), name()));
       }
     }
     return known;
   }
 
   private Operator next(Edition edition) {
-    byte[] signed = edition.signedBytes(name());
-    if (authorities.stream()
-        .noneMatch(ca -> Certificates.verifies(ca, signed, edition.signature()))) {
-      throw new IllegalArgumentException(
-          "edition %d is not signed by a present authority of %s"
-              .formatted(edition.number(), name()));
-    }
     for (Edition.Move move : edition.moves()) {
       var _ = Address.parse(move.address());
     }
+    Card next = card.with(edition);
     return new Operator(
-        founding,
-        card.with(edition),
-        edition.authorities().stream().map(Certificates::decode).toList());
+        founding, next, next.authorities().stream().map(Certificates::decode).toList());
   }
 
   public Optional<Edition.Move> moveOf(HostId host) {
-    return card.latest().flatMap(edition -> edition.moveOf(host.value()));
+    return card.moveOf(host.value());
   }
 
   public boolean hasRevoked(X509Certificate certificate) {
-    String serial = Certificates.serial(certificate);
-    return card.latest().filter(edition -> edition.revoked().contains(serial)).isPresent();
+    return card.revokes(Certificates.serial(certificate));
   }
 
   /** Whether the host has gone to another machine since this certificate was issued. */
@@ -78,23 +77,7 @@ public record Operator(X509Certificate founding, Card card, List<X509Certificate
    * That is how a neighbour that missed a change of authority comes to hear of it.
    */
   public boolean hasSigned(List<X509Certificate> chain) {
-    for (int at = 0; at < chain.size(); at++) {
-      X509Certificate certificate = chain.get(at);
-      if (authorities.stream().anyMatch(ca -> Certificates.isIssuedBy(ca, certificate))) {
-        return isUnbroken(chain.subList(0, at + 1));
-      }
-    }
-    return false;
-  }
-
-  private static boolean isUnbroken(List<X509Certificate> chain) {
-    for (int at = 1; at < chain.size(); at++) {
-      X509Certificate signer = chain.get(at);
-      if (signer.getBasicConstraints() < 0 || !Certificates.isIssuedBy(signer, chain.get(at - 1))) {
-        return false;
-      }
-    }
-    return true;
+    return Certificates.leadsTo(chain, authorities);
   }
 
   /** Whether this is a good certificate of one of the operator's processes. */

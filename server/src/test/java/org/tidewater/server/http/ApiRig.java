@@ -77,6 +77,8 @@ final class ApiRig implements AutoCloseable {
   /** How many the first port has accepted. */
   final AtomicInteger connections = new AtomicInteger();
 
+  final Authority authority = new Authority("test");
+  final KnownOperators knownOperators;
   final Ledger csd;
   final Ledger reserve;
 
@@ -84,12 +86,10 @@ final class ApiRig implements AutoCloseable {
   private final List<Throwable> escaped = new CopyOnWriteArrayList<>();
   private final List<EmbeddedChannel> bare = new ArrayList<>();
   private final Path caFile;
-  private final KnownOperators knownOperators;
   private final SSLContext trust;
   private final HttpClient http;
 
   ApiRig(Path folder, Limits limits) throws IOException, GeneralSecurityException {
-    Authority authority = new Authority("test");
     knownOperators = new LoneOperator(authority);
     caFile = Files.writeString(folder.resolve("ca.pem"), authority.identity().certificatePem());
     trust = trusting(authority);

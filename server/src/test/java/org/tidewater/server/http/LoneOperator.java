@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.tidewater.api.operator.Card;
+import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.Contact;
 import org.tidewater.api.operator.JoinRequest;
 import org.tidewater.api.operator.Peers;
@@ -17,12 +18,11 @@ import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.server.http.control.KnownOperators;
 import org.tidewater.server.pki.Authority;
-import org.tidewater.server.trust.Certificates;
 import org.tidewater.server.trust.Operator;
 
 /** The operator "test", with no connections. */
 final class LoneOperator implements KnownOperators {
-  private Operator operator;
+  private volatile Operator operator;
 
   LoneOperator(Authority authority) {
     operator = Operator.founded("test", authority.identity().certificate());

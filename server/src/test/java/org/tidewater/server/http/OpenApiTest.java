@@ -88,7 +88,7 @@ class OpenApiTest {
   @Test
   void listsExactlyTheEndpoints() {
     assertThat(document.get("paths").valueStream().mapToInt(JsonNode::size).sum())
-        .isEqualTo(Endpoint.values().length + 3);
+        .isEqualTo(Endpoint.values().length + 4);
     for (Endpoint endpoint : Endpoint.values()) {
       JsonNode operation = operation(endpoint);
       assertThat(operation.at("/tags/0").asString())

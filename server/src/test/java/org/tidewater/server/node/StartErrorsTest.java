@@ -17,9 +17,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.api.operator.Card;
+import org.tidewater.api.operator.Cards;
+import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.Edition;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.server.StubResolver;
 import org.tidewater.server.config.ConfigFiles;
@@ -31,8 +34,6 @@ import org.tidewater.server.loop.SystemClock;
 import org.tidewater.server.loop.SystemRandomness;
 import org.tidewater.server.pki.Authority;
 import org.tidewater.server.pki.Identity;
-import org.tidewater.server.trust.Cards;
-import org.tidewater.server.trust.Certificates;
 
 /** A process that cannot start says which setting is at fault, and what to do. */
 @Timeout(60)
@@ -152,6 +153,21 @@ class StartErrorsTest {
     }
 
     assertRefused("it is another network's", "move it aside");
+  }
+
+  @Test
+  void anotherReplicasDisk() throws IOException {
+    listenOnFreePorts();
+    Node.start(folder.resolve("node.json"), _ -> {}).close();
+    HostId own = ConfigFiles.readNode(folder.resolve("node.json")).loops().getFirst().host();
+    Path data = folder.resolve("data");
+    Files.move(data.resolve(own.value()), data.resolve("sibling-1"));
+
+    assertRefused("holds the data of sibling-1", "its own disk");
+    assertThat(data.resolve(own.value())).doesNotExist();
+
+    Files.move(data.resolve("sibling-1"), data.resolve(own + ".damaged"));
+    Node.start(folder.resolve("node.json"), _ -> {}).close();
   }
 
   private void listenOnFreePorts() throws IOException {

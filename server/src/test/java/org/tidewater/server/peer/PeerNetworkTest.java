@@ -44,6 +44,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.operator.Card;
+import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.Edition;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.replica.port.HostId;
@@ -56,7 +57,6 @@ import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.loop.SystemClock;
 import org.tidewater.server.pki.Authority;
 import org.tidewater.server.pki.Identity;
-import org.tidewater.server.trust.Certificates;
 import org.tidewater.server.trust.Directory;
 import org.tidewater.server.trust.NodeTls;
 import org.tidewater.server.trust.Operator;
@@ -162,17 +162,58 @@ class PeerNetworkTest {
   }
 
   @Test
-  @ExpectedToFail(value = "clients-ignore-revocation", withExceptions = AssertionError.class)
-  void aClientRefusesARevokedCertificate() throws Exception {
-    Identity stolen = HARBOR.issue(LOOPBACK);
-    shown.add(
-        card(HARBOR, "harbor", List.of(), List.of(Certificates.serial(stolen.certificate()))));
-    try (Socket _ = connect(HARBOR.issue(LOOPBACK), "harbor-1", "harbor-0")) {
-      received.take();
-    }
+  void aRevocationComesBackOverAConnectionThatItsOperatorDidNotDial() throws Exception {
+    Sender early = new Sender("harbor-0");
+    assertThat(early.sendUntilReceived(400)).isNotNull();
+    shown.add(card(ALDER, "alder", List.of(), List.of("1f")));
 
-    try (SSLSocket client = clientOf(stolen)) {
-      assertThatThrownBy(client::startHandshake).isInstanceOf(IOException.class);
+    // Nobody listens at harbor-1's address, so harbor-0 can never dial it.
+    try (Socket _ = connect(ALDER.issue(LOOPBACK), "alder-2", "harbor-0")) {
+      awaitEditionsTaken(2);
+    }
+    new Sender("harbor-0").send(1);
+    awaitEditionsTaken(3);
+  }
+
+  @Test
+  void aNeighbourWithOtherSettingsIsHeardOnlyAboutItsRevocations() throws Exception {
+    Identity stolen = ALDER.issue(LOOPBACK);
+    diallersSettings = "another digest";
+    shown.add(card(ALDER, "alder", List.of(), List.of(Certificates.serial(stolen.certificate()))));
+    assertRefused(ALDER.issue(LOOPBACK), "alder-2", "harbor-0");
+    awaitEditionsTaken(1);
+
+    diallersSettings = SETTINGS;
+    assertRefused(stolen, "alder-1", "harbor-0");
+  }
+
+  @Test
+  void aFirstStartRefusesAnotherReplicasCertificate(@TempDir Path unused) throws Exception {
+    for (String name : List.of("harbor.crt", "meridian.crt", "alder.crt")) {
+      Files.copy(folder.resolve(name), unused.resolve(name));
+    }
+    NodeConfig config =
+        ConfigFiles.readNode(Files.writeString(unused.resolve("node.json"), Examples.CUSTODIAN));
+    Directory directory =
+        new Directory(config, config.loops().getFirst(), unused, listener(_ -> {}));
+    HostId self = new HostId("harbor-0");
+    HARBOR
+        .issue(List.of(directory.address(new HostId("harbor-1")).host()))
+        .write(unused.resolve("node.crt"), unused.resolve("node.key"));
+
+    assertThatThrownBy(() -> new NodeTls(config, self, unused, directory))
+        .hasMessageContaining("copy this process's own files");
+
+    Identity forClientsOnly = HARBOR.issue(List.of("api.example"));
+    Files.writeString(unused.resolve("node.crt"), forClientsOnly.certificatePem());
+    Files.writeString(unused.resolve("node.key"), forClientsOnly.keyPem());
+    assertThat(new NodeTls(config, self, unused, directory).certificate())
+        .isEqualTo(forClientsOnly.certificate());
+  }
+
+  private void awaitEditionsTaken(int count) throws InterruptedException {
+    while (replaced.size() < count) {
+      Thread.sleep(10);
     }
   }
 

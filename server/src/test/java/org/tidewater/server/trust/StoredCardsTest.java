@@ -7,6 +7,8 @@ import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.tidewater.api.operator.Cards;
+import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.Contact;
 import org.tidewater.api.operator.Edition;
 import org.tidewater.api.operator.Introduction;

@@ -29,11 +29,14 @@ import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.read.ReadEndpoints;
 import org.tidewater.server.translate.Documents;
+import org.tidewater.server.translate.Fields;
 import org.tidewater.server.translate.Grants;
 import org.tidewater.server.translate.Refusals;
 
 /** Issues, revokes and lists credentials, and tells a caller what its own allows. */
 public final class CredentialEndpoints {
+  /** How far a replica's idea of the time may lag the log's. A new token must never seem old. */
+  private static final long CLOCKS_MILLIS = 1_000;
 
   private final KnownOperators knownOperators;
 
@@ -76,6 +79,18 @@ public final class CredentialEndpoints {
     if (known.findByToken(grant.tokenSha256()) == null
         && knownOperators.hasSeenToken(caller.replica().name(), grant)) {
       throw new ApiException(Refusals.of(Refusal.TOKEN_USED, Field.TOKEN_SHA256));
+    }
+    Long ageMillis = request.tokenAgeMillis();
+    if (ageMillis != null && ageMillis < 0) {
+      throw Fields.invalid("token_age_millis", "an age is not negative");
+    }
+    if (ageMillis != null
+        && known.findByToken(grant.tokenSha256()) == null
+        && known.mayHaveForgotten(caller.replica().agreedMillis() + CLOCKS_MILLIS - ageMillis)) {
+      throw new ApiException(
+          ErrorCode.CREDENTIAL_CONFLICT,
+          "token_age_millis",
+          "this token was drawn before the ledger was restored, and may have been revoked since the backup; draw a new one");
     }
     change(caller, new Access.Issue(grant), grant.name(), token, reply);
   }

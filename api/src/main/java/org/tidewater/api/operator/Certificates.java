@@ -1,15 +1,9 @@
-package org.tidewater.server.trust;
-
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+package org.tidewater.api.operator;
 
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.Key;
-import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateEncodingException;
@@ -17,7 +11,6 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
-import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.HexFormat;
@@ -30,7 +23,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tidewater.protocol.wire.Sha256;
-import org.tidewater.server.config.ConfigException;
 
 /** Certificates, keys and signatures, with the JDK alone. */
 public final class Certificates {
@@ -38,47 +30,8 @@ public final class Certificates {
   public static final String EDITION_UNIT = "edition ";
 
   private static final Pattern EDITION = Pattern.compile("OU=" + EDITION_UNIT + "(\\d{1,9})");
-  private static final Pattern PEM_FENCE = Pattern.compile("-----(BEGIN|END) PRIVATE KEY-----");
 
   private Certificates() {}
-
-  /** All that a PEM file holds, which is at least one. */
-  public static List<X509Certificate> read(Path file) throws IOException {
-    String problem = "expected an X.509 certificate, as PEM; copy the file again";
-    try (InputStream in = Files.newInputStream(file)) {
-      List<X509Certificate> chain =
-          CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
-              .map(X509Certificate.class::cast)
-              .toList();
-      if (chain.isEmpty()) {
-        throw new ConfigException(file, problem, null);
-      }
-      return chain;
-    } catch (CertificateException e) {
-      throw new ConfigException(file, problem, e);
-    }
-  }
-
-  /** Reads a PKCS #8 key, which must be that of the certificate. */
-  public static PrivateKey readKey(Path file, X509Certificate certificate) throws IOException {
-    String problem =
-        "not the PKCS #8 key of certificate "
-            + serial(certificate)
-            + "; copy the two files together";
-    try {
-      String text = PEM_FENCE.matcher(Files.readString(file, ISO_8859_1)).replaceAll("");
-      PrivateKey key =
-          KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
-              .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(text)));
-      byte[] sample = new byte[1];
-      if (!verifies(certificate, sample, sign(key, sample))) {
-        throw new ConfigException(file, problem, null);
-      }
-      return key;
-    } catch (GeneralSecurityException | IllegalArgumentException e) {
-      throw new ConfigException(file, problem, e);
-    }
-  }
 
   public static String encode(X509Certificate certificate) {
     try {
@@ -136,6 +89,27 @@ public final class Certificates {
     } catch (GeneralSecurityException e) {
       return false;
     }
+  }
+
+  /** Whether one of these signed the first certificate, or signed its signer as a successor. */
+  public static boolean leadsTo(List<X509Certificate> chain, List<X509Certificate> authorities) {
+    for (int at = 0; at < chain.size(); at++) {
+      X509Certificate certificate = chain.get(at);
+      if (authorities.stream().anyMatch(ca -> isIssuedBy(ca, certificate))) {
+        return isUnbroken(chain.subList(0, at + 1));
+      }
+    }
+    return false;
+  }
+
+  private static boolean isUnbroken(List<X509Certificate> chain) {
+    for (int at = 1; at < chain.size(); at++) {
+      X509Certificate signer = chain.get(at);
+      if (signer.getBasicConstraints() < 0 || !isIssuedBy(signer, chain.get(at - 1))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns Base64. */

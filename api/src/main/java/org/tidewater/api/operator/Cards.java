@@ -1,19 +1,18 @@
-package org.tidewater.server.trust;
+package org.tidewater.api.operator;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.tidewater.api.operator.Card;
-import org.tidewater.api.operator.PublicFiles;
 
-/** A file of cards: those that a process was given, or those that a host has learned. */
+/**
+ * A file of cards: those that a process was given, or those that a host or a client has learned.
+ */
 public record Cards(int version, List<Card> cards) {
   /** The optional file beside a process's configuration. */
   public static final String GIVEN = "cards.json";
@@ -29,17 +28,17 @@ public record Cards(int version, List<Card> cards) {
         : List.of();
   }
 
-  /** The latest edition of each operator's, in order of name. Nothing is verified. */
+  /** In order of name, less each that adds nothing to another. Nothing is verified. */
   public static List<Card> newest(Stream<Card> cards) {
-    return List.copyOf(
-        cards
-            .collect(
-                Collectors.toMap(
-                    Card::operator,
-                    card -> card,
-                    BinaryOperator.maxBy(Comparator.comparingInt(Card::number)),
-                    TreeMap::new))
-            .values());
+    Map<String, List<Card>> byOperator = new TreeMap<>();
+    cards.forEach(card -> {
+      List<Card> kept = byOperator.computeIfAbsent(card.operator(), _ -> new ArrayList<>());
+      if (kept.stream().allMatch(other -> other.lacksAnyOf(card))) {
+        kept.removeIf(other -> !card.lacksAnyOf(other));
+        kept.add(card);
+      }
+    });
+    return byOperator.values().stream().flatMap(List::stream).toList();
   }
 
   public static String toJson(Collection<Card> cards) {
