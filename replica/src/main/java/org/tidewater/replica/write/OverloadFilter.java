@@ -55,11 +55,8 @@ public final class OverloadFilter {
         requests,
         request -> refusalOrRepeat(request, wallMillis),
         done,
+        group::catchUp,
         (rest, answered) -> {
-          if (rest.isEmpty() && !requests.isEmpty()) {
-            group.catchUp(answered);
-            return;
-          }
           int sales = (int) rest.stream().filter(one -> Pacer.paces(one, wallMillis)).count();
           salesAhead += sales;
           group.log(
@@ -79,12 +76,13 @@ public final class OverloadFilter {
         : books.rehearse(List.of(request), wallMillis).getFirst();
   }
 
-  /** {@code unlogged} answers each request that is put off, once {@code send} has succeeded. */
+  /** {@code unlogged} answers each request that is put off, once the books are fresh. */
   static void split(
       BitSet putOff,
       List<? extends Command.Request> requests,
       Function<Command.Request, Result> unlogged,
       Consumer<Answer<List<Result>>> done,
+      Consumer<Consumer<Answer<List<Result>>>> catchUp,
       BiConsumer<List<? extends Command.Request>, Consumer<Answer<List<Result>>>> send) {
     if (putOff.isEmpty()) {
       send.accept(requests, done);
@@ -94,8 +92,7 @@ public final class OverloadFilter {
     for (int i = putOff.nextClearBit(0); i < requests.size(); i = putOff.nextClearBit(i + 1)) {
       rest.add(requests.get(i));
     }
-    send.accept(
-        rest,
+    Consumer<Answer<List<Result>>> merge =
         answer -> {
           if (!(answer instanceof Answer.Ok<List<Result>>(List<Result> others))) {
             done.accept(answer);
@@ -107,6 +104,11 @@ public final class OverloadFilter {
             results.add(putOff.get(i) ? unlogged.apply(requests.get(i)) : other.next());
           }
           done.accept(new Answer.Ok<>(results));
-        });
+        };
+    if (rest.isEmpty()) {
+      catchUp.accept(merge);
+    } else {
+      send.accept(rest, merge);
+    }
   }
 }

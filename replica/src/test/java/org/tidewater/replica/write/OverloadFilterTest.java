@@ -23,6 +23,7 @@ class OverloadFilterTest {
       Stream.of("a", "b", "c").map(AccountPath::new).map(Command.Open::new).toList();
   private final List<List<? extends Command.Request>> logged = new ArrayList<>();
   private final List<Answer<List<Result>>> answers = new ArrayList<>();
+  private int catchUps;
 
   @Test
   void onlyTheOthersAreLoggedAndResultsKeepTheirPlaces() {
@@ -36,7 +37,8 @@ class OverloadFilterTest {
   void aBatchThatIsAllPutOffCostsNoEntry() {
     submit(0, 1, 2);
 
-    assertThat(logged).containsExactly(List.of());
+    assertThat(logged).isEmpty();
+    assertThat(catchUps).isOne();
     assertThat(answers).containsExactly(new Answer.Ok<>(List.of(PUT_OFF, PUT_OFF, PUT_OFF)));
   }
 
@@ -48,6 +50,10 @@ class OverloadFilterTest {
         requests,
         _ -> PUT_OFF,
         answers::add,
+        done -> {
+          catchUps++;
+          done.accept(new Answer.Ok<>(List.of()));
+        },
         (rest, done) -> {
           logged.add(rest);
           done.accept(new Answer.Ok<>(Collections.nCopies(rest.size(), Result.DONE)));

@@ -17,6 +17,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.server.http.caller.FullRoom;
 import org.tidewater.server.http.side.ByteChunks;
 
 /** What Netty's decoder leaves to its user. */
@@ -172,7 +174,7 @@ class HttpLimitsTest {
   }
 
   @Test
-  void aClientThatStopsInABodyOrStopsReadingLosesItsConnection() {
+  void aClientThatStopsInABodyOrWhoseRepliesAreInTheWayLosesItsConnection() {
     EmbeddedChannel sending = connect(head("POST accounts", DESK, "Content-Length: 99") + "{");
     EmbeddedChannel slow = connect(head("GET health", DESK));
     stall(slow);
@@ -188,6 +190,22 @@ class HttpLimitsTest {
     assertThat(all).allMatch(EmbeddedChannel::isOpen);
     all.forEach(channel -> pass(channel, 15));
     assertThat(all).map(EmbeddedChannel::isOpen).containsExactly(false, false, true, true);
+  }
+
+  @Test
+  void aReplyThatFillsTheRoomIsLeftAloneUntilARequestIsRefused() {
+    EmbeddedChannel slow = connect(head("GET health", OPERATOR));
+    stall(slow);
+    send(slow, head("GET health", OPERATOR, "X-Padding: " + "x".repeat(7_000)).repeat(20));
+
+    FullRoom.during(() -> {
+      IntStream.range(0, 4).forEach(_ -> pass(slow, 15));
+      assertThat(slow.isOpen()).isTrue();
+
+      assertThat(replies(connect(head("GET status", OPERATOR)))).startsWith("HTTP/1.1 429");
+      pass(slow, 15);
+      assertThat(slow.isOpen()).isFalse();
+    });
   }
 
   @Test

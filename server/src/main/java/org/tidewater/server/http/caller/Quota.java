@@ -22,6 +22,7 @@ public final class Quota {
   private final RequestRoom room;
   private final boolean operator;
   private long heldBytes;
+  private long refusals;
   private int sideJobs;
   private CompletableFuture<?> lastSideJob = CompletableFuture.completedFuture(null);
 
@@ -75,7 +76,27 @@ public final class Quota {
    * For a request that has begun, and holds so much. The room never refuses it for its own size.
    */
   public boolean isFullBesides(long ownBytes) {
-    return heldBytes > MAX_HELD_BYTES || room.isFullFor(heldBytes, operator, ownBytes);
+    if (heldBytes > MAX_HELD_BYTES) {
+      refusals++;
+      return true;
+    }
+    boolean full = room.isFullFor(heldBytes, operator, ownBytes);
+    if (full) {
+      room.noteRefusal();
+    }
+    return full;
+  }
+
+  /** Grows whenever a request is refused for room that this credential shares. */
+  public long refusals() {
+    return refusals + room.refusals();
+  }
+
+  /** Whether it holds room for which a request has been refused since {@code refusals} was read. */
+  public boolean isInTheWaySince(long refusalsThen) {
+    return refusals() > refusalsThen
+        && heldBytes > RequestRoom.LITTLE_BYTES
+        && (heldBytes > MAX_HELD_BYTES || room.isFullFor(heldBytes, operator, 0));
   }
 
   /** Others' long answers must not keep a desk that holds little from a short write. */

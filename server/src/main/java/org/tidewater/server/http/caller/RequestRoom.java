@@ -15,6 +15,7 @@ public final class RequestRoom {
 
   private final long capacity;
   private final AtomicLong heldBytes = new AtomicLong();
+  private final AtomicLong refusals = new AtomicLong();
 
   RequestRoom(long capacity) {
     this.capacity = capacity;
@@ -26,6 +27,14 @@ public final class RequestRoom {
 
   long heldBytes() {
     return heldBytes.get();
+  }
+
+  void noteRefusal() {
+    refusals.incrementAndGet();
+  }
+
+  long refusals() {
+    return refusals.get();
   }
 
   void add(long bytes) {

@@ -55,6 +55,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private ScheduledFuture<?> idleCheck;
   private int load;
   private int untaken;
+
+  /** The quota's count when the oldest untaken reply was written. */
+  private long refusalsBefore;
+
   private @Nullable Quota quota;
   private boolean known;
   private boolean ending;
@@ -109,7 +113,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
    * one that is in nobody's way is left alone. A stream or a download has limits of its own.
    */
   public boolean hasUntakenReplies() {
-    return untaken > 0 && stream == null && quota != null && quota.isFullForShort();
+    return untaken > 0 && stream == null && quota != null && quota.isInTheWaySince(refusalsBefore);
   }
 
   public RequestOrder order() {
@@ -155,7 +159,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   void sendFinished() {
     while (!waiting.isEmpty() && waiting.getFirst().response() != null) {
       Reply reply = waiting.removeFirst();
-      untaken++;
+      if (untaken++ == 0 && quota != null) {
+        refusalsBefore = quota.refusals();
+      }
       ChannelFuture written =
           sendResponse(requireNonNull(reply.response()))
               .addListener(_ -> {
