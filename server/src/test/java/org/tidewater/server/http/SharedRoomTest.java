@@ -43,8 +43,12 @@ class SharedRoomTest extends WithClient {
   void aFilesAnswerThatIsNotTakenIsNotCountedTwice() throws IOException {
     String file =
         IntStream.range(0, 20_000)
-            .mapToObj(n -> "r%d,receive,%s,1,%s,a\n".formatted(n, ApiRig.ISIN, deadline))
-            .collect(joining("", "reference,side,isin,quantity,deadline,securities_account\n", ""));
+            .mapToObj(n -> "r%d,receive,%s,1,,,%s,a\n".formatted(n, ApiRig.ISIN, deadline))
+            .collect(
+                joining(
+                    "",
+                    "reference,side,isin,quantity,amount,currency,deadline,securities_account\n",
+                    ""));
     String head =
         "POST /v1/ledgers/csd/files?format=sese024 HTTP/1.1\r\nAuthorization: Bearer "
             + ApiRig.DESK
