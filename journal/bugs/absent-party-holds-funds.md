@@ -6,16 +6,26 @@ Our own page on liquidity, which admitted it.
 
 ## How it showed
 
-A paused sale with no buyer keeps its earmark for the whole pause, up to an hour. A payment with a priority and no receiver keeps its funds from lower priorities until it ends.
+A payment with a priority and no receiver kept its funds from lower priorities until it ended, so a covered purchase behind it expired. A paused sale with no buyer keeps its earmark for the whole pause, up to an hour.
 
 ## Cause
 
-A paused party may send nothing, or the message would point to the credit. A payer sends no EXPECT, so a refund is all that it hears, whether its receiver is absent or an attempt failed.
+A payer sends no EXPECT, so a refund is all that it hears, whether its receiver is absent or late. A paused party may send nothing, or the message would point to the credit.
 
 ## Fix
 
-None yet, and none was tried. Those behind a pause shorten it to fit their deadlines. Letting a payer's lien lapse would give its funds away after any ordinary failure.
+**The payment is fixed.** Its lien lapses after 20 s of refunds, and after 2 s if it holds back one that has under 5 s left. A stall on its own route renews it. Letting it lapse after 2 s in all cases was tried first. That failed `PriorityTest.aBackOffKeepsTheFundsFromANewcomer`, whose receiver is 15 s late. The payer sees the same in both histories, so any time is a compromise.
+
+**The pause has no fix.** Take two sales of one priority, and a credit that funds one. In one history the first has a buyer, and in the other it has none. The ledger's logs are the same until it sends the first's EXPECT, since nothing comes down for a hash that has not gone up. In the first history the line's order gives that sale the shares, so in both the second must wait for that EXPECT. And it may not go before the pause ends, or its moment would point to the credit. So making way sooner gives up either the order or the pause.
+
+Letting the second pause alongside would only change the word in its status. If it then went as soon as the first's earmark lapsed, the fixed interval would show a parent that the two share an account. If it drew again whenever its own pause had ended first, its mean wait would fall only from one window to eleven twelfths of one.
+
+The harm is a delay, and not a loss: a pause is cut to a quarter of the time that those behind it have left, and holds back no equal that is about to expire.
 
 ## Test
 
-`KnownWaitsTest.aPausedSaleWithNoBuyerSoonMakesWay`, and the test after it. Both are expected to fail.
+`AbsenceTest.aPaymentWithNoReceiverMakesWayAfterTwentySeconds` and the two tests after it. `NaiveWaitingTest` now draws such payments too. `KnownWaitsTest.aPausedSaleWithNoBuyerSoonMakesWay` is expected to fail.
+
+## Cost
+
+A payment with a priority can lose its funds to a lower one if its receiver is over 20 s late, or over 2 s while the lower one is about to expire. A payer with a priority pings as it retries.

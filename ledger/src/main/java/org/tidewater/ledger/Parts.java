@@ -94,6 +94,9 @@ final class Parts {
 
   private void posted(Account account, Asset asset, long amount, Cause cause) {
     journal.post(account, asset, amount, cause);
+    if (amount < 0) {
+      parties.room().debited(asset);
+    }
     digest.posted(account.pathHash(), asset, amount);
   }
 }

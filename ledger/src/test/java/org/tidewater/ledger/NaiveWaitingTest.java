@@ -108,8 +108,7 @@ class NaiveWaitingTest {
     Split whole = split(EURO, cash.leg().amount().units());
     int priority = random.nextInt(10);
     boolean isAwaited = random.nextInt(5) > 0;
-    // A payment with no receiver keeps its funds from lower priorities until it expires.
-    boolean isPayment = random.nextInt(3) == 0 && (isAwaited || priority == 0);
+    boolean isPayment = random.nextInt(3) == 0;
     Order.Settle theirs =
         isPayment
             ? Orders.receipt(whole, deadline)

@@ -11,6 +11,7 @@ import static org.tidewater.ledger.command.Status.SHORT;
 
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,7 @@ import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.config.Limit;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.LedgerName;
@@ -139,7 +141,7 @@ class ReservationTest {
     Handle low = pay(100);
     assertThat(low.status()).isEqualTo(SHORT);
 
-    net.pass(2_000);
+    net.pass(2_500);
 
     assertThat(low.status()).isNotEqualTo(SHORT);
   }
@@ -179,6 +181,30 @@ class ReservationTest {
     move(SPARE, MAIN, 10);
     assertThat(block.status()).isEqualTo(SHORT);
     assertThat(pay(100).status()).isEqualTo(SETTLED);
+  }
+
+  @Test
+  void evenInAFullLedgerAndAmongManyBlocks() {
+    Orders.giveADesk(net, "alpha");
+    List<AccountPath> accounts = Orders.open(net, "alpha", "f/%d", 1_000);
+    Split shares = Orders.spread(SHARE, accounts, 1);
+    List<Handle> blocks =
+        Stream.generate(() -> instruct(Orders.sale(shares, net.in(86_400_000), 0)))
+            .limit(30)
+            .toList();
+    net.apply("alpha", new Command.RaiseLimit(Limit.MEMORY_MIB, 12));
+    Orders.open(net, "alpha", "more/%d", 45_000);
+    Orders.fund(net, "alpha", Orders.spread(SHARE, accounts, 30));
+    net.pass(200);
+    assertThat(blocks).extracting(Handle::status).containsOnly(PENDING);
+
+    instruct(new Order.Move(accounts.getLast(), MAIN, new Leg(SHARE, new Amount(30))));
+    assertThat(blocks).extracting(Handle::status).contains(PENDING, SHORT);
+    net.restoreTwin("alpha");
+    net.pass(200);
+
+    assertThat(blocks).extracting(Handle::status).containsOnly(SHORT);
+    net.restoreTwin("alpha");
   }
 
   @Test

@@ -48,6 +48,16 @@ public final class ResolvedLeg {
     return others == null || share == 0 ? this : others[share - 1];
   }
 
+  /** Whether every account has its share, locked or not. */
+  public boolean isCovered() {
+    for (int share = 0; share < shares(); share++) {
+      if (account(share).balance(asset) < units(share)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Whether every account can pay its share now. */
   public boolean isFunded() {
     for (int share = 0; share < shares(); share++) {

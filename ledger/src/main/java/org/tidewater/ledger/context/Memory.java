@@ -18,7 +18,6 @@ public final class Memory {
   /** A replica that is still short of memory repeats its squeeze well within this. */
   public static final long SQUEEZE_MILLIS = 3_000;
 
-  private static final int SPARE_PERCENT = 75;
   private static final int ACCOUNTS_PERCENT = 85;
   private static final int NEW_WORK_PERCENT = 95;
 
@@ -51,11 +50,6 @@ public final class Memory {
   boolean mayBeLimitedTo(int mib) {
     return limits.current().memoryMib() != Limits.NO_MEMORY_LIMIT
         || (long) mib << 20 >= 2 * usedBytes();
-  }
-
-  /** For what a ledger can do without. */
-  public boolean hasRoomToSpare() {
-    return isBelow(SPARE_PERCENT);
   }
 
   /** Accounts are never closed, so they must leave room to trade in. */

@@ -24,6 +24,9 @@ public interface Instructions {
   /** Its lien is due to lapse. Returns how much longer it keeps it, to wait out a stall, or 0. */
   long renewLien(long number);
 
+  /** Whether it keeps a lien that is due, as long as that costs nobody a deadline. */
+  boolean isPatient(long number);
+
   /** Tells it that it has something to do. */
   void wake(long number);
 }

@@ -31,10 +31,6 @@ final class Liens {
       return new Waiter(priority, stake.units(share), number);
     }
 
-    int unchargedBytes() {
-      return priority == 0 ? WaitingRoom.lienBytes(stake.shares()) : 0;
-    }
-
     void write(ByteWriter out) {
       out.writeLong(number).writeLong(lapseMillis);
     }
@@ -47,7 +43,6 @@ final class Liens {
   private final PairMap<Lien> byNumber;
   private final PairMap<Holders> byAccount;
   private final NavigableSet<Lien> byLapse = new TreeSet<>(BY_LAPSE);
-  private long unchargedBytes;
 
   Liens(WaitingFacts register, Salt salt) {
     this.register = register;
@@ -62,7 +57,6 @@ final class Liens {
       return;
     }
     Lien lien = note(number, priority, stake, Agenda.NEVER);
-    unchargedBytes += lien.unchargedBytes();
     for (int share = 0; share < stake.shares(); share++) {
       Waiter holder = lien.on(share);
       byAccount.change(
@@ -87,7 +81,6 @@ final class Liens {
       return null;
     }
     ResolvedLeg stake = lien.stake();
-    unchargedBytes -= lien.unchargedBytes();
     for (int share = 0; share < stake.shares(); share++) {
       Waiter holder = lien.on(share);
       byAccount.change(
@@ -112,11 +105,6 @@ final class Liens {
       register.remove(lien);
     }
     return lien;
-  }
-
-  /** Those of the lowest priority, which their instructions were not charged for. */
-  long unchargedBytes() {
-    return unchargedBytes;
   }
 
   boolean has(long number) {

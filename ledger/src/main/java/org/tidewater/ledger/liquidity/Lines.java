@@ -26,6 +26,8 @@ final class Lines {
 
   private final Surroundings room;
   private final TidyingPace fundingPace = TidyingPace.forStarts();
+  private final PausedBlocks blocks = new PausedBlocks();
+  private final TidyingPace checkingPace = new TidyingPace();
 
   /** By account and asset. */
   private final PairMap<WaitingLine> lines;
@@ -102,6 +104,7 @@ final class Lines {
   void leaveLine(long number) {
     Place place = places.remove(number, 0);
     if (place != null) {
+      blocks.remove(place.line().asset, number);
       place.line().leave(place.waiter());
       mark(place.line());
     }
@@ -178,6 +181,7 @@ final class Lines {
       room.context().later(this::review);
       return;
     }
+    checkBlocks();
     SequencedSet<WaitingLine> reviewed = new LinkedHashSet<>();
     do {
       while (!marked.isEmpty()) {
@@ -232,18 +236,38 @@ final class Lines {
   private void fund(WaitingLine line, Waiter waiter) {
     line.fund(waiter);
     ResolvedLeg stake = room.instructions().stake(waiter.number());
-    if (!joinIfBlocked(waiter.number(), waiter.priority(), stake, WaitingLine::letsLock)
-        && (waiter.priority() > 0 || isWorthWatching(stake))) {
+    if (joinIfBlocked(waiter.number(), waiter.priority(), stake, WaitingLine::letsLock)) {
+      return;
+    }
+    if (waiter.priority() > 0) {
       room.liens().take(waiter.number(), waiter.priority(), stake);
+    } else {
+      watchIfBlock(waiter);
     }
   }
 
-  /**
-   * A lien of the lowest priority keeps nothing from anybody, but lets a debit to any of a block's
-   * accounts end its pause. It was not charged for at acceptance, so a full ledger does without.
-   */
-  private boolean isWorthWatching(ResolvedLeg stake) {
-    return stake.shares() > 1 && room.context().memory().hasRoomToSpare();
+  private void watchIfBlock(Waiter paused) {
+    ResolvedLeg stake = room.instructions().stake(paused.number());
+    if (paused.priority() == 0 && stake.shares() > 1) {
+      blocks.add(stake.asset(), paused.number());
+    }
+  }
+
+  void debited(Asset asset) {
+    blocks.debited(asset);
+    if (blocks.hasSuspect()) {
+      reviewLater();
+    }
+  }
+
+  private void checkBlocks() {
+    while (blocks.hasSuspect() && checkingPace.allowsStep(room.nowMillis())) {
+      long number = blocks.takeSuspect();
+      checkingPace.step(room.nowMillis(), room.instructions().weight(number));
+      if (!room.instructions().stake(number).isCovered()) {
+        unfund(number);
+      }
+    }
   }
 
   private void finish(WaitingLine line) {
@@ -266,9 +290,7 @@ final class Lines {
 
   private void endPauses(WaitingLine line) {
     for (Waiter waiter : line.endPauses()) {
-      if (waiter.priority() == 0) {
-        dropLien(waiter.number());
-      }
+      blocks.remove(line.asset, waiter.number());
       wake(waiter.number());
     }
   }
@@ -288,13 +310,30 @@ final class Lines {
         liens.limit(number, nowMillis + renewalMillis);
       } else {
         room.pace().step(nowMillis, room.instructions().weight(number));
-        dropLien(number);
+        if (room.instructions().isPatient(number) && !holdsBackTheUrgent(number)) {
+          liens.limit(number, nowMillis + Turn.stepMillis(room.context().ladder()));
+        } else {
+          dropLien(number);
+        }
       }
     }
     timers.fire(nowMillis, () -> room.pace().allowsStep(nowMillis), this::runTimers);
-    if (!backlogs.isEmpty() && fundingPace.allowsStep(nowMillis)) {
+    if ((!backlogs.isEmpty() && fundingPace.allowsStep(nowMillis))
+        || (blocks.hasSuspect() && checkingPace.allowsStep(nowMillis))) {
       reviewLater();
     }
+  }
+
+  private boolean holdsBackTheUrgent(long number) {
+    ResolvedLeg stake = room.instructions().stake(number);
+    int priority = room.instructions().priority(number);
+    for (int share = 0; share < stake.shares(); share++) {
+      WaitingLine line = find(stake.account(share), stake.asset());
+      if (line != null && line.hasUrgentUpTo(priority - 1)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void runTimers(WaitingLine line) {
@@ -307,14 +346,19 @@ final class Lines {
   long nextTimerMillis() {
     long nowMillis = room.nowMillis();
     long dueMillis = Math.min(timers.nextMillis(), room.liens().nextLapseMillis());
+    long checkMillis = blocks.hasSuspect() ? nowMillis : Agenda.NEVER;
     return Math.min(
-        room.pace().nextMillis(dueMillis, nowMillis),
+        Math.min(
+            room.pace().nextMillis(dueMillis, nowMillis),
+            checkingPace.nextMillis(checkMillis, nowMillis)),
         backlogs.isEmpty() ? Agenda.NEVER : fundingPace.nextMillis(nowMillis, nowMillis));
   }
 
   /** What a snapshot has besides the {@link WaitingFacts}, and after them. */
   void write(ByteWriter out) {
     fundingPace.write(out.writeLong(tickets));
+    checkingPace.write(out);
+    blocks.write(out);
   }
 
   void restore(ByteReader in, Book book) {
@@ -322,6 +366,7 @@ final class Lines {
       WaitingLine line = open(book.get(AccountPath.read(in)), Asset.read(in));
       line.restore(in);
       line.members().forEach(waiter -> places.add(waiter.number(), 0, new Place(line, waiter)));
+      line.members().filter(line::isPaused).forEach(this::watchIfBlock);
       if (line.backlog != null) {
         backlogs.put(line.backlog, line);
       }
@@ -336,6 +381,8 @@ final class Lines {
       }
       tickets = in.readLong();
       fundingPace.restore(in);
+      checkingPace.restore(in);
+      blocks.restore(in);
     }
   }
 }

@@ -25,6 +25,8 @@ final class Seniority {
   /** A large trade may cost many small ones, so turns divert one part of the flow in this many. */
   private static final int FLOW_PER_TURN = 50;
 
+  private static final long MOST_PATIENCE_MILLIS = 86_400_000;
+
   record Standing(
       long line, int slot, Waiter waiter, long sinceMillis, long sinceFlow, long dueFlow)
       implements Members.Member {
@@ -72,8 +74,8 @@ final class Seniority {
     flow = plus(flow, 1, units);
   }
 
-  /** The turn that is due, if any, given what is neither locked nor earmarked. */
-  @Nullable Turn nextTurn(long free, long nowMillis, Ladder ladder) {
+  /** The turn that is due after a payment, if any, given what is neither locked nor earmarked. */
+  @Nullable Turn nextTurn(long paid, long free, long nowMillis, Ladder ladder) {
     Standing first = sleepers.first();
     if (first == null || flow < nextTurnFlow) {
       return null;
@@ -93,7 +95,13 @@ final class Seniority {
     nextTurnFlow = plus(flow, FLOW_PER_TURN, gap);
     long periodMillis =
         Math.clamp(expectedMillis / 2, ladder.hopMillis(), ladder.longestAttemptMillis());
-    return new Turn(waiter, gap, periodMillis, gap, nowMillis + periodMillis);
+    // Credits of the size of that payment come so far apart.
+    long apartMillis =
+        (nowMillis - first.sinceMillis()) / Math.max(1, (flow - first.sinceFlow()) / paid);
+    long patienceMillis =
+        Math.min(Math.max(PATIENCE * apartMillis, expectedMillis / 2), MOST_PATIENCE_MILLIS);
+    return new Turn(waiter, gap, periodMillis, gap, 0, patienceMillis, 0)
+        .nextPeriod(nowMillis, gap);
   }
 
   /** A turn that was given up diverted nothing, so the next one may come sooner. */

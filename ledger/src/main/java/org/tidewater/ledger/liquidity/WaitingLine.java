@@ -111,7 +111,9 @@ final class WaitingLine implements Comparable<WaitingLine> {
   void paid(long units) {
     seniority.passedBy(units);
     Turn due =
-        turn != null ? null : seniority.nextTurn(free(), room.nowMillis(), room.context().ladder());
+        turn != null
+            ? null
+            : seniority.nextTurn(units, free(), room.nowMillis(), room.context().ladder());
     if (due != null) {
       leave(due.waiter());
       turn = due;
@@ -245,7 +247,9 @@ final class WaitingLine implements Comparable<WaitingLine> {
       if (turn.isWoken()) {
         lapsed.add(waiter);
       } else if (turn.isWorking(gap)) {
-        turn = turn.until(nowMillis + turn.periodMillis(), gap);
+        turn = turn.nextPeriod(nowMillis, gap);
+      } else if (turn.mayGoOn(nowMillis) && !hasUrgentUpTo(waiter.priority())) {
+        turn = turn.drawnOut(nowMillis, room.context().ladder());
       } else {
         seniority.abandoned(turn);
         turn = null;
@@ -253,6 +257,15 @@ final class WaitingLine implements Comparable<WaitingLine> {
       }
     }
     return lapsed;
+  }
+
+  /** Whether one that the balance could pay has only a few seconds left. */
+  boolean hasUrgentUpTo(int priority) {
+    long stepMillis = Turn.stepMillis(room.context().ladder());
+    return seniority.sleepers().tailSet(new Waiter(priority, 0, 0), true).stream()
+        .limit(RIVALS)
+        .anyMatch(rival ->
+            rival.need() <= available() && room.pauseDraw().patienceMillis(rival) < stepMillis);
   }
 
   long nextTimerMillis() {

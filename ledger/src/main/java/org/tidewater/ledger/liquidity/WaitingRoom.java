@@ -40,11 +40,6 @@ public final class WaitingRoom implements WaitReasons {
     return 300 + 150 * accounts;
   }
 
-  /** What it holds beyond what its instructions are charged for. */
-  public long heapBytes() {
-    return room.liens().unchargedBytes();
-  }
-
   /** Takes random bits that no outsider will ever see, from which pauses are drawn. */
   public void stir(long entropy) {
     room.pauseDraw().stir(entropy);
@@ -90,10 +85,13 @@ public final class WaitingRoom implements WaitReasons {
     room.liens().take(number, priority, stake);
   }
 
-  /** Gives the counterparty an earmark's time, and this much more, before any lien lapses. */
-  public void limitLien(long number, long extraMillis) {
-    room.liens()
-        .limit(number, room.nowMillis() + room.settlingTime().earmarkMillis() + extraMillis);
+  /** Gives the counterparty this long, or an earmark's time, before any lien lapses. */
+  public void limitLien(long number, long millis) {
+    lapseLien(number, Math.max(millis, room.settlingTime().earmarkMillis()));
+  }
+
+  public void lapseLien(long number, long afterMillis) {
+    room.liens().limit(number, room.nowMillis() + afterMillis);
   }
 
   /** One that still waits takes its new place in the same line, and so still owes a pause. */
@@ -114,9 +112,12 @@ public final class WaitingRoom implements WaitReasons {
     leave(number);
   }
 
-  /** One of this ledger's instructions has paid, this long after it locked. */
-  public void paid(ResolvedLeg stake, long lockedMillis) {
-    room.settlingTime().observe(lockedMillis);
+  /** A lock has been to a root and back in this time. Internal ones say nothing of that. */
+  public void settledIn(long millis) {
+    room.settlingTime().observe(millis);
+  }
+
+  public void paid(ResolvedLeg stake) {
     lines.forEachOf(stake, WaitingLine::paid);
   }
 
@@ -153,6 +154,11 @@ public final class WaitingRoom implements WaitReasons {
   /** An account has more of an asset available, or a smaller balance. */
   public void changed(Account account, Asset asset) {
     lines.changed(account, asset);
+  }
+
+  /** Some account has less of this asset than it had. */
+  public void debited(Asset asset) {
+    lines.debited(asset);
   }
 
   /** Only starts the load that asking for this account's line will need. */

@@ -53,6 +53,11 @@ final class EnrolledParties implements Instructions {
   }
 
   @Override
+  public boolean isPatient(long number) {
+    return StallWatch.isPatientPayer(table.get(number));
+  }
+
+  @Override
   public void wake(long number) {
     advance.accept(number);
   }

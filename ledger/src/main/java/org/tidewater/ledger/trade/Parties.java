@@ -271,7 +271,7 @@ public final class Parties {
   }
 
   public long heapBytes() {
-    return heapBytes + room().heapBytes();
+    return heapBytes;
   }
 
   long lastNumber() {

@@ -74,6 +74,9 @@ final class Party implements Holder.Owner {
       limitLien();
     } else if (context.nowMillis() < row.restsUntilMillis()) {
       setTimer(Math.min(row.restsUntilMillis(), expiryMillis));
+      if (row.priority() > 0 && StallWatch.isDoubtfulPayer(row)) {
+        parties.room().lapseLien(row.number(), 0);
+      }
     } else {
       setTimer(expiryMillis);
       if (parties.waits().takeTurn(row)) {
@@ -106,7 +109,7 @@ final class Party implements Holder.Owner {
   /** Once a party waits only for its counterparty, it may not hold others up for long. */
   private void limitLien() {
     if (row.priority() > 0) {
-      parties.room().limitLien(row.number(), Backoff.counterpartyMillis(row));
+      parties.room().limitLien(row.number(), parties.waits().stalls().patienceMillis(row));
     }
   }
 
@@ -133,6 +136,7 @@ final class Party implements Holder.Owner {
         lock(context.ladder().bidCutoff(context.nowMillis(), row.deadline()), tag);
       }
     } else {
+      parties.waits().stalls().begins(row);
       // Near the deadline every retry would get the same T, and a root takes each T once.
       Cutoff latest = context.ladder().cutoff(context.nowMillis(), row.deadline());
       lock(new Cutoff(Math.max(0, latest.epochMillis() - row.failures())));
@@ -211,7 +215,10 @@ final class Party implements Holder.Owner {
     parties.dues().booked(row, direction);
     if (direction == OUT) {
       row.become(Giving.PAID);
-      parties.room().paid(stake(OUT), context.nowMillis() - row.lockedMillis());
+      if (!row.scope().isInternal()) {
+        parties.room().settledIn(context.nowMillis() - row.lockedMillis());
+      }
+      parties.room().paid(stake(OUT));
     } else {
       row.become(Getting.RECEIVED);
       if (row.isFinished()) {
@@ -225,7 +232,7 @@ final class Party implements Holder.Owner {
       row.become(Getting.OPEN);
     } else {
       if (requireNonNull(row.lockOf(OUT)).hasPassed(context.nowMillis())) {
-        row.noteLapsed(context.nowMillis());
+        row.noteStall(context.nowMillis());
         Backoff.rest(row, parties.staggerMillis(row.tree(OUT)), context);
       }
       row.become(Giving.OPEN);

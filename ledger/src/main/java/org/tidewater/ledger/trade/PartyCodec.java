@@ -48,7 +48,7 @@ final class PartyCodec {
     row.hold().write(out);
     row.timeline(ladder).write(out.writeBoolean(row.isShadowed()).writeByte(row.priority()));
     row.priorityRevision().write(out);
-    out.writeLong(row.lapsedMillis());
+    out.writeLong(row.stalledMillis());
   }
 
   static PartyRow read(ByteReader in, Maker maker) {
@@ -79,7 +79,7 @@ final class PartyCodec {
     row.setPriority(in.readByte());
     row.setTimeline(Milestones.read(in));
     row.setPriorityRevision(Revision.read(in));
-    row.noteLapsed(in.isBefore(3) ? 0 : in.readLong());
+    row.noteStall(in.isBefore(3) ? 0 : in.readLong());
     return row;
   }
 }

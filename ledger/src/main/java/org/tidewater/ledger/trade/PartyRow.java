@@ -57,7 +57,7 @@ final class PartyRow extends OrderRow {
   private static final Field FAILURES = LAYOUT.bits(8);
   private static final Field TIMER = LAYOUT.word();
   private static final Field RESTS_UNTIL = LAYOUT.word();
-  private static final Field LAPSED = LAYOUT.word();
+  private static final Field STALLED = LAYOUT.word();
   private static final Field PRIORITY_REVISION = LAYOUT.word();
   private static final Field INSTRUCTED = LAYOUT.word();
   private static final Field FUNDED = LAYOUT.word();
@@ -228,13 +228,13 @@ final class PartyRow extends OrderRow {
     set(RESTS_UNTIL, untilMillis);
   }
 
-  /** When a lock of its own last came back only after its cut-off, or 0. */
-  long lapsedMillis() {
-    return get(LAPSED);
+  /** When it last knew of a stall, as from a lock that came back only after its cut-off; or 0. */
+  long stalledMillis() {
+    return get(STALLED);
   }
 
-  void noteLapsed(long nowMillis) {
-    set(LAPSED, nowMillis);
+  void noteStall(long millis) {
+    set(STALLED, Math.max(millis, get(STALLED)));
   }
 
   // Its milestones.

@@ -71,7 +71,7 @@ final class WaitingParties {
     this.relays = relays;
     this.advance = advance;
     this.withdraw = withdraw;
-    this.stalls = new StallWatch(context, lag);
+    this.stalls = new StallWatch(context, lag, table);
     this.room =
         new WaitingRoom(context, new EnrolledParties(table, book, stalls, advance), hasDesks);
     LongUnaryOperator expiryMillis =
@@ -253,6 +253,10 @@ final class WaitingParties {
         .flatMap(Function.identity())
         .mapToLong(Long::longValue)
         .toArray();
+  }
+
+  StallWatch stalls() {
+    return stalls;
   }
 
   WaitingRoom room() {

@@ -1,0 +1,25 @@
+# A turn ended before the next credit, so a larger payment starved
+
+## Found by
+
+The tester of the core.
+
+## How it showed
+
+An account got 100 every second, and a new payment of 100 took each credit. A payment of 120 was still short after 60 credits. One of 300 settled.
+
+## Cause
+
+A turn had to close a quarter of its gap in each period, which is half of the time that the gap should take to fill, and at most 10 s. That can be less than the time between two credits.
+
+## Fix
+
+A period that has not done enough is drawn out, to twice the time between payments like the one that earned the turn, or to half of the expected time. It is not drawn out while a payment that the balance covers has under 5 s left, or a quiet account would let funded payments expire for a credit that may never come.
+
+## Test
+
+`TurnTest`.
+
+## Cost
+
+On an account whose credits stop during a turn, covered small payments wait longer, but not past their deadlines.

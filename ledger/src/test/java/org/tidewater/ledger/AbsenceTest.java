@@ -1,0 +1,172 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+import static org.tidewater.ledger.TestNetwork.split;
+import static org.tidewater.ledger.command.Status.PENDING;
+import static org.tidewater.ledger.command.Status.SETTLED;
+import static org.tidewater.ledger.command.Status.SHORT;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.LedgerName;
+
+/** A lien outlasts a slow or silent route, and not an absent counterparty. */
+class AbsenceTest {
+  private static final long TERM_MILLIS = 60_000;
+
+  private final TestNetwork net =
+      new TestNetwork(
+          Limits.DEFAULT,
+          "cust M -",
+          "bank1 - C",
+          "bank2 - bank1",
+          "bank3 - bank2",
+          "other - C",
+          "alpha cust bank3",
+          "beta cust other",
+          "fund alpha alpha");
+
+  @BeforeEach
+  void fundTheBuyer() {
+    net.fund("beta", EURO, 1_000);
+  }
+
+  /** Nobody has yet called the link stalled, and the quiet has let its round trip be forgotten. */
+  @ParameterizedTest
+  @CsvSource({
+    "alpha, bank3, 400", "alpha, bank3, 1500", "alpha, bank3, 12000", "alpha, bank1, 3000",
+    "fund, bank3, 3000", "fund, bank1, 12000", "fund, C, 1900", "fund, C, 3000"
+  })
+  void aDatedSaleKeepsItsSharesWhileItsRouteIsSilent(String seller, String silent, long millis) {
+    net.fund(seller, SHARE, 100);
+    Handle high = datedSale(seller);
+    net.buy("beta", high);
+    Handle low = datedTransfer(seller);
+    net.pass(990);
+
+    net.hold(hop -> hop.to().equals(silent));
+    net.pass(millis / 2);
+    net.restoreTwin(seller);
+    net.pass(millis / 2);
+    assertThat(low.status()).isEqualTo(SHORT);
+    net.release();
+    net.pass(15_000);
+
+    assertThat(List.of(high.status(), low.status())).containsExactly(SETTLED, SHORT);
+    net.assertEverythingEnds();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alpha", "fund"})
+  void butForUnderTwoSecondsIfItHasNoBuyer(String seller) {
+    net.fund(seller, SHARE, 100);
+    datedSale(seller);
+    Handle low = datedTransfer(seller);
+
+    net.pass(1_000 + 2_000);
+
+    assertThat(low.status()).isNotEqualTo(SHORT);
+  }
+
+  @Test
+  void aPriorityThatIsAnsweredAtOnceSendsNoPing() {
+    net.fund("alpha", SHARE, 100);
+    net.buy("beta", datedSale("alpha"));
+    net.hops.clear();
+
+    net.pass(5_000);
+
+    assertThat(net.balance("beta", SHARE)).isEqualTo(100);
+    assertThat(net.hops).noneMatch(hop -> hop.message() instanceof Message.Ping);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alpha", "fund"})
+  void aPaymentWithNoReceiverMakesWayAfterTwentySeconds(String payer) {
+    net.fund(payer, EURO, 100);
+    Handle absent = pay(payer, receipt(true), 5);
+    Handle present = pay(payer, receipt(false), 0);
+    net.pass(20_000);
+    assertThat(present.status()).isEqualTo(SHORT);
+    net.restoreTwin(payer);
+
+    net.pass(1_000);
+    assertThat(present.status()).isNotEqualTo(SHORT);
+    net.pass(15_000);
+
+    assertThat(List.of(present.status(), absent.status())).containsExactly(SETTLED, SHORT);
+  }
+
+  @Test
+  void andAfterTwoForOneThatWouldExpire() {
+    net.fund("alpha", EURO, 100);
+    pay("alpha", receipt(true), 5);
+    net.pass(4_200);
+    Handle receiver = net.instruct("beta", Orders.receipt(split(EURO, 100), net.in(10_000)));
+    Handle urgent = pay("alpha", receiver, 0);
+
+    net.pass(3_000);
+
+    assertThat(urgent.status()).isEqualTo(SETTLED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"alpha, 3000", "alpha, 34500", "fund, 29000"})
+  void butNotWhileAStallFurtherUpRefusesIt(String payer, long millis) {
+    net.fund(payer, EURO, 100);
+    Handle highs = receipt(false);
+    Handle lows = receipt(false);
+    stallTheCashRoot(true);
+    Handle high = pay(payer, highs, 5);
+    Handle low = pay(payer, lows, 0);
+    for (long passed = 0; passed < millis; passed += 500) {
+      net.pass(500);
+      assertThat(List.of(high.status(), low.status())).containsExactly(PENDING, SHORT);
+    }
+    stallTheCashRoot(false);
+    net.pass(15_000);
+
+    assertThat(List.of(high.status(), low.status())).containsExactly(SETTLED, SHORT);
+  }
+
+  private void stallTheCashRoot(boolean stalled) {
+    net.apply("bank1", new Command.LinkState(new LedgerName("C"), stalled));
+  }
+
+  private Handle datedSale(String seller) {
+    net.idle(seller, 300_000);
+    net.pass(1);
+    Order.Settle sale = Orders.sale(split(SHARE, 100), net.in(TERM_MILLIS), 9);
+    return net.instruct(seller, sale.deferred(net.nowMillis + 1_000, false));
+  }
+
+  private Handle datedTransfer(String seller) {
+    Handle receiver = net.expect("beta", SHARE, 100);
+    Order.Settle transfer = Orders.payment(split(SHARE, 100), receiver, 0);
+    return net.instruct(seller, transfer.deferred(net.nowMillis + 1_000, false));
+  }
+
+  private Handle receipt(boolean isHeld) {
+    Order.Settle receipt = Orders.receipt(split(EURO, 100), net.in(TERM_MILLIS));
+    Handle receiver = net.instruct("beta", receipt.deferred(0, isHeld));
+    net.run();
+    return receiver;
+  }
+
+  private Handle pay(String payer, Handle receiver, int priority) {
+    Handle payment = net.instruct(payer, Orders.payment(split(EURO, 100), receiver, priority));
+    net.run();
+    return payment;
+  }
+}
