@@ -226,7 +226,7 @@ final class Leadership {
   /** In an entry of their own, which lets no time pass. */
   private void logFindings() {
     body.begin(ledger.config().rules(), ledger.nowMillis());
-    guard.contribute(body);
+    guard.contribute(body, uplink::admitted);
     raft.propose(body.finish());
     findingsIndex = raft.last().index();
   }

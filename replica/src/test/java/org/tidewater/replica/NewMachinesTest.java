@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.wire.LinkFrame;
 
-/** A child whose machines have never run may be an old one that has lost them all. */
+/** A ledger whose machines have never run may be an old one, and a backup may be the wrong one. */
 class NewMachinesTest {
   private final Rig rig = Rig.network(1);
 
@@ -25,7 +28,7 @@ class NewMachinesTest {
 
     foundChild(restarts);
 
-    assertThat(restoreParent(backup).isUnwitnessed(Rig.SELLER)).isTrue();
+    assertThat(restore(Rig.CSD, backup).isUnwitnessed(Rig.SELLER)).isTrue();
   }
 
   @ParameterizedTest
@@ -35,17 +38,59 @@ class NewMachinesTest {
 
     foundChild(restarts);
 
-    assertThat(restoreParent(backup).isServing()).isTrue();
+    assertThat(restore(Rig.CSD, backup).isServing()).isTrue();
   }
 
-  private void foundChild(boolean restarts) {
-    for (Machine machine : rig.group(Rig.SELLER)) {
+  @Test
+  void aParentOnNewMachinesConfirmsNoChildsBackupUntilItIsConfirmedItself() throws IOException {
+    byte[] backup = backUp(rig, Rig.SELLER);
+    rig.group(Rig.RESERVE).forEach(Machine::kill);
+    rig.group(Rig.SELLER).forEach(Machine::kill);
+    found(Rig.CSD);
+
+    assertThat(restore(Rig.SELLER, backup).isUnwitnessed(Rig.CSD)).isTrue();
+  }
+
+  @Test
+  void aParentWithAnotherNetworksBackupHoldsItsChildOnlyUntilItHasTheRightOne() throws IOException {
+    byte[] foreign = backUp(Orders.funded(Rig.network(2)), Rig.CSD);
+    byte[] right = backUpParent();
+    Predicate<Rig.Sent> quietRoots = rig.drop;
+    rig.drop =
+        frame ->
+            quietRoots.test(frame)
+                || (frame.from().ledger().equals(Rig.CSD)
+                    && frame.to().ledger().equals(Rig.RESERVE));
+    var _ = restore(Rig.CSD, foreign);
+    Machine deposed = rig.leader(Rig.SELLER);
+    deposed.restartWith(deposed.disk);
+    rig.run(10_000);
+
+    assertThat(recovery(Rig.SELLER).isServing()).isTrue();
+    assertThat(recovery(Rig.SELLER).awaitsParent()).isTrue();
+
+    rig.drop = quietRoots;
+    assertThat(restore(Rig.CSD, right).isUnwitnessed(Rig.SELLER)).isTrue();
+    rig.leader(Rig.CSD).replica().excuse(Rig.SELLER);
+    rig.run(10_000);
+
+    assertThat(recovery(Rig.CSD).isServing()).isTrue();
+    assertThat(recovery(Rig.SELLER).isServing()).isTrue();
+    assertThat(recovery(Rig.SELLER).awaitsParent()).isFalse();
+  }
+
+  private void found(LedgerName ledger) {
+    for (Machine machine : rig.group(ledger)) {
       machine.kill();
       machine.config = machine.config.withFirstStart(true);
     }
-    rig.group(Rig.SELLER).forEach(machine -> machine.restartWith(new MemoryDisk()));
+    rig.group(ledger).forEach(machine -> machine.restartWith(new MemoryDisk()));
     rig.run(5_000);
-    var _ = Rig.valueOf(rig.submit(rig.leader(Rig.SELLER), new Command.Open(Orders.MAIN)));
+    var _ = Rig.valueOf(rig.submit(rig.leader(ledger), new Command.Open(Orders.MAIN)));
+  }
+
+  private void foundChild(boolean restarts) {
+    found(Rig.SELLER);
     if (restarts) {
       rig.group(Rig.SELLER).forEach(machine -> machine.restartWith(machine.disk));
       rig.run(5_000);
@@ -59,20 +104,28 @@ class NewMachinesTest {
             frame.from().ledger().equals(Rig.RESERVE)
                 && frame.to().ledger().equals(Rig.CSD)
                 && frame.is(LinkFrame.Messages.class);
-    rig.run(2_000);
+    return backUp(rig, Rig.CSD);
+  }
+
+  private static byte[] backUp(Rig network, LedgerName ledger) throws IOException {
+    network.run(2_000);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    Rig.<Backup>valueOf(rig.await(rig.leader(Rig.CSD).replica()::backUp)).writeTo(out);
+    Rig.<Backup>valueOf(network.await(network.leader(ledger).replica()::backUp)).writeTo(out);
     return out.toByteArray();
   }
 
-  private Recovery restoreParent(byte[] backup) throws IOException {
-    rig.group(Rig.CSD).forEach(Machine::kill);
-    for (Machine machine : rig.group(Rig.CSD)) {
+  private Recovery restore(LedgerName ledger, byte[] backup) throws IOException {
+    rig.group(ledger).forEach(Machine::kill);
+    for (Machine machine : rig.group(ledger)) {
       MemoryDisk disk = new MemoryDisk();
-      new BackupReader(new ByteArrayInputStream(backup)).restore(Rig.ledger(Rig.CSD), disk);
+      new BackupReader(new ByteArrayInputStream(backup)).restore(Rig.ledger(ledger), disk);
       machine.restartWith(disk);
     }
     rig.run(20_000);
-    return rig.leader(Rig.CSD).replica().inspect().recovery();
+    return recovery(ledger);
+  }
+
+  private Recovery recovery(LedgerName ledger) {
+    return rig.leader(ledger).replica().inspect().recovery();
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -24,7 +25,20 @@ public final class WholeFile {
     void judge(Path draft) throws IOException;
   }
 
+  private static final String DRAFT_PREFIX = ".tidewater-";
+  private static final String DRAFT_SUFFIX = ".part";
+
   private WholeFile() {}
+
+  /** Deletes what saves that were killed have left. Nobody else may be saving in that folder. */
+  public static void sweep(Path folder) throws IOException {
+    try (DirectoryStream<Path> drafts =
+        Files.newDirectoryStream(folder, DRAFT_PREFIX + "*" + DRAFT_SUFFIX)) {
+      for (Path draft : drafts) {
+        Files.delete(draft);
+      }
+    }
+  }
 
   public static void save(Path file, String text) throws IOException {
     save(file, out -> out.write(text.getBytes(UTF_8)));
@@ -44,7 +58,7 @@ public final class WholeFile {
     if (folder == null || !(present ? Files.isRegularFile(target) : Files.isDirectory(folder))) {
       throw new IOException(file + " must name a file in a folder that exists");
     }
-    Path draft = Files.createTempFile(folder, ".tidewater-", ".part");
+    Path draft = Files.createTempFile(folder, DRAFT_PREFIX, DRAFT_SUFFIX);
     try {
       try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(draft))) {
         contents.writeTo(out);

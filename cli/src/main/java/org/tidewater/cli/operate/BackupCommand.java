@@ -36,7 +36,7 @@ public final class BackupCommand extends LedgerCommand {
     long bytes;
     try (Connector connector = new Connector(1);
         InputStream download = source(client, connector).operator().backUp().join()) {
-      bytes = WholeFile.save(file, download::transferTo, BackupCommand::verify);
+      bytes = WholeFile.save(file, download::transferTo, this::verify);
     }
     try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
 
@@ -53,9 +53,31 @@ public final class BackupCommand extends LedgerCommand {
     return true;
   }
 
-  private static void verify(Path backup) throws IOException {
-    try (InputStream in = new BufferedInputStream(Files.newInputStream(backup))) {
-      new BackupReader(in).verify();
+  private void verify(Path draft) throws IOException {
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(draft))) {
+      BackupReader backup = new BackupReader(in);
+      backup.verify();
+      if (holdsLaterBooksThan(backup)) {
+        throw new IOException(
+            "%s holds later books of %s than the ledger has now, and is kept; give --to another name"
+                .formatted(file, backup.heading().ledger()));
+      }
+    }
+  }
+
+  /**
+   * A ledger that has lost its disks may serve empty books, and this file may be all that is left.
+   */
+  private boolean holdsLaterBooksThan(BackupReader backup) {
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+      BackupReader present = new BackupReader(in);
+      String owner = present.enclosures().owner();
+      return present.heading().ledger().equals(backup.heading().ledger())
+          && (owner.isEmpty() || owner.equals(backup.enclosures().owner()))
+          && present.heading().position().index() > backup.heading().position().index();
+    } catch (IOException _) {
+      // There is no backup there to lose.
+      return false;
     }
   }
 

@@ -82,7 +82,10 @@ public final class RestartCommand extends LedgerCommand {
         LocalNetwork network = LocalNetwork.open(folder)) {
       requireOperator(client);
       List<NodeProcess> processes = network.processesOf(new LedgerName(client.ledger()));
-      if (processes.isEmpty() || processes.stream().allMatch(process -> process.pid().isEmpty())) {
+      // One that answers and is not running here is on another machine, and must get no twin.
+      if (processes.stream().allMatch(process -> process.pid().isEmpty())
+          || processes.stream()
+              .anyMatch(process -> process.pid().isEmpty() && answers(network, process))) {
         throw misuse("the processes are not this machine's; say how to restart one, with --with");
       }
       network.prepareToStart();
@@ -95,6 +98,14 @@ public final class RestartCommand extends LedgerCommand {
           },
           polling);
     }
+  }
+
+  private static boolean answers(LocalNetwork network, NodeProcess process) {
+    return network
+        .survey()
+        .ask(process.ledgers().getFirst(), process.plan().replica())
+        .join()
+        .isPresent();
   }
 
   private void restart(

@@ -208,6 +208,39 @@ class ShutOutTest {
   }
 
   @Test
+  void aBackupOfEarlierBooksDoesNotReplaceALaterOne() throws Exception {
+    Path early = backUp();
+    for (int i = 0; i < 100; i++) {
+      live.client(ALDER)
+          .credentials()
+          .issue("lost-" + i, null, CredentialRole.READER, null, Tokens.draw())
+          .join();
+    }
+    Path later = backUp();
+    byte[] kept = Files.readAllBytes(later);
+    loseDisks();
+    restore(early);
+    startAlder();
+    live.succeed("condition --ledger alder --wait");
+
+    assertThat(live.fail("backup --ledger alder --timeout 60 --to", later.toString()))
+        .contains("later books");
+    assertThat(later).hasBinaryContent(kept);
+    live.succeed("backup --ledger alder --timeout 60 --to", early.toString());
+  }
+
+  @Test
+  void aRestartOnOneMachineStartsNoTwinOfAnothersReplica() throws Exception {
+    Path machine = copyOf(office);
+    NetworkFolder.deleteTree(machine.resolve("nodes/alder-0"));
+    Files.createSymbolicLink(machine.resolve("nodes/alder-0"), replicas().getFirst().home());
+
+    assertThat(live.fail("restart --ledger alder --dir", machine.toString()))
+        .contains("not this machine's");
+    assertThat(machine.resolve("nodes/alder-1/node.log")).doesNotExist();
+  }
+
+  @Test
   void aBackupBringsBackANeighboursCard() throws Exception {
     live.succeed("certificate revoke --ledger meridian --unlisted abcd --dir", office.toString());
     NodeProcess source = replicas().getFirst();
@@ -244,12 +277,20 @@ class ShutOutTest {
     live.succeed(
         "admit --ledger alder --dir", office.toString(), fund.resolve("for-alder.json").toString());
     assertThat(new Known(office.resolve("nodes/alder-0")).admittedBy(ALDER)).hasSize(1);
-    await(
-        "the first replica has heard",
-        () -> live.run("peers --ledger alder --replica 0").out().contains("fund-0"));
+    for (String replica : List.of("0", "2")) {
+      await(
+          "it has heard",
+          () -> live.run("peers --ledger alder --replica " + replica).out().contains("fund-0"));
+    }
 
     loseDisks();
     assertThat(restore(backup)).contains("fund was admitted after the backup");
+    // Again, as if only the last replica had been running when the fund joined.
+    loseDisks();
+    for (NodeProcess process : replicas().subList(0, 2)) {
+      NetworkFolder.deleteTree(process.home().resolve(Known.FOLDER));
+    }
+    assertThat(restore(backup)).doesNotContain("fund");
     startAlder();
 
     await(

@@ -58,7 +58,8 @@ public final class Recovery {
 
   /**
    * Neighbours whose positions agree with a restored ledger's, but may be just as old. In a ledger
-   * that is serving, the parents that have not confirmed it since it began with empty books.
+   * that is serving, the parents that have not confirmed it since it began with empty books, or
+   * since they showed a gap as no witness.
    */
   private final Set<LedgerName> unwitnessed = new TreeSet<>();
 
@@ -106,7 +107,7 @@ public final class Recovery {
     return !isServing() && unwitnessed.contains(neighbour) && awaits(neighbour);
   }
 
-  /** Whether these books began empty, and only that parent can say that none came before them. */
+  /** Whether these books may have gone back, and only that parent can say that they have not. */
   public boolean isUnproved(LedgerName parent) {
     return isServing() && unwitnessed.contains(parent);
   }

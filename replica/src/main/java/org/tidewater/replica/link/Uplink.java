@@ -48,6 +48,11 @@ public final class Uplink {
     return carrier;
   }
 
+  /** The children that are on record apart from the books. */
+  public List<Newcomer> admitted() {
+    return ports.network().admittedBy(config.name());
+  }
+
   /**
    * A child's hosts come from the log, so a replica that was down or has lost its disk has them.
    */

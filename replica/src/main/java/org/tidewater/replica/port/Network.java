@@ -1,5 +1,6 @@
 package org.tidewater.replica.port;
 
+import java.util.List;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.protocol.value.LedgerName;
 
@@ -16,4 +17,9 @@ public interface Network {
 
   /** Hears of a child that a ledger here has admitted, before anything is sent to its hosts. */
   default void meet(LedgerName parent, Newcomer child) {}
+
+  /** The children that this host, or a replica that it has heard, recorded apart from the books. */
+  default List<Newcomer> admittedBy(LedgerName parent) {
+    return List.of();
+  }
 }

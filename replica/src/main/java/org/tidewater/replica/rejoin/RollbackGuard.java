@@ -8,9 +8,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.consensus.RaftGroup;
@@ -67,7 +69,7 @@ public final class RollbackGuard {
     /** Whether the log says that it is unheard, or soon will. */
     boolean unheard;
 
-    /** A parent that has not confirmed these books since they began empty. */
+    /** A parent that has not confirmed these books since they began empty, or it showed a gap. */
     boolean unproved;
 
     Watch(LinkEnd end, RandomGenerator nonces) {
@@ -219,9 +221,13 @@ public final class RollbackGuard {
     long unapplied = Math.max(0, positions.acknowledged() - watch.end.link().received());
     var comparison =
         new Command.Compared(watch.neighbour, watch.excess(positions.held()), unapplied);
+    if (comparison.isGap() && !positions.witness() && watch.trusted && recovery.isServing()) {
+      doubt(watch);
+      return;
+    }
     boolean witness = positions.witness() && positions.held() >= watch.acknowledgedAtEnquiry;
     if (!witness && !comparison.isGap()) {
-      // Anyone can show a gap. It is asked again, since it may yet become a witness.
+      // It is asked again, since it may yet become a witness.
       if (recovery.stage() == Recovery.Stage.CONFIRMING
           && recovery.awaits(watch.neighbour)
           && !recovery.isUnwitnessed(watch.neighbour)) {
@@ -245,12 +251,29 @@ public final class RollbackGuard {
     watch.unproved = false;
   }
 
+  /**
+   * A parent that is no witness may have been given the wrong backup. Its gap holds this ledger, as
+   * its silence after an outage would, and only a witness's freezes it.
+   */
+  private void doubt(Watch watch) {
+    if (!watch.unproved) {
+      watch.unproved = true;
+      undecided.add(new Command.Unwitnessed(watch.neighbour));
+    }
+    if (!watch.unheard) {
+      watch.unheard = true;
+      watch.awaited = true;
+      silences.add(new Command.Unheard(watch.neighbour));
+    }
+  }
+
   /** An operator's word stands in for each parent that is unheard. One may still answer later. */
   public void vouch() {
     for (Watch watch : trusted) {
       if (watch.unheard && recovery.isServing()) {
         watch.unheard = false;
         watch.awaited = false;
+        watch.unproved = false;
         findings.putIfAbsent(watch.neighbour, new Command.Compared(watch.neighbour, 0, 0));
       }
     }
@@ -317,9 +340,12 @@ public final class RollbackGuard {
         || !excuses.isEmpty();
   }
 
-  public void contribute(EntryBody body) {
+  public void contribute(EntryBody body, Supplier<List<Newcomer>> admitted) {
     if (recovery.stage() == Recovery.Stage.FROM_BACKUP) {
-      body.add(new Command.Restored(recovery.forgotten()));
+      Set<Newcomer> forgotten = new LinkedHashSet<>(recovery.forgotten());
+      forgotten.addAll(admitted.get());
+      forgotten.removeIf(child -> ledger.links().find(child.name()) != null);
+      body.add(new Command.Restored(List.copyOf(forgotten)));
     }
     silences.forEach(body::add);
     silences.clear();

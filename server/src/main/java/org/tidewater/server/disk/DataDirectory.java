@@ -44,6 +44,7 @@ public final class DataDirectory implements Closeable {
               + " is in use by another process; stop it, or name another folder");
     }
     try {
+      WholeFile.sweep(path);
       during(() -> syncFound(path));
     } catch (IOException e) {
       lockFile.close();

@@ -84,6 +84,7 @@ final class Connections implements KnownOperators {
     known.keep(self, directory.cards());
     for (LedgerEntry ledger : config.ledgers()) {
       tokens.put(ledger.name(), new SeenTokens(known, ledger.name()));
+      known.admittedBy(ledger.name()).forEach(directory::record);
     }
     take(givenCards, Cards.read(givenCards), this::offer);
     tls = new NodeTls(files.config(), self, files.folder(), directory);

@@ -7,5 +7,8 @@ final class FrameKind {
   /** An operator's card, as JSON. */
   static final byte CARD = 2;
 
+  /** A request to join that was granted and that the sender's books lack, as JSON. */
+  static final byte ADMISSION = 3;
+
   private FrameKind() {}
 }

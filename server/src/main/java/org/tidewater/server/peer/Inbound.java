@@ -52,7 +52,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
     if (refused) {
       if (estranged != null && frame.readByte() == FrameKind.CARD) {
-        takeCard(context, estranged, ByteBufUtil.getBytes(frame));
+        refuseIf(context, network.take(estranged, ByteBufUtil.getBytes(frame)));
       }
       return;
     }
@@ -63,7 +63,9 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
       if (kind == FrameKind.PACKET) {
         receiver.accept(from, ByteBufUtil.getBytes(frame));
       } else if (kind == FrameKind.CARD) {
-        takeCard(context, from, ByteBufUtil.getBytes(frame));
+        refuseIf(context, network.take(from, ByteBufUtil.getBytes(frame)));
+      } else if (kind == FrameKind.ADMISSION) {
+        refuseIf(context, network.takeAdmission(from, ByteBufUtil.getBytes(frame)));
       } else {
         refuse(context, "an unknown kind of frame; is it another release?");
       }
@@ -78,8 +80,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
-  private void takeCard(ChannelHandlerContext context, HostId sender, byte[] json) {
-    String objection = network.take(sender, json);
+  private void refuseIf(ChannelHandlerContext context, @Nullable String objection) {
     if (objection != null) {
       refuse(context, objection);
     }

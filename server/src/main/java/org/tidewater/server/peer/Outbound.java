@@ -18,11 +18,13 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.operator.Card;
+import org.tidewater.api.operator.JoinRequest;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.loop.Errors;
 import org.tidewater.server.loop.EventLoop;
@@ -47,13 +49,17 @@ final class Outbound {
   private static final long FIRST_BACKOFF_MILLIS = 50;
   private static final long LONGEST_BACKOFF_MILLIS = 500;
 
-  interface CardTaker {
+  /** This host's dealings with the other, apart from packets. */
+  interface Peer {
     /** Returns why the connection must be closed, if it must. */
-    @Nullable String take(byte[] json);
+    @Nullable String take(byte[] card);
+
+    /** What it must know before any packet, in case it is to lead a restored ledger. */
+    Stream<JoinRequest> admissions();
   }
 
   private final Hello hello;
-  private final CardTaker taker;
+  private final Peer peer;
   private final Supplier<Address> address;
   private final EventLoop loop;
   private final NodeTls tls;
@@ -71,10 +77,10 @@ final class Outbound {
   private long backoffMillis;
   private boolean reportedDown;
 
-  Outbound(Hello hello, Supplier<Address> address, CardTaker taker, EventLoop loop, NodeTls tls) {
+  Outbound(Hello hello, Supplier<Address> address, Peer peer, EventLoop loop, NodeTls tls) {
     this.hello = hello;
     this.address = address;
-    this.taker = taker;
+    this.peer = peer;
     this.loop = loop;
     this.tls = tls;
   }
@@ -207,6 +213,8 @@ final class Outbound {
     receipts.sent(loop.nowMillis());
     writer.greet(hello);
     cards.forEach(card -> write(writer, card));
+    peer.admissions()
+        .forEach(each -> writer.write(FrameKind.ADMISSION, Json.MAPPER.writeValueAsBytes(each)));
     for (byte[] packet = waiting.poll(); packet != null; packet = waiting.poll()) {
       writer.write(FrameKind.PACKET, packet);
     }
@@ -258,7 +266,7 @@ final class Outbound {
       if (!card.isReadable()) {
         takeReceipt(context);
       } else if (up != null && up.channel().equals(context.channel())) {
-        String objection = taker.take(ByteBufUtil.getBytes(card));
+        String objection = peer.take(ByteBufUtil.getBytes(card));
         if (objection != null) {
           failure = objection;
           hangUp(context.channel());

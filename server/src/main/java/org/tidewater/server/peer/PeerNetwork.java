@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -111,6 +112,33 @@ public final class PeerNetwork implements Network {
     reachAll();
   }
 
+  @Override
+  public List<Newcomer> admittedBy(LedgerName parent) {
+    return directory
+        .forgotten()
+        .filter(request -> request.parent().equals(parent.value()))
+        .map(Admissions::newcomer)
+        .toList();
+  }
+
+  /** Takes another replica's record of a child, or says why its connection must be closed. */
+  @Nullable String takeAdmission(HostId from, byte[] json) {
+    JoinRequest request = PublicFiles.readerFor(JoinRequest.class).readValue(json);
+    if (request == null) {
+      return "an empty admission";
+    }
+    try {
+      if (!directory.isReplicaOf(new LedgerName(request.parent()), from)) {
+        return from + " told of another ledger's child";
+      }
+      var _ = Admissions.newcomer(request);
+    } catch (IllegalArgumentException e) {
+      return from + " told of an unsound child";
+    }
+    directory.record(request);
+    return null;
+  }
+
   /** Closes each connection that an operator's new edition no longer allows, and passes it on. */
   public void review(Operator operator) {
     for (HostId host : directory.hostsOf(operator.name())) {
@@ -167,8 +195,7 @@ public final class PeerNetwork implements Network {
     Outbound connection = outbound.get(host);
     if (connection == null && !host.equals(self) && directory.operatorOf(host) != null) {
       Hello hello = new Hello(self, host, settingsDigest.apply(host));
-      connection =
-          new Outbound(hello, () -> directory.address(host), json -> take(host, json), loop, tls);
+      connection = new Outbound(hello, () -> directory.address(host), new Peer(host), loop, tls);
       outbound.put(host, connection);
     }
     return connection;
@@ -283,6 +310,26 @@ public final class PeerNetwork implements Network {
       }
     }
     return null;
+  }
+
+  private final class Peer implements Outbound.Peer {
+    private final HostId host;
+
+    Peer(HostId host) {
+      this.host = host;
+    }
+
+    @Override
+    public @Nullable String take(byte[] card) {
+      return PeerNetwork.this.take(host, card);
+    }
+
+    @Override
+    public Stream<JoinRequest> admissions() {
+      return directory
+          .forgotten()
+          .filter(request -> directory.isReplicaOf(new LedgerName(request.parent()), host));
+    }
   }
 
   private boolean isTooSoon(Operator neighbour) {

@@ -61,6 +61,9 @@ public final class Directory {
   /** Not yet verified: they are of children that the log here has not yet reached. */
   private final Map<String, List<Card>> early = new TreeMap<>();
 
+  /** The requests to join that are on record apart from the books, by parent and child. */
+  private final Map<List<String>, JoinRequest> recorded = new LinkedHashMap<>();
+
   /** Reads the authorities that the configuration names, relative to {@code folder}. */
   public Directory(NodeConfig node, LoopConfig loop, Path folder, Listener listener)
       throws IOException {
@@ -193,6 +196,26 @@ public final class Directory {
     if (waiting != null) {
       waiting.forEach(this::offer);
     }
+  }
+
+  /** Notes that a ledger here once admitted a child. Only its books make that a neighbour. */
+  public void record(JoinRequest request) {
+    if (recorded.putIfAbsent(List.of(request.parent(), request.ledger()), request) == null) {
+      listener.admitted(request);
+    }
+  }
+
+  /** Those on record that the books here lack, as they do if they are empty or from a backup. */
+  public Stream<JoinRequest> forgotten() {
+    return recorded.values().stream()
+        .filter(request ->
+            !circle(new LedgerName(request.parent()))
+                .containsKey(new LedgerName(request.ledger())));
+  }
+
+  /** Whether that host is a replica of a ledger here. No other may know of its children. */
+  public boolean isReplicaOf(LedgerName ledger, HostId host) {
+    return circles.containsKey(ledger) && requireNonNull(circle(ledger).get(ledger)).contains(host);
   }
 
   public Operator own() {

@@ -70,6 +70,15 @@ class FileDiskTest {
   }
 
   @Test
+  void whatAKilledSaveLeftIsDeleted(@TempDir Path data) throws IOException {
+    Path left = Files.writeString(data.resolve(".tidewater-123.part"), "a whole ledger");
+
+    DataDirectory.lock(data).close();
+
+    assertThat(left).doesNotExist();
+  }
+
+  @Test
   void aRenamedFileReplacesTheOldOneAndIsPrivate() throws IOException {
     try (DataDirectory data = DataDirectory.lock(folder.resolve("a/data"))) {
       Disk disk = data.disk(new HostId("h"));
