@@ -1,4 +1,4 @@
-# Outcomes are late when every step is slow
+# Failovers in turn outlasted the ladder
 
 ## Found by
 
@@ -6,26 +6,37 @@ Our own runs, before the release of 0.2.0.
 
 ## How it showed
 
-These runs missed a deadline, or lost funded trades, with no outage to excuse it.
+[Seven failovers](../outside-check.md#the-last-run-of-020) in turn took 3.4 s on one-core machines, against the 3 s that the ladder keeps for them. That made nobody late, since the whole descent is 5.75 s. Further apart it does.
+These are from the cut-off to the deepest fund's refund, in four simulated runs each:
 
-| Name | Run |
-|---|---|
-| failovers-exceed-ladder | [Seven failovers](../outside-check.md#the-last-run-of-020) in turn took 3.4 s on one-core machines, and 4.4 s with replicas 60 ms apart |
-| starved-hosts-late | [209 of 7,780 outcomes](../outside-check.md#runs-of-020) were late on starved hosts, and 190 of 2,405 funded trades expired |
-| overload-tells-late | [Two deep overloads](../separate-machines.md#too-few-machines) told 57 and 65 parties late |
-| thirty-terms, all-leaders-lost | Crowded groups had no leader for 11 and 17 s |
-| slow-start | A replica on one core took 29 s to start |
-| stall-loses-trades, slow-spell-refuses | Trades were lost or refused too late after [a stall](../pacing-by-window.md#fewer-compiler-threads), or [a slow spell of the disk](../syncing-beside-the-loop.md#the-last-sitting) |
-| margins-unproved | [Overloaded hops](../timeout-squeeze.md#margins) took 1,352 ms, against the ladder's 250 |
+| Round trip between all machines, ms | A few | 20 | 60 | 80 | 120 | 200 | 400 |
+|---|---|---|---|---|---|---|---|
+| Seven failovers and their hops, s | 2.0 to 2.3 | 2.9 | 4.4 to 5.0 | 5.5 to 5.7 | 6.8 to 7.2 | 10.4 to 10.8 | 19.2 to 19.9 |
 
 ## Cause
 
-The ladder's margins are fixed, and nothing widens them when hops and elections take longer. That explains the first row and the last. For the others it is a guess, since they have not been reproduced.
+A failover costs about 300 ms and six round trips, but the descent was fixed. The manual told operators to raise it, which cannot be done once a ledger has data.
 
 ## Fix
 
-None yet.
+Each leader adds its own group's and link's quickest recent round trips to its parents' figure, which comes with the [comparison of clocks](../log-time.md) (`link.DescentGauge`).
+If the sum is more than the descent, it logs the excess. Its own parties then stop that much sooner, and nearer deadlines are refused (`trade.Headroom`). Nothing is logged or changes on a route of seven ledgers up to 60 ms apart.
+
+| Option | Why not |
+|---|---|
+| A wider ladder for all | It would refuse the ten-second deadlines that 0.2.0 takes |
+| The cash root picks earlier cut-offs, by what its children report | One lying child would take every trade's last seconds |
+| The widening travels with each EXPECT | It would save the 9 s below, but shows a root how far away a party is |
+| Widening by the [lag](../../docs/overload.md#lag) | A short stall would then expire trades that it only delays now. The windows keep queues inside the descent |
+
+The root still gives each attempt its full ten seconds, so a ledger that widens at all needs 9 s more besides.
+
+Slowness that begins after a lock was made is [another matter](sudden-slowness.md).
 
 ## Test
 
-`FailoversInTurnTest.aRefundIsBookedByTheDeadlineWhenEveryStepIsSlow`, in which distance makes the steps slow. It is expected to fail.
+`FailoversInTurnTest.farApartTheNearestDeadlineThatIsTakenIsKept`, and `HeadroomTest`.
+
+## Cost
+
+Where the descent is widened, a deadline must be over 15.75 s away, and the widening more. A purchase may be refused so though its sale was taken.

@@ -13,7 +13,7 @@ _BEHIND = 4.0
 
 
 def look_ups_are_fresh(evidence: Evidence) -> Cases:
-    """Once one party is told settled, the other's look-up says so, or names the overdue leg, or fails"""
+    """Once one party is told settled, the other's look-up says so, or names the leg to come, or fails"""
     for side, call in _look_ups(evidence):
         if _is_fresh(call) and _other_was_told(side, call) and call.sent < side.told:
             if call.ok:
@@ -98,7 +98,7 @@ def _other_was_told(side: Instruction, call: Call) -> bool:
 
 
 def _shows_settled(state: Json) -> bool:
-    return state["status"] == "settled" or (state["status"] == "overdue" and _leg_to_come(state) is not None)
+    return state["status"] == "settled" or (state["status"] in ("locked", "overdue") and _leg_to_come(state) is not None)
 
 
 def _leg_to_come(state: Json) -> str | None:

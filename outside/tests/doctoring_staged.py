@@ -64,7 +64,7 @@ def one_of_a_crowd_expires_late(record: Evidence) -> None:
 
 @caught_by(lookups.look_ups_are_fresh)
 def a_look_up_says_locked_after_the_other_was_told(record: Evidence) -> None:
-    _before_its_own_event(record)[1].reply["status"] = "locked"
+    _before_its_own_event(record)[1].reply |= {"status": "locked", "waiting": {"cause": "network"}}
 
 
 @caught_by(lookups.look_ups_are_fresh)

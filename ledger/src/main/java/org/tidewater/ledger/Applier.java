@@ -52,7 +52,7 @@ final class Applier {
     }
     // A tick that only marks time moves no link, or it would outdate a drained ledger's backup.
     boolean idle =
-        command instanceof Command.Tick
+        (command instanceof Command.Tick || command instanceof Command.Widen)
             && parts.nextWorkMillis() > Math.max(timeMillis, parts.context.nowMillis());
     if (!(command instanceof Command.Recovering)) {
       parts.context.advanceTo(timeMillis);
@@ -75,6 +75,7 @@ final class Applier {
       case Command.Deliver delivery -> deliver(delivery, inputs, first);
       case Command.LinkState state -> changeLink(state);
       case Command.Recovering finding -> parts.recovery.apply(finding);
+      case Command.Widen widen -> parts.parties.headroom().widenBy(widen.extraMillis());
       case Command.Tick _ -> {}
     }
     parts.context.runErrands();

@@ -143,6 +143,11 @@ public final class Ledger {
     return parts.trees.exposure(parts.book, wallMillis);
   }
 
+  /** How much longer than the ladder's descent its own parties allow for an outcome. */
+  public long wideningMillis() {
+    return parts.parties.headroom().extraMillis();
+  }
+
   /** For reading, as is {@link #closures}. */
   public Recovery recovery() {
     return parts.recovery;

@@ -14,6 +14,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.consensus.Handover;
 import org.tidewater.replica.consensus.RaftGroup;
+import org.tidewater.replica.link.DescentGauge;
 import org.tidewater.replica.link.LinkCarrier;
 import org.tidewater.replica.link.LinkEnd;
 import org.tidewater.replica.link.LinkEnds;
@@ -45,6 +46,7 @@ final class Leadership {
   private final Intake intake;
   private final Barriers barriers;
   private final NeighbourClocks neighbourClocks;
+  private final DescentGauge descent;
   private final Handover handover;
   private final RollbackGuard guard;
   private final Uplink uplink;
@@ -71,7 +73,9 @@ final class Leadership {
     this.intake = new Intake(term, loop.config().tuning().backlogRequests());
     this.barriers = new Barriers(ledger, raft, links, uplink::noncesFor);
     this.pace = new Pace(place(ledger, loop), depth(ledger.config()), raft::distanceMillis);
-    this.neighbourClocks = new NeighbourClocks(ledger, raft, links, uplink, loop.nowMillis());
+    this.descent = new DescentGauge(ledger, loop.nowMillis());
+    this.neighbourClocks =
+        new NeighbourClocks(ledger, raft, links, uplink, descent, loop.nowMillis());
     this.handover = new Handover(raft);
     this.guard = new RollbackGuard(ledger, raft, loop.config().firstStart(), loop.nowMillis());
     uplink.carriers().keySet().forEach(this::watch);
@@ -208,7 +212,7 @@ final class Leadership {
   }
 
   private boolean hasWork() {
-    return links.needsEntry() || (!intake.isEmpty() && takesRequests());
+    return links.needsEntry() || descent.needsEntry() || (!intake.isEmpty() && takesRequests());
   }
 
   private boolean takesRequests() {
@@ -242,6 +246,9 @@ final class Leadership {
       return Long.MAX_VALUE;
     }
     begin(agreed.getAsLong());
+    if (descent.needsEntry()) {
+      body.add(descent.takeEntry());
+    }
     links.contribute(body, nowMillis);
     if (takesRequests()) {
       intake.contribute(body);

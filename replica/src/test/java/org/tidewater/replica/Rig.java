@@ -166,7 +166,11 @@ public final class Rig {
           && nowMillis < 1_000
           && from.host.replica(from.ledger()).inspect().nowMillis() == 0) {
         // Only a new ledger is told the time, which spares each test its wait for that.
-        answerForAbsent(from, to, envelope.to(), new LinkFrame.Time(nonce, wallMillis()));
+        answerForAbsent(
+            from,
+            to,
+            envelope.to(),
+            new LinkFrame.Time(nonce, wallMillis(), new LinkFrame.Descent(0, 0, 0)));
       }
     }
   }

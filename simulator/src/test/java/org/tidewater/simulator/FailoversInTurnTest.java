@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
@@ -58,18 +59,19 @@ class FailoversInTurnTest {
         "PAUSE, 60, false"
   })
   void aRefundIsBookedByTheDeadline(Failure failure, int roundTripMillis, boolean bids) {
-    refundThroughFailovers(deepest(roundTripMillis), failure, bids, () -> {});
+    Simulation sim = deepest(roundTripMillis);
+    Scripts.choosePath(sim, bids);
+    refundThroughFailovers(sim, sell(sim), failure, bids, () -> {});
   }
 
   private static void refundThroughFailovers(
-      Simulation sim, Failure failure, boolean bids, Runnable beforeTheFirst) {
-    Scripts.choosePath(sim, bids);
-    Deal trade = sell(sim);
+      Simulation sim, Deal trade, Failure failure, boolean bids, Runnable beforeTheFirst) {
     Attempt attempt = Scripts.awaitAttempt(sim);
     // A bid's cash is locked already, so there it is the claim that never arrives.
     Fault unpaid = Scripts.clog(sim, bids ? "alice" : "bob", "bob-bank");
     sim.runUntilSent(TopologyBuilder.DEPOSITORY, Message.Locked.class);
-    Scripts.runTo(sim, attempt.cutoff().epochMillis() - 1);
+    long errorMillis = sim.leader(TopologyBuilder.CENTRAL_BANK).clockErrorMillis();
+    Scripts.runTo(sim, attempt.cutoff().epochMillis() - errorMillis - 1);
     assertThat(DESCENT.subList(1, DESCENT.size())).allMatch(name -> sim.health(name).locks() > 0);
 
     beforeTheFirst.run();
@@ -91,29 +93,86 @@ class FailoversInTurnTest {
     sim.finish();
   }
 
-  /**
-   * Distance stands in for whatever else slows every step: starved hosts, overload or slow disks.
-   */
+  /** Nothing could have warned of it, and seven such failovers outlast the trade's ten seconds. */
   @Test
-  @ExpectedToFail(value = "failovers-exceed-ladder", withExceptions = Violation.class)
+  @ExpectedToFail(value = "sudden-slowness", withExceptions = Violation.class)
   void aRefundIsBookedByTheDeadlineWhenEveryStepIsSlow() {
     Simulation sim = deepest(0);
-    refundThroughFailovers(sim, Failure.PAUSE, false, () -> setRoundTrip(sim, 400));
+    Scripts.choosePath(sim, false);
+    refundThroughFailovers(sim, sell(sim), Failure.PAUSE, false, () -> setRoundTrip(sim, 400));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"120, true", "120, false", "250, true", "250, false", "400, true", "400, false"})
+  void farApartTheNearestDeadlineThatIsTakenIsKept(int roundTripMillis, boolean bids) {
+    Simulation sim = deepest(0);
+    setRoundTrip(sim, roundTripMillis);
+    sim.runFor(90_000);
+    Scripts.choosePath(sim, bids);
+
+    refundThroughFailovers(sim, sellAtTheLastMoment(sim), Failure.PAUSE, bids, () -> {});
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-8000, true", "-4000, true", "-4000, false", "3000, true", "3000, false"})
+  void soIsItWhenTheCashRootsClocksAreWrong(int errorMillis, boolean bids) {
+    Simulation sim = deepest(0);
+    shiftClocks(sim, TopologyBuilder.CENTRAL_BANK, errorMillis);
+    Scripts.choosePath(sim, bids);
+
+    refundThroughFailovers(sim, sellAtTheLastMoment(sim), Failure.PAUSE, bids, () -> {});
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-4_000, 4_000})
+  void aTradeSettlesOrIsRefusedThoughTheCashRootsClocksAreSecondsOut(int errorMillis) {
+    Simulation sim = deepest(0);
+    shiftClocks(sim, TopologyBuilder.CENTRAL_BANK, errorMillis);
+
+    Deal near = sell(sim);
+    Deal far = sell(sim, 30_000);
+    sim.runFor(30_000);
+
+    assertThat(near.deliverer().refusal()).contains(Refusal.DEADLINE_TOO_NEAR);
+    assertThat(far.isSettled()).isTrue();
   }
 
   @Test
-  @ExpectedToFail(value = "skew-makes-late", withExceptions = AssertionError.class)
-  void aTradeSettlesThoughTheCashRootsClocksAreSecondsAhead() {
+  void aPartyWhoseOwnClocksAreSlowStillHearsInTimeThatItHasExpired() {
     Simulation sim = deepest(0);
-    sim.cluster()
-        .group(sim.ledger(TopologyBuilder.CENTRAL_BANK))
-        .forEach(machine -> sim.faults().shiftClock(machine, 4_000));
-    sim.runFor(60_000);
+    shiftClocks(sim, "fund", -8_000);
+
+    Deal trade = sim.agreeTrade("fund", "bob", 2 * QUANTITY, PRICE, sim.deadlineIn(40_000));
+    sim.clients().instruct(trade);
+    sim.runFor(40_000);
+
+    assertThat(trade.deliverer().outcome()).contains(Status.EXPIRED);
+  }
+
+  @Test
+  void nearDeadlinesAreTakenAgainSoonAfterTheClocksAreMended() {
+    Simulation sim = deepest(0);
+    shiftClocks(sim, TopologyBuilder.CENTRAL_BANK, -4_000).forEach(Fault::heal);
+    sim.runFor(3_000);
 
     Deal trade = sell(sim);
-    sim.runFor(30_000);
+    sim.finish();
 
     assertThat(trade.isSettled()).isTrue();
+  }
+
+  /** The news comes down one ledger at each comparison of clocks. */
+  private static List<Fault> shiftClocks(Simulation sim, String ledger, int errorMillis) {
+    List<Fault> faults =
+        sim.group(ledger).stream().map(one -> sim.faults().shiftClock(one, errorMillis)).toList();
+    sim.runFor(60_000);
+    return faults;
+  }
+
+  /** With time for the buyer to be instructed too, and for one attempt to start. */
+  private static Deal sellAtTheLastMoment(Simulation sim) {
+    long wideningMillis = sim.cluster().books(sim.ledger("fund")).wideningMillis();
+    return sell(sim, wideningMillis == 0 ? ONE_ATTEMPT_MILLIS : 15_750 + wideningMillis + 7_000);
   }
 
   /** A resting group takes up to two seconds to miss its leader, and the votes take one sync. */
@@ -152,6 +211,7 @@ class FailoversInTurnTest {
   @ValueSource(ints = {0, 20, 60})
   void aTradeInstructedTenSecondsBeforeItsDeadlineSettles(int roundTripMillis) {
     Simulation sim = deepest(roundTripMillis);
+    sim.runFor(60_000);
 
     Deal trade = sell(sim);
     sim.finish();
@@ -160,7 +220,11 @@ class FailoversInTurnTest {
   }
 
   private static Deal sell(Simulation sim) {
-    Deal trade = sim.agreeTrade("fund", "bob", QUANTITY, PRICE, sim.deadlineIn(ONE_ATTEMPT_MILLIS));
+    return sell(sim, ONE_ATTEMPT_MILLIS);
+  }
+
+  private static Deal sell(Simulation sim, long termMillis) {
+    Deal trade = sim.agreeTrade("fund", "bob", QUANTITY, PRICE, sim.deadlineIn(termMillis));
     sim.clients().instruct(trade);
     return trade;
   }

@@ -150,6 +150,9 @@ public sealed interface Command {
     }
   }
 
+  /** The leader has found that an outcome could take this much longer than the ladder allows. */
+  record Widen(long extraMillis) implements Command {}
+
   /** Only lets time pass. */
   record Tick() implements Command {}
 }

@@ -56,6 +56,7 @@ public final class Parties {
   private final WaitingParties waits;
 
   private final Pacer pacer;
+  private final Headroom headroom;
 
   private final PartyTimers timers;
 
@@ -81,6 +82,7 @@ public final class Parties {
     this.relays = relays;
     this.table = new PartyTable(context.salt());
     this.timers = new PartyTimers(context, table);
+    this.headroom = new Headroom(context);
     this.dues = new Dues(table, book);
 
     this.waits =
@@ -249,6 +251,10 @@ public final class Parties {
     return book;
   }
 
+  public Headroom headroom() {
+    return headroom;
+  }
+
   Pacer pacer() {
     return pacer;
   }
@@ -315,7 +321,8 @@ public final class Parties {
               }
             },
             waits.freeze(
-                book, Frozen.inOrder(Frozen.copyOf(pacer::write), Frozen.copyOf(timers::write))));
+                book, Frozen.inOrder(Frozen.copyOf(pacer::write), Frozen.copyOf(timers::write))),
+            Frozen.copyOf(headroom::write));
     return new Snapshot(state, numbers);
   }
 
@@ -334,6 +341,7 @@ public final class Parties {
           pacer.restore(in);
           timers.restore(in);
         });
+    headroom.restore(in);
     if (in.isBefore(3) && !room().hasKey()) {
       keyFromPrivateTerms();
     }

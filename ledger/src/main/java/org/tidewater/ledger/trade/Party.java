@@ -262,7 +262,8 @@ final class Party implements Holder.Owner {
     return isWilling()
         && row.has(OUT)
         && !parties.waits().waitIfCannotLock(row, stake(OUT))
-        && context.ladder().admits(context.nowMillis(), cutoff, row.deadline());
+        && context.ladder().admits(context.nowMillis(), cutoff, row.deadline())
+        && parties.headroom().allows(row.scope(), cutoff, row.deadline());
   }
 
   private void lock(Cutoff cutoff) {
@@ -308,7 +309,7 @@ final class Party implements Holder.Owner {
     // A party that has paid hears its EXPECT out, since the other leg may be on its way.
     if (!row.isFinished() && !(paid && expecting)) {
       parties.dues().finished(row);
-      Ending ending = row.ending(context.ladder());
+      Ending ending = row.ending(expiryMillis());
       row.become(Course.FINISHED);
       if (ending.status() == Status.IRREGULAR) {
         context.raise(Alarm.LEGS_DIFFER);
@@ -380,7 +381,7 @@ final class Party implements Holder.Owner {
   }
 
   private long expiryMillis() {
-    return context.ladder().expiryMillis(row.deadline());
+    return parties.headroom().expiryMillis(row.scope(), row.deadline());
   }
 
   private void send(Message.Up message) {

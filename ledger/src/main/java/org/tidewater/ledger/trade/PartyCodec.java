@@ -46,7 +46,8 @@ final class PartyCodec {
         .writeBoolean(row.course() == Course.FINISHED);
     out.writeByte(row.failures()).writeLong(row.restsUntilMillis()).writeLong(row.timerMillis());
     row.hold().write(out);
-    row.timeline(ladder).write(out.writeBoolean(row.isShadowed()).writeByte(row.priority()));
+    row.timeline(ladder.expiryMillis(row.deadline()))
+        .write(out.writeBoolean(row.isShadowed()).writeByte(row.priority()));
     row.priorityRevision().write(out);
     out.writeLong(row.stalledMillis());
   }

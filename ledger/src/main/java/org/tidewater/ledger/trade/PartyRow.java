@@ -9,7 +9,6 @@ import org.tidewater.ledger.table.RowLayout;
 import org.tidewater.ledger.table.RowLayout.Field;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Timers;
-import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 
@@ -268,10 +267,10 @@ final class PartyRow extends OrderRow {
     return get(LOCKED);
   }
 
-  Milestones timeline(Ladder ladder) {
+  Milestones timeline(long expiryMillis) {
     return new Milestones(
         get(INSTRUCTED),
-        ladder.expiryMillis(deadline()),
+        expiryMillis,
         get(FUNDED),
         (int) get(ATTEMPTS),
         get(LOCKED),
@@ -287,7 +286,7 @@ final class PartyRow extends OrderRow {
   }
 
   /** How it ends, having booked these legs, if it will book no more. */
-  Ending ending(Ladder ladder) {
+  Ending ending(long expiryMillis) {
     boolean paid = isBooked(Direction.OUT);
     boolean received = isBooked(Direction.IN);
     boolean cancelling = course() == Course.CANCELLING;
@@ -309,6 +308,6 @@ final class PartyRow extends OrderRow {
         deadline().epochMillis(),
         status,
         cancelling,
-        timeline(ladder));
+        timeline(expiryMillis));
   }
 }

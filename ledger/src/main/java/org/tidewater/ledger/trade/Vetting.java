@@ -18,7 +18,6 @@ import org.tidewater.ledger.command.Result.Refused;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
-import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Ticket;
@@ -54,10 +53,10 @@ final class Vetting {
                       Field.INTERNAL))
               .or(() ->
                   settle.holdsSecret() ? checkSecret(settle, drawn) : checkTicket(client, settle))
-              .or(() -> checkDeadline(settle.deadline(), nowMillis))
+              .or(() -> checkDeadline(settle, nowMillis))
               .or(() ->
                   unless(
-                      settle.notBeforeMillis() < context.ladder().expiryMillis(settle.deadline()),
+                      settle.notBeforeMillis() < expiryMillis(settle),
                       Refusal.DATE_TOO_LATE,
                       Field.SETTLEMENT_DATE))
               .or(() -> checkRoom(settle));
@@ -110,12 +109,16 @@ final class Vetting {
         .or(() -> checkAccount(account, Field.ACCOUNT));
   }
 
-  private Optional<Refused> checkDeadline(Deadline deadline, long nowMillis) {
-    boolean near = nowMillis >= context.ladder().expiryMillis(deadline);
+  private Optional<Refused> checkDeadline(Order.Settle order, long nowMillis) {
+    boolean near = nowMillis >= expiryMillis(order);
     return unless(
-        context.ladder().admits(nowMillis, deadline),
+        !near && context.ladder().admits(nowMillis, order.deadline()),
         near ? Refusal.DEADLINE_TOO_NEAR : Refusal.DEADLINE_TOO_FAR,
         Field.DEADLINE);
+  }
+
+  private long expiryMillis(Order.Settle order) {
+    return parties.headroom().expiryMillis(order.scope(), order.deadline());
   }
 
   private Optional<Refused> checkRoom(Order.Settle order) {

@@ -10,6 +10,7 @@ final class Progress {
   final int peer;
   final RoundTrip roundTrip = new RoundTrip();
   long quickestMillis = NEVER;
+  long lastTripMillis = NEVER;
 
   /** Its disk holds the leader's log up to here. */
   long match;
@@ -89,8 +90,9 @@ final class Progress {
   }
 
   void answered(PeerMessage.Echo echo, long nowMillis) {
-    roundTrip.note(nowMillis - echo.sentMillis());
-    quickestMillis = Math.min(quickestMillis, nowMillis - echo.sentMillis());
+    lastTripMillis = nowMillis - echo.sentMillis();
+    roundTrip.note(lastTripMillis);
+    quickestMillis = Math.min(quickestMillis, lastTripMillis);
     confirmedRound = Math.max(confirmedRound, echo.round());
     heardMillis = nowMillis;
     askedMillis = echo.sentMillis() >= lastAskedMillis ? NEVER : nowMillis;

@@ -303,6 +303,13 @@ public final class RaftGroup {
     return Objects.requireNonNull(leading).distanceMillis();
   }
 
+  /**
+   * This leader's last round trip to a majority, or the largest long if none has lately answered.
+   */
+  public long lastTripMillis() {
+    return Objects.requireNonNull(leading).lastTripMillis(now());
+  }
+
   /** Whether a leader has work ahead, so that its followers should soon notice its silence. */
   public void setWatchful(boolean watchful) {
     Objects.requireNonNull(leading).setWatchful(watchful, now());

@@ -116,6 +116,12 @@ final class Replication {
     return -reachedByMajority(follower -> -follower.quickestMillis);
   }
 
+  long lastTripMillis(long nowMillis) {
+    long sinceMillis = nowMillis - 2 * RaftGroup.REST_MILLIS;
+    return -reachedByMajority(
+        follower -> follower.heardMillis > sinceMillis ? -follower.lastTripMillis : -NEVER);
+  }
+
   /** When a majority was last heard. */
   long answeredMillis() {
     return reachedByMajority(follower -> follower.heardMillis);

@@ -30,6 +30,7 @@ public final class NeighbourClocks {
     final LinkEnd end;
     final RandomGenerator nonces;
     long nonce;
+    boolean answered;
     boolean differs;
 
     /** Its time less this machine's monotonic clock, if it has answered since a leap was seen. */
@@ -42,6 +43,7 @@ public final class NeighbourClocks {
 
     LinkFrame query() {
       nonce = nonces.nextLong();
+      answered = false;
       return new LinkFrame.TimeQuery(nonce);
     }
   }
@@ -49,6 +51,7 @@ public final class NeighbourClocks {
   private final Ledger ledger;
   private final RaftGroup raft;
   private final LogClock clock;
+  private final DescentGauge gauge;
   private final List<Parent> parents;
   private long askedMillis;
 
@@ -56,9 +59,15 @@ public final class NeighbourClocks {
   private long unsureSinceMillis = NEVER;
 
   public NeighbourClocks(
-      Ledger ledger, RaftGroup raft, LinkEnds links, Uplink uplink, long nowMillis) {
+      Ledger ledger,
+      RaftGroup raft,
+      LinkEnds links,
+      Uplink uplink,
+      DescentGauge gauge,
+      long nowMillis) {
     this.ledger = ledger;
     this.raft = raft;
+    this.gauge = gauge;
     this.clock = raft.clock();
     this.parents =
         ledger.config().neighbours().stream()
@@ -78,12 +87,27 @@ public final class NeighbourClocks {
     }
     unsureSinceMillis = NEVER;
     parents.forEach(parent -> parent.offsetMillis = NEVER);
-    int pauseMillis = differ() || clock.isOwnClockWrong() ? WORRIED_MILLIS : CALM_MILLIS;
+    gauge.noteGroup(raft.lastTripMillis(), nowMillis);
+    int pauseMillis = pauseMillis();
     if (nowMillis - askedMillis >= pauseMillis) {
       askedMillis = nowMillis;
       parents.forEach(parent -> parent.end.sendToLeader(parent.query()));
     }
     return askedMillis + pauseMillis;
+  }
+
+  /** A new question makes the last one's answer useless, so it never hurries past that. */
+  private int pauseMillis() {
+    if (gauge.isSkewed()) {
+      return haveAllAnswered() ? HURRIED_MILLIS : PROMPT_MILLIS;
+    }
+    return differ() || clock.isOwnClockWrong() || gauge.isUnsettled()
+        ? WORRIED_MILLIS
+        : CALM_MILLIS;
+  }
+
+  private boolean haveAllAnswered() {
+    return parents.stream().allMatch(parent -> parent.answered);
   }
 
   private boolean isBorneOut(long leapMillis, long nowMillis) {
@@ -121,7 +145,8 @@ public final class NeighbourClocks {
   public void receive(LinkEnd from, int replica, LinkFrame.TimeQuery query) {
     OptionalLong agreed = raft.agreedMillis();
     (agreed.isPresent() ? agreed : clock.leapMillis())
-        .ifPresent(millis -> from.reply(replica, new LinkFrame.Time(query.nonce(), millis)));
+        .ifPresent(millis ->
+            from.reply(replica, new LinkFrame.Time(query.nonce(), millis, gauge.descent())));
   }
 
   public void receive(LinkEnd from, LinkFrame.Time answer, long nowMillis) {
@@ -129,10 +154,18 @@ public final class NeighbourClocks {
       if (parent.end.equals(from)
           && parent.nonce == answer.nonce()
           && nowMillis - askedMillis <= PROMPT_MILLIS) {
+        parent.answered = true;
         clock.hearNeighbour(answer.agreedMillis());
         parent.offsetMillis = answer.agreedMillis() - nowMillis;
         long ownMillis = clock.leapMillis().orElseGet(clock::estimateMillis);
         parent.differs = Math.abs(answer.agreedMillis() - ownMillis) > LogClock.ALARMING_MILLIS;
+        if (answer.descent() != null) {
+          // It read its clock at some moment of the trip, so this is the least that they differ by.
+          long tripMillis = nowMillis - askedMillis;
+          long leastMillis = answer.agreedMillis() - ownMillis;
+          long aheadMillis = leastMillis > 0 ? leastMillis : Math.min(0, leastMillis + tripMillis);
+          gauge.noteParent(from.link().neighbour(), answer.descent(), aheadMillis, tripMillis);
+        }
       }
     }
   }

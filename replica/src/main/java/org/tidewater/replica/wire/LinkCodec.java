@@ -32,9 +32,21 @@ final class LinkCodec {
               .writeLong(m.held())
               .writeLong(m.acknowledged());
       case LinkFrame.TimeQuery m -> out.writeByte(30).writeLong(m.nonce());
-      case LinkFrame.Time m -> out.writeByte(31).writeLong(m.nonce()).writeLong(m.agreedMillis());
+      case LinkFrame.Time m ->
+          out.writeByte(31)
+              .writeLong(m.nonce())
+              .writeLong(m.agreedMillis())
+              .writeNullable(m.descent(), LinkCodec::writeDescent);
       case LinkFrame.Probe probe -> out.writeByte(7).writeEnum(probe);
     }
+  }
+
+  private static void writeDescent(LinkFrame.Descent descent, ByteWriter out) {
+    out.writeInt(descent.millis()).writeInt(descent.leadMillis()).writeInt(descent.trailMillis());
+  }
+
+  private static LinkFrame.Descent readDescent(ByteReader in) {
+    return new LinkFrame.Descent(in.readInt(), in.readInt(), in.readInt());
   }
 
   static LinkFrame read(int tag, ByteReader in) {
@@ -47,7 +59,8 @@ final class LinkCodec {
       case 20, 23 -> new LinkFrame.Enquiry(in.readLong(), tag == 23);
       case 21, 22 -> new LinkFrame.Positions(in.readLong(), position(in), position(in), tag == 21);
       case 30 -> new LinkFrame.TimeQuery(in.readLong());
-      case 31 -> new LinkFrame.Time(in.readLong(), in.readLong());
+      case 31 ->
+          new LinkFrame.Time(in.readLong(), in.readLong(), in.readNullable(LinkCodec::readDescent));
       default -> throw new MalformedException("no such frame: " + tag);
     };
   }

@@ -1,6 +1,7 @@
 package org.tidewater.replica.wire;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
@@ -60,7 +61,16 @@ public sealed interface LinkFrame extends Frame {
   record TimeQuery(long nonce) implements LinkFrame {}
 
   /** The answer to the query that bore {@code nonce}. */
-  record Time(long nonce, long agreedMillis) implements LinkFrame {}
+  record Time(long nonce, long agreedMillis, @Nullable Descent descent) implements LinkFrame {}
+
+  /**
+   * The way from the cash root down to a ledger.
+   *
+   * @param millis how long an outcome would take if every leader on it failed in turn
+   * @param leadMillis how far the fastest clock on it is ahead of that ledger's
+   * @param trailMillis how far the slowest is behind
+   */
+  record Descent(int millis, int leadMillis, int trailMillis) {}
 
   /** The three steps by which two leaders agree on a path between them. */
   enum Probe implements LinkFrame {

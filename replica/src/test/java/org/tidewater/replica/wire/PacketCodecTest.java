@@ -80,7 +80,7 @@ class PacketCodecTest {
             new LinkFrame.Messages(
                 1, 2, List.of(new Message.Wanted(new Secret(1, 2, 3, 4).hash()))),
             new LinkFrame.TimeQuery(1),
-            new LinkFrame.Time(1, 2),
+            new LinkFrame.Time(1, 2, new LinkFrame.Descent(3, 4, 5)),
             new Frame.Detoured(2, LinkFrame.Probe.CALL),
             new LinkFrame.Resume(1, 2, true, 3),
             new LinkFrame.Sync(Tree.CASH, 1, Scope.internal(1)),
