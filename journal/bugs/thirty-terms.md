@@ -31,6 +31,13 @@ The cash root in the simulator, four seeds of 40 s each:
 | The same, and the leader dies | 14 or 15; all 40 s | 1; 4.5 to 6.5 s |
 | Each way takes from 0 to 900 ms, and the leader dies | 3 to 15; 8 to 40 s | 1; 2.6 to 5.4 s |
 
+On 39 real processes, we delayed all traffic between them by 700 ms each way for 15 s of an outside check, at 40 stories a second with seed 680220860:
+
+| Commit | Highest term | Outcomes late | Funded trades that expired |
+|---|---|---|---|
+| `89715f46` | 10, and 8 or more at 12 of the 13 ledgers | 83 of 2,903 | 3 of 765 |
+| `b0cb7e42` | 3, and 1 at eight ledgers or more | None | 1 of 907 |
+
 We first had each voter time the gap between a candidate's trial and its request, which needs no new field. That stopped the endless terms, but took up to five, and after a partition the gap is as long as the partition was.
 
 ## Test

@@ -169,6 +169,14 @@ final class LoadModel {
     inputsABeat /= 2;
   }
 
+  /** Offers trades while the network has only one part in so many of its capacity. */
+  void slowSpell(int parts, int rate, long millis) {
+    long usual = inputsABeat;
+    inputsABeat /= parts;
+    offer(rate, millis);
+    inputsABeat = usual;
+  }
+
   long now() {
     return net.nowMillis - zeroMillis;
   }

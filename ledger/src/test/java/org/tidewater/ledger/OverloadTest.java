@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.LoadModel.Bottleneck;
 import org.tidewater.ledger.LoadModel.Trade;
 
@@ -198,6 +199,52 @@ class OverloadTest {
 
     assertThat(model.putOffs()).isZero();
     assertThat(count(model, trade -> !trade.isSettled())).isZero();
+  }
+
+  /** As while a JVM compiles the paths that its first stall has taken. */
+  @Test
+  void aStallThatLeavesTheHostsAtHalfSpeedLosesNoTrade() {
+    LoadModel model = new LoadModel(6, Bottleneck.ALL_PROCESSORS, 1_000, 15);
+    model.restsTogether = true;
+    model.offer(500, 4_000);
+    model.stall("cust0", 500, 3_000);
+    model.slowSpell(2, 500, 10_000);
+    model.offer(500, 12_000);
+    model.offer(0, 22_000);
+
+    assertThat(count(model, trade -> !trade.isSettled())).isZero();
+  }
+
+  @Test
+  void aSpellAtAThirdOfTheSpeedLosesNoTradeThatBothSidesHadEntered() {
+    assertThat(count(afterASlowSpell(3), trade -> trade.isBought && !trade.isSettled())).isZero();
+  }
+
+  @Test
+  void oneAtAFifthTellsNobodyLate() {
+    assertThat(
+            count(
+                afterASlowSpell(5),
+                trade ->
+                    trade.toldMillis != Long.MAX_VALUE
+                        && trade.toldMillis > trade.dueMillis + 20_000))
+        .isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "slow-spell-refuses", withExceptions = AssertionError.class)
+  void norDoesItLoseATrade() {
+    assertThat(count(afterASlowSpell(5), trade -> trade.isBought && !trade.isSettled())).isZero();
+  }
+
+  private static LoadModel afterASlowSpell(int parts) {
+    LoadModel model = new LoadModel(6, Bottleneck.LONG_TURNS, 1_000, 15);
+    model.restsTogether = true;
+    model.offer(850, 4_000);
+    model.slowSpell(parts, 850, 15_000);
+    model.offer(850, 12_000);
+    model.offer(0, 22_000);
+    return model;
   }
 
   private static long count(LoadModel model, Predicate<Trade> which) {
