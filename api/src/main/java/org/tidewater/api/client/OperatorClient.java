@@ -89,6 +89,13 @@ public final class OperatorClient {
     return ledger.post("limits/raise", new Procedure.RaiseLimit(limit, value), DONE);
   }
 
+  /**
+   * Raises nothing. It fails if the replica that is asked has no room, and else keeps it a while.
+   */
+  public CompletableFuture<Done> prepareRaise(String limit, int value) {
+    return ledger.post("limits/prepare", new Procedure.RaiseLimit(limit, value), DONE);
+  }
+
   /** The whole ledger, secrets included. The stream blocks, and throws if it is cut short. */
   public CompletableFuture<InputStream> backUp() {
     return Download.start(session, "backup");

@@ -3,15 +3,17 @@ package org.tidewater.cli.operate;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
 import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Json;
 import org.tidewater.cli.client.LedgerCommand;
 import org.tidewater.ledger.config.Limit;
-import org.tidewater.server.config.Heap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -32,7 +34,7 @@ public final class LimitsCommand extends LedgerCommand {
   protected boolean run(LedgerClient client) throws IOException {
     Integer memoryMib = raises.get(Json.name(Limit.MEMORY_MIB));
     if (memoryMib != null) {
-      requireHeaps(Heap.neededMib(memoryMib));
+      requireHeaps(memoryMib);
     }
     raises.forEach((limit, value) -> client.operator().raiseLimit(limit, value).join());
     Map<String, Integer> limits = client.operator().freshCondition().join().limits();
@@ -48,22 +50,22 @@ public final class LimitsCommand extends LedgerCommand {
    * The ledger knows only the heap of the replica that is asked. One that is down checks at its
    * start.
    */
-  private void requireHeaps(long neededMib) throws IOException {
+  private void requireHeaps(int memoryMib) throws IOException {
     ClientProfile profile = readProfile();
     ClientOptions once = ClientOptions.DEFAULT.withTimeout(timeout()).withoutRetries();
     try (Connector connector = new Connector(1)) {
       for (int replica = 0; replica < profile.addresses().size(); replica++) {
-        long heapMib =
-            connector
-                .client(profile, once.pinnedTo(replica))
-                .processFigures()
-                .thenApply(figures -> figures.heapMaxBytes() >> 20)
-                .exceptionally(_ -> neededMib)
-                .join();
-        if (heapMib < neededMib) {
-          throw new IOException(
-              "replica %d has a heap of %d MiB; put -Xmx%dm in its %s and restart it first"
-                  .formatted(replica, heapMib, neededMib, Heap.JVM_OPTIONS));
+        try {
+          connector
+              .client(profile, once.pinnedTo(replica))
+              .operator()
+              .prepareRaise(Json.name(Limit.MEMORY_MIB), memoryMib)
+              .join();
+        } catch (CompletionException e) {
+          if (e.getCause() instanceof ApiException refusal
+              && refusal.error().code() == ErrorCode.INVALID_VALUE) {
+            throw e;
+          }
         }
       }
     }

@@ -1,6 +1,7 @@
 package org.tidewater.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,7 +13,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
+import org.tidewater.api.client.Connector;
+import org.tidewater.api.client.OperatorClient;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
@@ -56,6 +60,42 @@ class PackedProcessesTest {
 
     assertThat(run(raise + ledgers.getFirst()).exitCode()).isZero();
     assertThat(run(raise + ledgers.getLast()).err()).contains("a memory limit of 2000 MiB");
+  }
+
+  @Test
+  void aRaiseSeesOneThatAnotherProcessHasJustTaken() throws IOException {
+    try (Connector connector = new Connector(1)) {
+      OperatorClient first = operator(connector, ledgers.getFirst(), 1);
+      OperatorClient second = operator(connector, ledgers.getLast(), 0);
+      first.freshCondition().join();
+      second.freshCondition().join();
+
+      first.raiseLimit("memory_mib", 1000).join();
+
+      assertThatThrownBy(() -> second.raiseLimit("memory_mib", 1000).join())
+          .hasMessageContaining("a memory limit of 2000 MiB");
+    }
+  }
+
+  @Test
+  void raisesMustFitEveryHeapTogether() throws IOException, InterruptedException {
+    NodeProcess largest = network.processes().getFirst();
+    largest.kill();
+    Files.writeString(
+        largest.home().resolve(NetworkFolder.JVM_OPTIONS), "-Xmx6g\n", StandardOpenOption.APPEND);
+    network.startAndAwait(_ -> {});
+    String raise = "limits --replica 0 --raise memory_mib=1000 --ledger ";
+
+    assertThat(run(raise + ledgers.getFirst()).exitCode()).isZero();
+    assertThat(run(raise + ledgers.getLast()).err())
+        .contains("replica 1 has a heap of 4096 MiB", "a memory limit of 2000 MiB");
+  }
+
+  private OperatorClient operator(Connector connector, LedgerName ledger, int replica)
+      throws IOException {
+    return connector
+        .client(network.profile(ledger), ClientOptions.DEFAULT.pinnedTo(replica))
+        .operator();
   }
 
   @Test

@@ -31,6 +31,7 @@ import org.tidewater.server.http.connection.ShortBody;
 import org.tidewater.server.http.control.CredentialEndpoints;
 import org.tidewater.server.http.control.DeskEndpoints;
 import org.tidewater.server.http.control.KnownOperators;
+import org.tidewater.server.http.control.LimitEndpoints;
 import org.tidewater.server.http.control.MembershipEndpoints;
 import org.tidewater.server.http.control.ProcedureEndpoints;
 import org.tidewater.server.http.read.HistoryEndpoints;
@@ -188,7 +189,8 @@ public final class HttpApi {
       case HEALTH -> ReadEndpoints.health(request, reply);
       case PROCESS -> reply.ok(ProcessUse.figures(caller.replica().status().term()));
       case METRICS -> ReadSteps.take(caller, reply, () -> sendMetrics(caller, reply));
-      case RAISE_LIMIT -> ProcedureEndpoints.raiseLimit(caller, body, reply);
+      case RAISE_LIMIT -> LimitEndpoints.raise(caller, body, reply);
+      case PREPARE_RAISE -> LimitEndpoints.prepare(caller, body, reply);
       case EXCUSE -> ProcedureEndpoints.excuse(caller, body, reply);
       case VOUCH -> ProcedureEndpoints.vouch(caller, reply);
     }

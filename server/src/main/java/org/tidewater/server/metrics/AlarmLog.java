@@ -44,13 +44,13 @@ public final class AlarmLog {
 
   private void check() {
     for (Replica replica : replicas) {
-      HeapClaims.note(replica.name(), replica.inspect().limits().memoryMib());
+      HeapClaims.OWN.note(replica.name(), replica.inspect().limits().memoryMib());
       // While it catches up, its books are old and every lock in them would look overdue.
       if (replica.status().isCaughtUp()) {
         check(replica.name(), troubles(replica));
       }
     }
-    long totalMib = HeapClaims.totalMib();
+    long totalMib = HeapClaims.OWN.totalMib();
     if (totalMib != loggedMib && !Heap.holds(totalMib)) {
       LOG.warn("not ready: {}, and restart it", Heap.whyTooSmall(totalMib));
     }

@@ -9,11 +9,16 @@ import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tidewater.api.operator.Certificates;
 import org.tidewater.replica.Host;
+import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.Disk;
@@ -21,6 +26,7 @@ import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.server.config.CredentialList;
+import org.tidewater.server.config.HeapClaims;
 import org.tidewater.server.config.LedgerEntry;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
@@ -151,6 +157,9 @@ final class RunningHost implements AutoCloseable {
   /** Waits for that, and runs the host. */
   void serve() throws IOException {
     Host host = awaitRecovery();
+    for (Replica replica : host.replicas()) {
+      HeapClaims.OWN.add(replica.name(), () -> freshMemoryMib(replica));
+    }
     AlarmLog alarms = new AlarmLog(host.replicas(), clock);
     MemoryWatch memory = new MemoryWatch(host.replicas(), clock, ProcessMemory.OWN);
     loop.drive(
@@ -165,6 +174,24 @@ final class RunningHost implements AutoCloseable {
         config.host(),
         config.peerListen(),
         config.apiListen());
+  }
+
+  /** Any thread may call it. */
+  private CompletableFuture<Integer> freshMemoryMib(Replica replica) {
+    CompletableFuture<Integer> limit = new CompletableFuture<>();
+    Consumer<Answer<Boolean>> done =
+        answer -> {
+          // A ledger that is withheld takes no raise, and may stay so for good.
+          if (answer instanceof Answer.Failed<Boolean>(Failure why)
+              && why != Failure.WITHHELD
+              && why != Failure.PARENT_UNHEARD) {
+            limit.completeExceptionally(new IOException(why.name()));
+          } else {
+            limit.complete(replica.inspect().limits().memoryMib());
+          }
+        };
+    loop.post(() -> replica.readFresh(Set.of(), _ -> true, done));
+    return limit;
   }
 
   private interface Port {
@@ -204,6 +231,7 @@ final class RunningHost implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    hostConfig.replicas().forEach(replica -> HeapClaims.OWN.remove(replica.name()));
     Host host = recovery.awaitUninterruptibly().getNow();
     loop.close();
     background.close();

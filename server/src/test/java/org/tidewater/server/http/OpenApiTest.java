@@ -213,6 +213,7 @@ class OpenApiTest {
     call(Endpoint.CONDITION, "condition", null);
     call(Endpoint.CONDITION, "condition?consistency=fresh", null);
     call(Endpoint.RESUME, "resume?drain_revision=1", new Procedure.Child(null));
+    call(Endpoint.PREPARE_RAISE, "limits/prepare", new Procedure.RaiseLimit("accounts", 3_000_000));
     call(Endpoint.RAISE_LIMIT, "limits/raise", new Procedure.RaiseLimit("accounts", 3_000_000));
     call(Endpoint.HAND_OVER, "hand-over", new Procedure.HandOver(0));
     call(Endpoint.STATUS, "status?hash=true", null);

@@ -13,11 +13,8 @@ import org.tidewater.api.json.Procedure;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.config.Limit;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.Failure;
-import org.tidewater.server.config.Heap;
-import org.tidewater.server.config.HeapClaims;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.read.ReadEndpoints;
@@ -96,22 +93,6 @@ public final class ProcedureEndpoints {
 
   public static void resume(Request request, ByteBuf body, Reply reply) {
     restrict(request, Fields.optional("child", child(body), LedgerName::new), false, reply);
-  }
-
-  public static void raiseLimit(Caller caller, ByteBuf body, Reply reply) {
-    Procedure.RaiseLimit raise = Documents.read(Procedure.RaiseLimit.class, body);
-    Limit limit =
-        Fields.required("limit", raise.limit(), text -> Request.constant(text, Limit.values()));
-    int value = Fields.required("value", raise.value(), Function.identity());
-    long totalMib =
-        limit == Limit.MEMORY_MIB ? HeapClaims.propose(caller.replica().name(), value) : 0;
-    if (!Heap.holds(totalMib)) {
-      throw new ApiException(
-          ErrorCode.INVALID_VALUE,
-          "value",
-          Heap.whyTooSmall(totalMib) + " of every replica, and restart them first");
-    }
-    Write.submit(caller, new Command.RaiseLimit(limit, value), reply);
   }
 
   public static void clearAlarms(Request request, Reply reply) {

@@ -57,6 +57,7 @@ public enum Endpoint {
   PUBLISH_CARD("POST", "card"),
   PEERS("GET", "peers"),
   RAISE_LIMIT("POST", "limits/raise"),
+  PREPARE_RAISE("POST", "limits/prepare"),
   CLEAR_ALARMS("POST", "alarms/clear"),
   EXCUSE("POST", "excuse"),
   VOUCH("POST", "vouch");
@@ -123,7 +124,7 @@ public enum Endpoint {
   public boolean isForOperators() {
     return switch (this) {
       case INTRODUCTION, ADMIT, PUBLISH_CARD, PEERS -> true;
-      case PROCESS, AUDIT, RAISE_LIMIT -> true;
+      case PROCESS, AUDIT, RAISE_LIMIT, PREPARE_RAISE -> true;
       case CREDENTIALS, ISSUE_CREDENTIAL, REVOKE_CREDENTIAL -> true;
       case CONDITION, BACKUP, HAND_OVER, SUSPEND, DRAIN, RESUME, EXCUSE -> true;
       case ISSUE, ISSUE_BATCH, REDEEM, REDEEM_BATCH, METRICS, CLEAR_ALARMS, VOUCH -> true;

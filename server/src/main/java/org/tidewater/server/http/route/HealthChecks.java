@@ -30,7 +30,7 @@ public final class HealthChecks {
   /** Any answer shows that the loop is turning, since it is the loop that answers. */
   public static void serve(HttpRequest head, Router router, Reply reply) {
     answer(
-        head.uri().equals(LIVE_PATH) || (router.isReady() && Heap.holds(HeapClaims.totalMib()))
+        head.uri().equals(LIVE_PATH) || (router.isReady() && Heap.holds(HeapClaims.OWN.totalMib()))
             ? null
             : NOT_READY,
         reply);
