@@ -22,7 +22,6 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.config.LedgerConfig;
-import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Closures;
@@ -362,10 +361,11 @@ public final class Ledger {
 
   /**
    * For books of release 0.1.0, which had no memory limit, while they are converted. A command
-   * would also run timers and end a restore's mark. Books that need more are left with none.
+   * would also run timers and end a restore's mark. The limit is what the heap holds, so books that
+   * nearly fill it need it the most.
    */
   public void limitMemory(int mib) {
-    parts.context.raiseLimit(Limit.MEMORY_MIB, mib);
+    parts.context.limitMemory(mib);
   }
 
   /** Rebuilds a ledger from a {@link #snapshot}, and a shelf that holds the pages that it names. */

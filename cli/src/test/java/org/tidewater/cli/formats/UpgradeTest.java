@@ -92,6 +92,28 @@ class UpgradeTest {
   }
 
   @Test
+  void soDoesOneThatNearlyFillsIt() throws Exception {
+    HostConfig config = Samples.config(Samples.file("alder"));
+    Path large = scratch.resolve("large.twb");
+    try (InputStream in = Files.newInputStream(Samples.file("alder/log-end.twb"));
+        OutputStream out = Files.newOutputStream(large);
+        DataDirectory data = DataDirectory.lock(scratch.resolve("grown"))) {
+      BackupReader backup = new BackupReader(in);
+      Ledger ledger =
+          backup.carryOver(config.replicas().getFirst().ledger(), data.disk(config.id()), 0, false);
+      for (int i = 0; i < 8_000; i++) {
+        ledger.apply(ledger.nowMillis(), new Command.Open(new AccountPath("grown/a" + i)));
+      }
+      assertThat(ledger.usedBytes()).isGreaterThan(800 << 10);
+      Backup.of(ledger, backup.heading().position()).writeTo(out);
+    }
+    List<Path> alder = layOutAlder();
+    Files.writeString(alder.getLast().resolveSibling("jvm.options"), "-Xmx67m\n");
+
+    assertThat(upgrade(alder, large)).allMatch(ledger -> ledger.limits().memoryMib() == 1);
+  }
+
+  @Test
   void aMachineThatIsGoneDoesNotTakeTheLimitAway() throws Exception {
     List<Path> alder = layOutAlder();
     NetworkFolder.deleteTree(alder.getFirst().resolveSibling("data"));

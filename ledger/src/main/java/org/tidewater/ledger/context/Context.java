@@ -73,6 +73,11 @@ public final class Context {
         : limits.raise(limit, value);
   }
 
+  /** Unlike an operator's raise, it does not ask how much is in use. */
+  public void limitMemory(int mib) {
+    limits.raise(Limit.MEMORY_MIB, mib);
+  }
+
   public Memory memory() {
     return memory;
   }

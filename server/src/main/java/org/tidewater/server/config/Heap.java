@@ -9,12 +9,19 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.config.Limits;
 
 /** How a process's heap and its ledgers' memory limits follow from each other. */
 public final class Heap {
   /** Beside each {@code node.json}. */
   public static final String JVM_OPTIONS = "jvm.options";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Heap.class);
+
+  private static final int NEARLY_FULL_PERCENT = 75;
 
   /** For connections, requests and the young generation. */
   private static final int FIXED_MIB = 64;
@@ -51,6 +58,18 @@ public final class Heap {
     long leastMib = replicasOptions.stream().mapToLong(Heap::mibIn).min().orElse(0);
     return Math.clamp(
         (leastMib - FIXED_MIB) * 100 / PERCENT_OF_LIMIT, Limits.NO_MEMORY_LIMIT, MOST_UNASKED_MIB);
+  }
+
+  /** For books that an earlier release filled, which knew no limit or counted less. */
+  public static void warnIfFull(Ledger ledger) {
+    if (ledger.usedBytes() >= ledger.limits().memoryBytes() / 100 * NEARLY_FULL_PERCENT) {
+      LOG.warn(
+          "{} uses {} MiB of its memory limit of {}, so it may refuse new accounts and instructions;"
+              + " see 'Raise a limit' in docs/operations.md",
+          ledger.config().name(),
+          Math.ceilDiv(ledger.usedBytes(), 1 << 20),
+          ledger.limits().memoryMib());
+    }
   }
 
   /** A process's JVM options, or none unless it runs just one ledger. */

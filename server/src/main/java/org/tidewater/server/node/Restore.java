@@ -60,6 +60,7 @@ public final class Restore {
       checkNotReplaced(place, Cards.read(configFile.resolveSibling(Cards.GIVEN)));
       known.keep(place.host(), cards);
       Ledger restored = backup.restore(place.ledger(), data.disk(place.host()), admitted);
+      Heap.warnIfFull(restored);
       return restored.recovery().forgotten().stream().map(Newcomer::name).toList();
     }
   }

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.tidewater.ledger.Ledger;
 import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.ReplicaConfig;
@@ -258,8 +259,15 @@ public final class Upgrade implements Closeable {
       try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
         BackupReader backup = new BackupReader(in);
         boolean counted = census.counts(id, replica);
-        backup.carryOver(
-            replica.ledger(), DataDirectory.diskAt(folder), memoryMib(replica, census), !counted);
+        Ledger books =
+            backup.carryOver(
+                replica.ledger(),
+                DataDirectory.diskAt(folder),
+                memoryMib(replica, census),
+                !counted);
+        if (id.equals(replica.members().getFirst())) {
+          Heap.warnIfFull(books);
+        }
         ends.add(new Draft.End(replica.name(), backup.heading().position(), counted));
       }
     }
