@@ -190,7 +190,10 @@ class RunbooksTest {
     assertThat(live.fail("restore --accept-local-loss --config", config(), "--from", backup()))
         .contains("in use");
 
+    Path namesake = folder.resolve(NetworkFolder.DEFAULT).resolve("nodes/alder-growth-0/data");
+    Files.createDirectories(namesake);
     follow("restore", "Restore");
+    assertThat(namesake).as("another ledger's data").isDirectory();
     live.adoptProcesses();
     replicas(CUSTODIAN).forEach(NodeProcess::kill);
     for (NodeProcess process : replicas(ALDER)) {
