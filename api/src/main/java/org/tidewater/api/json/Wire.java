@@ -59,5 +59,8 @@ public final class Wire {
   /** Likewise, the newest event. A page that ends there is the last for now. */
   public static final String NEWEST_HEADER = "tidewater-newest";
 
+  /** Marks the reply to a read that was asked for as it stands. XML and exports have no other. */
+  public static final String CONSISTENCY_HEADER = "tidewater-consistency";
+
   private Wire() {}
 }

@@ -28,7 +28,7 @@ public final class AuditExportCommand extends LedgerCommand {
       long bytes = WholeFile.save(file, export::transferTo);
       print(
           Map.of("file", file.toString(), "bytes", bytes),
-          "wrote " + file + ", " + bytes + " bytes");
+          "wrote " + file + ", " + bytes + " bytes" + freshness.caveat());
     }
     return true;
   }

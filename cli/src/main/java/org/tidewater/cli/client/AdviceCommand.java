@@ -54,6 +54,9 @@ public final class AdviceCommand extends LedgerCommand {
                       : files.advice(reference, freshness.consistency()))
                   .join()
                   .text());
+      if (freshness.asItStands) {
+        note(freshness.caveat().strip());
+      }
     } else if (after != null && reference == null && !confirmation) {
       printOutcomes(files, after);
     } else {

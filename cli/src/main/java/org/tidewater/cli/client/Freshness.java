@@ -14,7 +14,7 @@ public final class Freshness {
     return asItStands ? Consistency.AS_IT_STANDS : Consistency.FRESH;
   }
 
-  String caveat() {
+  public String caveat() {
     return asItStands ? "\nThese are the books as they stand, and may be behind." : "";
   }
 }

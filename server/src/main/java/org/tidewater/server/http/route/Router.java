@@ -10,7 +10,9 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Wire;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.ledger.command.Rights;
@@ -61,7 +63,11 @@ public final class Router {
     if (caller.rights() != Rights.MONITOR || !endpoint.isForMonitors()) {
       caller.require(endpoint.rights(), null);
     }
-    return new Request(caller, endpoint, rest, query(uri), head.headers());
+    Request request = new Request(caller, endpoint, rest, query(uri), head.headers());
+    if (request.consistency() == Consistency.AS_IT_STANDS) {
+      reply.headers().set(Wire.CONSISTENCY_HEADER, Json.name(Consistency.AS_IT_STANDS));
+    }
+    return request;
   }
 
   /**
