@@ -163,7 +163,7 @@ final class CsvInstructions {
     return reference;
   }
 
-  private static int scale(String currency) {
+  static int scale(String currency) {
     try {
       return AssetCodes.scale(AssetCodes.currency(currency.toUpperCase(Locale.ROOT)));
     } catch (IllegalArgumentException _) {

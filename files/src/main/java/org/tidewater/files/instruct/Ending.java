@@ -57,7 +57,7 @@ final class Ending {
     }
   }
 
-  /** The first amount of a currency is compared with those of all others. */
+  /** The first amount of a currency is compared with all others, or has all its own decimals. */
   private boolean breaksTheHabit(String currency, String amount) {
     if (amount.isEmpty() || currency.length() != CODE_LENGTH) {
       return false;
@@ -66,12 +66,22 @@ final class Ending {
     String ending =
         decimals < 2 ? "" : amount.charAt(amount.length() - decimals - 1) + "0".repeat(decimals);
     String usual = endings.getOrDefault(currency, endings.getOrDefault(ANY_CURRENCY, ""));
+    boolean whole =
+        usual.isEmpty()
+            || usual.equals(ending)
+            || (!endings.containsKey(currency) && ending.equals(inFull(currency, usual.charAt(0))));
     for (String key : List.of(currency, ANY_CURRENCY)) {
       if (endings.size() < MAX_CURRENCIES || endings.containsKey(key)) {
         endings.merge(key, ending, (before, now) -> before.equals(now) ? now : "");
       }
     }
-    return !usual.isEmpty() && !usual.equals(ending);
+    return !whole;
+  }
+
+  /** The ending of an amount that has all the decimals of its currency. */
+  private static String inFull(String currency, char mark) {
+    int scale = CsvInstructions.scale(currency);
+    return scale == 0 ? "" : mark + "0".repeat(scale);
   }
 
   void check(byte[] bytes, Problems problems) {

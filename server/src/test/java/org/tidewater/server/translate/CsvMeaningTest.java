@@ -302,6 +302,20 @@ class CsvMeaningTest {
   }
 
   @Test
+  void aLastAmountMayHaveTheDecimalsOfItsOwnCurrency() {
+    String before = String.join("\n", HEADER, A, B, "C");
+    for (String last : List.of("JPY 250000", "KWD 2500.125", "EUR 2500.00")) {
+      String row = TERMS.replace("USD", last.substring(0, 3)) + "100," + last.substring(4);
+      assertThat(parse(before + row, Conventions.DEFAULT)).hasSize(3);
+    }
+    for (String cut : List.of("KWD 2500", "EUR 250", "EUR 2500.0")) {
+      String row = TERMS.replace("USD", cut.substring(0, 3)) + "100," + cut.substring(4);
+      assertThatThrownBy(() -> parse(before + row, Conventions.DEFAULT))
+          .hasMessageContaining("cut off");
+    }
+  }
+
+  @Test
   void aNamedMonthDoesNotShowWhereTheYearIs() {
     String header = HEADER + ",settlement_date";
     String row = A.replace("2031-03-20", "2031-03-30");
