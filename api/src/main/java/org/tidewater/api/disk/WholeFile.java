@@ -9,6 +9,8 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Saves a file durably and in one step: a reader, or a restart, finds the old contents or all of
@@ -27,6 +29,14 @@ public final class WholeFile {
 
   private static final String DRAFT_PREFIX = ".tidewater-";
   private static final String DRAFT_SUFFIX = ".part";
+
+  /** A signal ends the process without running any {@code finally}. */
+  private static final Set<Path> DRAFTS = ConcurrentHashMap.newKeySet();
+
+  static {
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> DRAFTS.forEach(draft -> draft.toFile().delete())));
+  }
 
   private WholeFile() {}
 
@@ -59,6 +69,7 @@ public final class WholeFile {
       throw new IOException(file + " must name a file in a folder that exists");
     }
     Path draft = Files.createTempFile(folder, DRAFT_PREFIX, DRAFT_SUFFIX);
+    DRAFTS.add(draft);
     try {
       try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(draft))) {
         contents.writeTo(out);
@@ -71,6 +82,7 @@ public final class WholeFile {
       return size;
     } finally {
       Files.deleteIfExists(draft);
+      DRAFTS.remove(draft);
     }
   }
 }

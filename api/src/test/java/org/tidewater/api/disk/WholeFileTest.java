@@ -32,6 +32,34 @@ class WholeFileTest {
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
   }
 
+  /** Saves its input, which never ends. */
+  static final class Saver {
+    static void main(String[] arguments) throws IOException {
+      WholeFile.save(
+          Path.of(arguments[0]),
+          out -> {
+            System.out.println("saving");
+            System.in.transferTo(out);
+          });
+    }
+  }
+
+  @Test
+  void aSignalLeavesNoDraftEither() throws Exception {
+    Path file = Files.writeString(folder.resolve("backup"), "old");
+    String java = System.getProperty("java.home") + "/bin/java";
+    String classes = System.getProperty("java.class.path");
+    Process saver =
+        new ProcessBuilder(java, "-cp", classes, Saver.class.getName(), file.toString()).start();
+    assertThat(saver.inputReader().readLine()).isEqualTo("saving");
+
+    saver.toHandle().destroy();
+    saver.waitFor();
+
+    assertThat(file).hasContent("old");
+    assertThat(folder.toFile().list()).containsExactly("backup");
+  }
+
   @Test
   void followsALink() throws IOException {
     Path file = Files.writeString(folder.resolve("file"), "old");
