@@ -40,7 +40,7 @@ final class BatchCall<T> {
     ItemResult<T> unsent =
         ItemResult.failed(
             ApiError.of(ErrorCode.UNAVAILABLE, null, "not sent, because an earlier batch failed"));
-    this.resends = resends && session.options().retries();
+    this.resends = resends;
     this.results = new ArrayList<>(Collections.nCopies(items.size(), unsent));
   }
 
@@ -63,6 +63,9 @@ final class BatchCall<T> {
     }
     int to = from + count;
     Call<Batch.Reply<T>> call = new Call<>(session, Session.Lane.WRITES, path, body, reader);
+    if (!resends) {
+      call.failOnOverload();
+    }
     var _ =
         call.start()
             .thenAccept(reply -> {
@@ -72,7 +75,15 @@ final class BatchCall<T> {
               send(places, to);
             })
             .exceptionally(failure -> {
-              abandon(places.subList(from, to), failure);
+              ApiError error = ApiException.errorOf(failure);
+              if (!resends && error != null && error.code() == ErrorCode.OVERLOADED) {
+                places
+                    .subList(from, to)
+                    .forEach(place -> keep(place, ItemResult.failed(error), call));
+                send(places, to);
+              } else {
+                abandon(places.subList(from, to), failure);
+              }
               return null;
             });
   }
@@ -110,7 +121,10 @@ final class BatchCall<T> {
 
   private void finishRound() {
     Duration spent = Duration.ofNanos(System.nanoTime() - startedNanos).plusMillis(RETRY_MILLIS);
-    if (overloaded.isEmpty() || !resends || spent.compareTo(session.options().timeout()) > 0) {
+    if (overloaded.isEmpty()
+        || !resends
+        || !session.options().retries()
+        || spent.compareTo(session.options().timeout()) > 0) {
       done.complete(Collections.unmodifiableList(results));
       return;
     }

@@ -42,6 +42,7 @@ final class Call<T> implements Exchange {
   private int failedAttempts;
   private boolean inFlight;
   private boolean inDoubt;
+  private boolean waitsOutOverload = true;
 
   Call(Session session, Session.Lane lane, String path, byte @Nullable [] body, ObjectReader json) {
     this(session, lane, path, body, bytes -> json.<T>readValue(bytes));
@@ -64,6 +65,11 @@ final class Call<T> implements Exchange {
   Call<T> rewriting(Supplier<byte[]> rewrite) {
     this.rewrite = rewrite;
     return this;
+  }
+
+  /** Fails at the first 429, unless only another copy can tell what became of an earlier one. */
+  void failOnOverload() {
+    waitsOutOverload = false;
   }
 
   CompletableFuture<T> start() {
@@ -177,7 +183,9 @@ final class Call<T> implements Exchange {
 
   private void refused(ApiError error, long retryAfterMillis) {
     inDoubt |= error.code() == ErrorCode.UNKNOWN_OUTCOME;
-    if (error.code() == ErrorCode.OVERLOADED) {
+    if (error.code() == ErrorCode.OVERLOADED && !waitsOutOverload && !inDoubt) {
+      fail(error);
+    } else if (error.code() == ErrorCode.OVERLOADED) {
       // Room for reads and files is each replica's own, and the others may be idle.
       if ((body == null || lane == Session.Lane.FILES)
           && lastError != null

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -27,6 +28,7 @@ import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.MoveRequest;
@@ -61,6 +63,24 @@ class ClientFailoverTest extends WithClient {
     assertThat(refused.statusCode()).isEqualTo(429);
     assertThat(refused.headers().firstValue("Retry-After")).contains("1");
     assertThat(client(ClientOptions.DEFAULT.pinnedTo(0)).issue(issue(1)).join().created()).isTrue();
+  }
+
+  @Test
+  void anOfferReturnsTheItemsOfABatchThatIsPutOffWhole() {
+    Instant deadline = Instant.now().plusSeconds(600);
+    List<InstructionRequest> items =
+        IntStream.rangeClosed(0, Wire.MAX_BATCH_ITEMS)
+            .mapToObj(
+                n -> InstructionRequest.receive("r" + n, deadline).leg(SHARES, 1, "a").build())
+            .toList();
+    rig.replicas.getFirst().failures.add(Failure.OVERLOADED);
+
+    var results = client(ClientOptions.DEFAULT.pinnedTo(0)).offer(items).join();
+
+    assertThat(results.subList(0, Wire.MAX_BATCH_ITEMS))
+        .allMatch(
+            result -> result.error() != null && result.error().code() == ErrorCode.OVERLOADED);
+    assertThat(results.getLast().orThrow().created()).isTrue();
   }
 
   @Test
