@@ -6,6 +6,7 @@ import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.OpenAccount;
+import org.tidewater.ledger.command.AccountPath;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -16,6 +17,18 @@ public final class OpenCommand extends LedgerCommand {
       paramLabel = "ACCOUNT",
       description = "One to five segments, such as growth-fund/emea-desk.")
   private List<String> accounts = new ArrayList<>();
+
+  /** A batch refuses its items one by one, which would not be told from a ledger that is full. */
+  @Override
+  protected void checkOptions() {
+    for (String account : accounts) {
+      try {
+        var _ = new AccountPath(account);
+      } catch (IllegalArgumentException e) {
+        throw misuse(account + ": " + e.getMessage());
+      }
+    }
+  }
 
   @Override
   protected boolean run(LedgerClient client) {

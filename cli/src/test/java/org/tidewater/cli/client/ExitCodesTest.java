@@ -160,6 +160,7 @@ class ExitCodesTest {
         "advice --ledger alder --after -1",
         "follow --ledger alder --after -1",
         "statement --ledger alder --from yesterday",
+        "open --ledger alder good bad!",
         "alias a//b"
       })
   void aWrongCallExitsWithTwo(String command) throws IOException {
