@@ -14,14 +14,14 @@ The committed index reached the disk only beside later entries. After a start th
 
 ## Fix
 
-A replica saves the committed index once its group has rested for a second (`CommitMark`).
+A client is answered only once a majority have saved that its batch is committed (`Confirmation`). Whichever of them returns then stops as diverged.
 
-That narrows the gap and cannot close it. A crash can come between a commit and any record of it, and the disk is then the same as one whose entry was never committed. Stopping on every replaced entry would stop sound replicas after ordinary failovers.
+The first fix saved the commit after a second's rest, and we argued that no more could be done, since a crash can come between a commit and its record. It can, but the answer need not leave before that record.
 
 ## Test
 
-`WrongVouchTest.theHolderOfALostLastWriteStops`. `itStopsEvenIfItDiedAtOnce` is expected to fail.
+`WrongVouchTest`.
 
 ## Cost
 
-One more sync at each replica whenever a ledger falls idle.
+A second sync, at a majority, before each answer to a write, and one at each replica whenever a ledger falls idle.

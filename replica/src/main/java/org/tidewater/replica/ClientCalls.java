@@ -25,6 +25,9 @@ import org.tidewater.replica.write.Submissions;
 
 /** The writes, reads and listeners of one replica's own clients. {@link Replica} describes each. */
 final class ClientCalls {
+  /** A host measures its stalls by its timers, so one is kept this near while clients write. */
+  private static final int LOOK_IN_MILLIS = 50;
+
   private final HostContext loop;
   private final GroupMember member;
   private final Submissions submissions;
@@ -33,6 +36,7 @@ final class ClientCalls {
   private final OverloadFilter overloadFilter = new OverloadFilter(new OwnGroup());
   private final List<Runnable> eventListeners = new ArrayList<>();
   private long notifiedOutcomes;
+  private long lookInMillis;
 
   ClientCalls(
       HostContext loop,
@@ -62,7 +66,9 @@ final class ClientCalls {
       List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done) {
     wake.run();
     member.noteClient();
-    Consumer<Answer<List<Result>>> held = answer -> loop.later().accept(() -> done.accept(answer));
+    lookInMillis = loop.nowMillis() + LOOK_IN_MILLIS;
+    Consumer<Answer<List<Result>>> gate = onceConfirmed(Failure.UNKNOWN_OUTCOME, done);
+    Consumer<Answer<List<Result>>> held = answer -> loop.later().accept(() -> gate.accept(answer));
     Failure failure = whyNotServing();
     if (failure != null) {
       held.accept(new Answer.Failed<>(failure));
@@ -103,8 +109,9 @@ final class ClientCalls {
       Set<Tree> trees, Scope scope, Function<Ledger, T> query, Consumer<Answer<T>> done) {
     wake.run();
     member.noteClient();
+    Consumer<Answer<T>> gate = onceConfirmed(Failure.NOT_FRESH, done);
     Consumer<Answer<Long>> held =
-        barrier -> loop.later().accept(() -> runAfter(barrier, query, done));
+        barrier -> loop.later().accept(() -> runAfter(barrier, query, gate));
     Failure failure = whyNotServing();
     if (failure == null) {
       reads.add(trees, scope, loop.nowMillis() + Replica.TIMEOUT_MILLIS, held);
@@ -135,6 +142,32 @@ final class ClientCalls {
         : new Answer.Failed<>(failure);
   }
 
+  /** Holds back a call's success, within the time that the call has from now. */
+  private <T> Consumer<Answer<T>> onceConfirmed(Failure otherwise, Consumer<Answer<T>> done) {
+    long deadlineMillis = loop.nowMillis() + Replica.TIMEOUT_MILLIS;
+    return answer -> {
+      if (answer instanceof Answer.Failed<T>) {
+        done.accept(answer);
+      } else {
+        whenConfirmed(
+            deadlineMillis,
+            confirmed -> done.accept(confirmed ? answer : new Answer.Failed<>(otherwise)));
+      }
+    };
+  }
+
+  void whenConfirmed(long deadlineMillis, Consumer<Boolean> done) {
+    if (member.isDiverged()) {
+      done.accept(false);
+    } else if (member.confirmation().isWhole()) {
+      done.accept(true);
+    } else {
+      member
+          .confirmation()
+          .await(deadlineMillis, confirmed -> loop.later().accept(() -> done.accept(confirmed)));
+    }
+  }
+
   private @Nullable Failure whyNotServing() {
     if (!member.isCaughtUp()) {
       return Failure.UNAVAILABLE;
@@ -161,6 +194,10 @@ final class ClientCalls {
       alarms.add(ClockAlarm.LOG_AHEAD);
     }
     return alarms;
+  }
+
+  long dueMillis(long nowMillis) {
+    return lookInMillis > nowMillis ? lookInMillis : Long.MAX_VALUE;
   }
 
   void keepUp() {

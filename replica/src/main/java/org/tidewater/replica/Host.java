@@ -208,6 +208,7 @@ public final class Host implements AutoCloseable {
         loop.store().afterSync(releaseHeld);
         loop.store().sync();
       }
+      loop.outgoing().releaseEarly(outlet); // What the sync has just made true.
       runCallbacks();
       applyAtFollowers();
       long upkeepStart = loop.nowMillis();

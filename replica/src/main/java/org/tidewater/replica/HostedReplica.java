@@ -74,7 +74,8 @@ final class HostedReplica implements Replica {
             loop.stalls(),
             loop.store().of(name),
             own,
-            submissions);
+            submissions,
+            this::wake);
     clients = new ClientCalls(loop, member, submissions, reads, this::wake);
     uplink = new Uplink(config, self, loop.ports(), loop.outgoing(), peers);
     uplink.meet(member.ledger().joined(), this::met);
@@ -171,6 +172,8 @@ final class HostedReplica implements Replica {
       case PeerMessage.CopyPart part -> member.receive(part);
       case PeerMessage.Pages pages -> member.receive(peer, pages);
       case PeerMessage.Digest digest -> member.receive(peer, digest);
+      case PeerMessage.Check check -> member.receive(peer, check);
+      case PeerMessage.OnDisk note -> member.receive(peer, note);
       case PeerMessage.Overloaded refusal -> submissions.receive(refusal);
       case PeerMessage.Gap gap -> submissions.receive(gap);
       case PeerMessage.Barrier barrier -> reads.receive(barrier);
@@ -225,6 +228,7 @@ final class HostedReplica implements Replica {
       due = Math.min(due, leading.step(nowMillis));
     }
     clients.tell();
+    due = Math.min(due, clients.dueMillis(nowMillis));
     countOwnDiskAfterSync();
     return Math.min(due, member.endTurn(nowMillis));
   }
@@ -279,6 +283,11 @@ final class HostedReplica implements Replica {
   @Override
   public <T> Answer<T> readAsItStands(Function<Ledger, T> query) {
     return clients.readAsItStands(query);
+  }
+
+  @Override
+  public void whenConfirmed(Consumer<Boolean> done) {
+    clients.whenConfirmed(loop.nowMillis() + TIMEOUT_MILLIS, done);
   }
 
   @Override

@@ -22,6 +22,7 @@ import org.tidewater.replica.link.NeighbourClocks;
 import org.tidewater.replica.link.Path;
 import org.tidewater.replica.link.Uplink;
 import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.member.Confirmation;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.read.Barriers;
 import org.tidewater.replica.rejoin.RollbackGuard;
@@ -38,6 +39,7 @@ final class Leadership {
 
   private final GroupMember member;
   private final RaftGroup raft;
+  private final Confirmation confirmation;
   private final Ledger ledger;
   private final int term;
   private final PeerSender peers;
@@ -64,6 +66,7 @@ final class Leadership {
   Leadership(GroupMember member, HostContext loop, PeerSender peers, Uplink uplink) {
     this.member = member;
     this.raft = member.raft();
+    this.confirmation = member.confirmation();
     this.ledger = member.ledger();
     this.term = raft.term();
     this.peers = peers;
@@ -71,7 +74,7 @@ final class Leadership {
     this.body = loop.entryBody();
     this.links = new LinkEnds(ledger, uplink.carriers());
     this.intake = new Intake(term, loop.config().tuning().backlogRequests());
-    this.barriers = new Barriers(ledger, raft, links, uplink::noncesFor);
+    this.barriers = new Barriers(ledger, raft, confirmation, links, uplink::noncesFor);
     this.pace = new Pace(place(ledger, loop), depth(ledger.config()), raft::distanceMillis);
     this.descent = new DescentGauge(ledger, loop.nowMillis());
     this.neighbourClocks =
@@ -183,7 +186,7 @@ final class Leadership {
   /** Does all that is due, and returns when more will be. */
   long step(long nowMillis) {
     long due = Math.min(guard.step(nowMillis), handover.step(nowMillis));
-    if (guard.needsEntry() && isIdle()) {
+    if (guard.needsEntry() && isIdle() && confirmation.isWhole()) {
       logFindings();
     }
     if (ledger.recovery().isServing()) {
@@ -193,7 +196,7 @@ final class Leadership {
       return due;
     }
     raft.assure();
-    due = Math.min(due, links.step(nowMillis));
+    due = Math.min(due, links.step(member.appliedIndex(), confirmation.index(), nowMillis));
     queuedMillis = hasWork() ? Math.min(queuedMillis, nowMillis) : Long.MAX_VALUE;
     if (!handover.isUnderWay() && !guard.needsEntry() && member.appliedIndex() >= findingsIndex) {
       due = Math.min(due, hasWork() ? proposeWork(nowMillis) : proposeTick(nowMillis));
@@ -204,7 +207,9 @@ final class Leadership {
 
   /** Until when this leader could do nothing with more messages or batches. */
   long napUntilMillis() {
-    return isIdle() && !barriers.isBusy() ? pace.napUntilMillis(queuedMillis) : 0;
+    return isIdle() && confirmation.isWhole() && !barriers.isBusy()
+        ? pace.napUntilMillis(queuedMillis)
+        : 0;
   }
 
   long queueDelayMillis(long nowMillis) {

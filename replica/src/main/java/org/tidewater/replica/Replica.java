@@ -58,8 +58,18 @@ public interface Replica {
   /** Commits an entry that only lets time pass, so that no later one is dated before now. */
   void tick(Consumer<Answer<List<Result>>> done);
 
-  /** Runs a query at once on the committed books here, which may be stale. Fails if rejoining. */
+  /**
+   * Runs a query at once on the committed books here, which may be stale, and which no peer need
+   * have confirmed. Fails if rejoining.
+   */
   <T> Answer<T> readAsItStands(Function<Ledger, T> query);
+
+  /**
+   * Says whether a majority has had the same books as stand here now, so that what was read from
+   * them may be given out. Writes and fresh reads wait for that by themselves. Unlike any other
+   * callback, this one runs inside the call if the answer is known.
+   */
+  void whenConfirmed(Consumer<Boolean> done);
 
   /**
    * Keeps a follower's books within 250 ms of the leader's for a few seconds, as any read or write

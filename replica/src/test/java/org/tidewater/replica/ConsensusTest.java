@@ -178,7 +178,10 @@ class ConsensusTest {
     assertThat(rig.sentSince(start))
         .filteredOn(f -> f.is(PeerMessage.Appended.class))
         .hasSize(entries);
-    assertThat(rig.sentSince(start)).hasSize(2 * entries);
+    for (Class<?> confirming : List.of(PeerMessage.OnDisk.class, PeerMessage.Check.class)) {
+      assertThat(rig.sentSince(start)).filteredOn(f -> f.is(confirming)).hasSize(entries);
+    }
+    assertThat(rig.sentSince(start)).hasSize(4 * entries);
 
     long written = rig.nowMillis;
     rig.run(250);
@@ -198,7 +201,8 @@ class ConsensusTest {
     rig.commit(leader, Orders.open("c"));
     rig.run(5);
 
-    assertThat(rig.sentSince(start)).hasSize(6);
+    assertThat(rig.sentSince(start)).filteredOn(f -> f.is(PeerMessage.Raft.class)).hasSize(6);
+    assertThat(rig.sentSince(start)).hasSize(12);
     assertThat(rig.sentSince(start)).filteredOn(f -> f.is(PeerMessage.Appended.class)).hasSize(2);
   }
 

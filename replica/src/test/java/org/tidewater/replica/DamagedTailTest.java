@@ -10,9 +10,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.tidewater.ledger.command.Command;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.config.Tuning;
+import org.tidewater.replica.wire.PeerMessage;
 
 /** Damage at the end of the log, where the newest acknowledged write is on only two disks. */
 class DamagedTailTest {
@@ -96,11 +96,16 @@ class DamagedTailTest {
     behind.paused = true;
     String log = holder.disk.named("wal-").getLast();
     byte[] before = holder.disk.get(log);
-    rig.submit(
-        leader,
-        IntStream.range(0, 200)
-            .mapToObj(i -> Orders.issue("kept" + i, Orders.SHARE))
-            .toArray(Command.Request[]::new));
+    long index = leader.status().lastIndex();
+    // Or the holder would note the commit, and the entry's batch would not be its last.
+    rig.drop = frame -> frame.is(PeerMessage.OnDisk.class);
+    leader
+        .replica()
+        .submit(
+            IntStream.range(0, 200).mapToObj(i -> Orders.issue("kept" + i, Orders.SHARE)).toList(),
+            _ -> {});
+    rig.runUntil(() -> leader.status().appliedIndex() > index);
+    rig.drop = _ -> false;
     leader.cutPower();
     holder.cutPower();
     behind.paused = false;

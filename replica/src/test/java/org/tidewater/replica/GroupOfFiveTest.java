@@ -9,8 +9,10 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.log.Position;
 import org.tidewater.replica.wire.Frame;
 import org.tidewater.replica.wire.PeerMessage;
 
@@ -108,9 +110,33 @@ class GroupOfFiveTest {
     assertThat(emptied.status().lastIndex()).isLessThan(index);
     assertThat(leader.status().isLeader()).isTrue();
     assertThat(answers).isEmpty();
+    assertThat(leader.status().appliedIndex()).isLessThan(index);
     rig.drop = _ -> false;
     rig.runUntil(() -> !answers.isEmpty());
     assertThat(answers.getFirst()).isInstanceOf(Answer.Ok.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFollowerCountsNoDiskThatHasSinceBeenLost(boolean lost) {
+    rig.drop = _ -> true;
+    leader.replica().submit(List.of(Orders.open("a")), _ -> {});
+    rig.run(5);
+    Position entry = new Position(leader.status().term(), leader.status().lastIndex());
+    PeerMessage append = latest(sent -> sent.is(PeerMessage.Append.class)).peerMessage();
+    leader.paused = true;
+    rig.forge(leader, first, append);
+    rig.forge(emptied, first, new PeerMessage.OnDisk(entry));
+    rig.drop = sent -> !sent.is(Frame.Hello.class);
+    if (lost) {
+      emptied.restartWith(new MemoryDisk());
+    }
+    rig.run(20);
+
+    rig.forge(second, first, new PeerMessage.OnDisk(entry));
+    rig.run(5);
+
+    assertThat(first.status().appliedIndex()).isEqualTo(entry.index() - (lost ? 1 : 0));
   }
 
   /** Each of a write's three holders loses its disk, but never all three at once. */

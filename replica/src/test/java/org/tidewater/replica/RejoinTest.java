@@ -60,7 +60,10 @@ class RejoinTest {
     leader.replica().submit(List.of(Orders.open("a")), _ -> {});
     rig.run(5);
     Rig.Sent late =
-        rig.sent.reversed().stream().filter(f -> f.from().equals(first)).findFirst().orElseThrow();
+        rig.sent.reversed().stream()
+            .filter(f -> f.from().equals(first) && f.is(PeerMessage.Appended.class))
+            .findFirst()
+            .orElseThrow();
     assertThat(((PeerMessage.Appended) late.peerMessage()).index())
         .isEqualTo(leader.status().lastIndex());
     first.restartWith(new MemoryDisk());

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -29,9 +31,9 @@ class WriteTest {
   private final Machine follower = rig.followers(Rig.CSD).getFirst();
 
   @Test
-  void aTurnsBatchesShareOneEntryAndOneSync() {
+  void aTurnsBatchesShareOneSyncForTheirEntryAndOneForItsCommit() {
     long index = leader.status().lastIndex();
-    int syncs = leader.disk.syncs;
+    long syncs = leader.host.stats().syncs();
     List<Answer<List<Result>>> answers = new ArrayList<>();
     for (int i = 0; i < 20; i++) {
       leader.replica().submit(List.of(Orders.open("a" + i), Orders.open("b" + i)), answers::add);
@@ -40,7 +42,7 @@ class WriteTest {
 
     assertThat(answers).containsOnly(new Answer.Ok<>(List.of(Result.DONE, Result.DONE)));
     assertThat(leader.status().lastIndex()).isEqualTo(index + 1);
-    assertThat(leader.disk.syncs).isEqualTo(syncs + 1);
+    assertThat(leader.host.stats().syncs()).isEqualTo(syncs + 2);
   }
 
   @ParameterizedTest
@@ -177,13 +179,16 @@ class WriteTest {
   }
 
   @Test
-  void followersWithNoClientApplyInBatchesAndKeepUpOnceOneLooks() {
+  void aSpareWithNoClientAppliesInBatchesAndKeepsUpOnceOneLooks() {
     rig.run(5_000);
-    assertThat(stepsTakenByFollowers(() -> {})).isBetween(6, 15);
+    List<Integer> steps = stepsTakenByFollowers(() -> {});
+    assertThat(steps.getFirst()).isBetween(3, 8);
+    assertThat(steps.getLast()).as("the one that confirms each entry").isEqualTo(80);
 
     List<Machine> followers = rig.followers(leader.ledger());
-    assertThat(stepsTakenByFollowers(() -> followers.forEach(at -> at.replica().keepUp())))
-        .isGreaterThan(80);
+    assertThat(
+            stepsTakenByFollowers(() -> followers.forEach(at -> at.replica().keepUp())).getFirst())
+        .isGreaterThan(15);
     rig.run(300);
     assertThat(followers).allMatch(at -> at.status().appliedIndex() == leader.status().lastIndex());
   }
@@ -202,9 +207,12 @@ class WriteTest {
     assertThat(followers).allMatch(at -> at.status().appliedIndex() >= lastIndex);
   }
 
-  /** How often they apply anything, while the leader commits 80 entries in four seconds. */
-  private int stepsTakenByFollowers(Runnable beforeEach) {
-    Set<String> seen = new HashSet<>();
+  /**
+   * How often each applies anything, least first, while the leader commits 80 entries in four
+   * seconds.
+   */
+  private List<Integer> stepsTakenByFollowers(Runnable beforeEach) {
+    Map<Machine, Set<Long>> seen = new HashMap<>();
     long before = leader.status().lastIndex();
     for (int entry = 0; entry < 80; entry++) {
       beforeEach.run();
@@ -212,11 +220,11 @@ class WriteTest {
       rig.run(50);
       for (Machine at : rig.followers(leader.ledger())) {
         if (at.status().appliedIndex() > before) {
-          seen.add(at.status().replica() + " at " + at.status().appliedIndex());
+          seen.computeIfAbsent(at, _ -> new HashSet<>()).add(at.status().appliedIndex());
         }
       }
     }
-    return seen.size();
+    return seen.values().stream().map(Set::size).sorted().toList();
   }
 
   @Test

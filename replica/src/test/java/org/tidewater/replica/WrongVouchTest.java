@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.replica.answer.ReplicaStatus.Phase;
 
 /** An operator vouches for an old disk, and the last holder of a write then comes back. */
@@ -17,7 +16,6 @@ class WrongVouchTest {
   }
 
   @Test
-  @ExpectedToFail(value = "returning-peer-forgets-write", withExceptions = AssertionError.class)
   void itStopsEvenIfItDiedAtOnce() {
     assertThat(returnAfterRunningOnFor(0)).isEqualTo(Phase.DIVERGED);
   }

@@ -99,7 +99,12 @@ public final class Simulation {
 
   /** Until it is admitted no parent answers, so it serves only on its operator's word. */
   private void vouchForParents(LedgerName latecomer) {
-    runUntil(latecomer + " gives up", () -> cluster.books(latecomer).recovery().awaitsParent());
+    runUntil(
+        latecomer + " gives up",
+        () ->
+            cluster.replicas(latecomer).stream()
+                .anyMatch(
+                    one -> one.status().isLeader() && one.inspect().recovery().awaitsParent()));
     faults.vouch(cluster.leader(latecomer).orElseThrow(), latecomer);
   }
 

@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
@@ -84,7 +83,6 @@ class DivergenceTest {
   }
 
   @Test
-  @ExpectedToFail(value = "diverged-answers-first", withExceptions = AssertionError.class)
   void theOneThatDiffersGivesNoAnswerFirst() {
     start(3);
     sim.oracle().expectDigestsToDiffer();

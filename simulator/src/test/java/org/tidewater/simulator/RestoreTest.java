@@ -44,6 +44,7 @@ class RestoreTest {
   private static final int TRADES = 5;
 
   private Simulation sim;
+  private List<Long> backedUp = List.of();
   private Dice dice;
   private LedgerName victim;
   private List<SimulatedMachine> group;
@@ -78,7 +79,7 @@ class RestoreTest {
     startTrading(seed);
     Deal later = agreeLaterTrade();
     byte[] backup = backUp();
-    List<Long> positions = positions();
+    List<Long> positions = backedUp;
     settle(later);
 
     Fault cut = sim.faults().cut(victim, dice.pick(neighbours()));
@@ -182,7 +183,14 @@ class RestoreTest {
 
   private byte[] backUp() throws IOException {
     List<Answer<Backup>> answers = new ArrayList<>();
-    sim.leader(victim.value()).call(victim, replica -> replica.backUp(answers::add));
+    sim.leader(victim.value())
+        .call(
+            victim,
+            replica -> {
+              replica.backUp(answers::add);
+              // The same barrier serves both. The books may move on before either is answered.
+              replica.readFresh(Set.of(), books -> backedUp = positions(books), _ -> {});
+            });
     sim.runUntil("the backup is frozen", () -> !answers.isEmpty());
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     ((Answer.Ok<Backup>) answers.getFirst()).value().writeTo(out);
@@ -227,7 +235,11 @@ class RestoreTest {
   }
 
   private List<Long> positions() {
-    return books().links().all().stream()
+    return positions(books());
+  }
+
+  private static List<Long> positions(Ledger books) {
+    return books.links().all().stream()
         .flatMap(link -> Stream.of(link.sent(), link.received()))
         .toList();
   }

@@ -20,7 +20,14 @@ import org.tidewater.protocol.value.Asset;
  */
 final class Figures {
   // The first word is the number of rows, below the generation that may change the table.
-  private static final int HEADER = 1;
+  private static final int HEADER = 2;
+
+  /**
+   * The second is a checksum. No peer sees a figure that is only read, so none could dispute it.
+   */
+  private static final int CHECK = 1;
+
+  private static final long ODD = 0x9e3779b97f4a7c15L;
 
   private static final int FIRST = 1;
   private static final int SECOND = 2;
@@ -92,8 +99,12 @@ final class Figures {
     Invariant.check(
         (first | second) >= 0 && (second <= first || !Figure.HELD.matches(key)),
         "a position is overdrawn");
+    if ((first | second) == 0 && table[row] == FREE) {
+      return table;
+    }
     if ((first | second) == 0) {
-      return table[row] == FREE ? table : remove(table, row);
+      table[CHECK] += weigh(key, firstBy, secondBy);
+      return remove(table, row);
     }
     if (table[row] == FREE) {
       if (4L * (size(table) + 1) > 3L * capacity(table)) {
@@ -105,11 +116,26 @@ final class Figures {
     }
     table[row + FIRST] = first;
     table[row + SECOND] = second;
+    table[CHECK] += weigh(key, firstBy, secondBy);
     return table;
+  }
+
+  /** Linear, so that a change moves the checksum without reading it from damaged numbers. */
+  private static long weigh(long key, long first, long second) {
+    return (2 * key + 1) * (first + ODD * second);
+  }
+
+  private static void verify(long[] table) {
+    long sum = 0;
+    for (int row = HEADER; row < table.length; row += WIDTH) {
+      sum += weigh(table[row], table[row + FIRST], table[row + SECOND]);
+    }
+    Invariant.check(sum == table[CHECK], "a table of figures is damaged in memory");
   }
 
   /** Adds an account's figures to a sum, as {@link #add} does. */
   long[] addAll(long[] before, long[] part) {
+    verify(part);
     // The rows come in the order of their homes, and would pile up in a smaller table.
     long[] sum = capacity(before) < capacity(part) ? resize(before, capacity(part)) : before;
     for (int row = HEADER; row < part.length; row += WIDTH) {
@@ -141,6 +167,7 @@ final class Figures {
   private long[] resize(long[] old, int capacity) {
     long[] table = new long[HEADER + WIDTH * capacity];
     table[0] = old[0];
+    table[CHECK] = old[CHECK];
     for (int row = HEADER; row < old.length; row += WIDTH) {
       if (old[row] != FREE) {
         setRow(table, find(table, old[row]), old[row], old[row + FIRST], old[row + SECOND]);
@@ -175,6 +202,7 @@ final class Figures {
 
   /** The packed assets of the wanted keys, in order and each once. */
   static long[] assets(long[] table, LongPredicate wanted) {
+    verify(table);
     long[] assets = new long[size(table)];
     int count = 0;
     for (int row = HEADER; row < table.length; row += WIDTH) {

@@ -5,9 +5,10 @@ import org.tidewater.replica.log.Position;
 import org.tidewater.replica.store.ReplicaStore;
 
 /**
- * Saves how much of the log is committed: beside later entries, or else once the group has come to
- * rest. A start takes what the disk does not call committed for entries that a leader may replace,
- * so after a wrong vouch the last holder of a write would give it up in silence.
+ * Saves how much of the log is committed: beside later entries, before a client is answered, or
+ * else once the group has come to rest. A start takes what the disk does not call committed for
+ * entries that a leader may replace, so after a wrong vouch the last holder of a write would give
+ * it up in silence.
  */
 final class CommitMark {
   /** It costs a sync, which the next entry would make needless. */
@@ -45,10 +46,16 @@ final class CommitMark {
     }
     dueMillis = Math.min(dueMillis, nowMillis + REST_MILLIS);
     if (nowMillis >= dueMillis) {
-      store.saveCommitted(last);
+      saveNow(last, committed);
+    }
+    return dueMillis;
+  }
+
+  void saveNow(Position last, long committed) {
+    if (saved < committed) {
+      store.saveCommitted(last, committed);
       saved = committed;
       dueMillis = NEVER;
     }
-    return dueMillis;
   }
 }

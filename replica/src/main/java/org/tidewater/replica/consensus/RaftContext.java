@@ -24,7 +24,7 @@ public record RaftContext(
     RandomGenerator random,
     ReplicaStore store,
     PeerSender peers) {
-  int majority() {
+  public int majority() {
     return size / 2 + 1;
   }
 
@@ -33,7 +33,7 @@ public record RaftContext(
     return Math.min(64, retainedEntries / 4);
   }
 
-  IntStream others() {
+  public IntStream others() {
     return IntStream.range(0, size).filter(peer -> peer != self);
   }
 }

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.answer.LeaderFigures;
 import org.tidewater.replica.log.Entry;
@@ -35,6 +36,7 @@ public final class RaftGroup {
   private final LogClock logClock;
   private final SlowDiskHandover slowDiskHandover;
   private final CommitMark commitMark;
+  private final FollowerCommit followerCommit;
   private final Currency currency = new Currency();
   private @Nullable Replication leading;
   private long committed;
@@ -52,6 +54,7 @@ public final class RaftGroup {
     logClock = new LogClock(context.clock(), context.size());
     slowDiskHandover = new SlowDiskHandover(context);
     commitMark = new CommitMark(context.store(), applied, log.lastIndex());
+    followerCommit = new FollowerCommit(context);
     committed = applied;
     polled = applied;
   }
@@ -224,6 +227,7 @@ public final class RaftGroup {
 
   /** Forgets what a follower has acknowledged, because its disk may no longer hold it. */
   public void forget(int peer, long itsLastIndex) {
+    followerCommit.forget(peer);
     if (leading != null) {
       leading.follower(peer).forgetAnswers();
       leading.follower(peer).probeFrom(Math.min(itsLastIndex, log.lastIndex()) + 1);
@@ -234,6 +238,7 @@ public final class RaftGroup {
   /** Drops the votes and acknowledgements that it holds, because any of them may have been lost. */
   public void recount() {
     election.withdraw();
+    followerCommit.forgetAll();
     if (leading != null) {
       leading.followers().forEach(Progress::forgetAnswers);
     }
@@ -358,6 +363,67 @@ public final class RaftGroup {
     if (leading != null) {
       retention.holdFor(peer, copiedIndex, copyBytes);
     }
+  }
+
+  private boolean holds(Position entry) {
+    return entry.index() <= log.lastIndex() && !log.contradicts(entry);
+  }
+
+  /** Hears that this entry is committed, and so all before it. */
+  public void learnCommitted(Position entry) {
+    if (leading == null && holds(entry)) {
+      committed = Math.max(committed, entry.index());
+    }
+  }
+
+  /** Counts a peer's disk, and then this one. {@code committedMore} runs if that is a majority. */
+  public void receive(int from, PeerMessage.OnDisk note, Runnable committedMore) {
+    Position entry = note.entry();
+    if (leading != null || entry.term() != term() || !holds(entry)) {
+      return;
+    }
+    followerCommit.note(from, entry);
+    boolean passesOn = from == leader() && context.majority() > 2;
+    context
+        .store()
+        .afterSync(() -> {
+          if (entry.term() != term()) {
+            return;
+          }
+          followerCommit.note(context.self(), entry);
+          if (passesOn) {
+            context
+                .others()
+                .filter(peer -> peer != from)
+                .forEach(p -> context.peers().send(p, note));
+          }
+          if (followerCommit.isOnAMajority(entry)) {
+            learnCommitted(entry);
+            committedMore.run();
+          }
+        });
+  }
+
+  /** The followers on which this leader's commit of that entry waits. */
+  public IntStream awaited(Position entry) {
+    return leading == null || entry.term() != term()
+        ? IntStream.empty()
+        : leading.awaited(entry.index());
+  }
+
+  /** Has the next sync record all that is known to be committed. */
+  public void saveCommitted() {
+    commitMark.saveNow(log.last(), committed);
+  }
+
+  /** Only for a leader: the followers whose disks hold this entry. */
+  public IntStream holders(long index) {
+    return Objects.requireNonNull(leading).holders(index);
+  }
+
+  /** Whether this leader is keeping that follower up to date for a client. */
+  public boolean attends(int peer) {
+    return leading != null && now() < leading.follower(peer).attendedUntilMillis;
   }
 
   public boolean hasCommitted() {

@@ -145,6 +145,20 @@ final class Replication {
     follower(peer).copyFromMillis = 0;
   }
 
+  /** The followers whose disks hold this entry. */
+  IntStream holders(long index) {
+    return followers.stream()
+        .filter(follower -> follower.match >= index)
+        .mapToInt(follower -> follower.peer);
+  }
+
+  /** The followers that are counted on, and have been sent this entry. */
+  IntStream awaited(long index) {
+    return followers.stream()
+        .filter(follower -> !follower.spare && !follower.probing && follower.next > index)
+        .mapToInt(follower -> follower.peer);
+  }
+
   void setWatchful(boolean wanted, long nowMillis) {
     if (wanted && !watchful) {
       long beatMillis = nextBeat(nowMillis, NEWS_MILLIS);

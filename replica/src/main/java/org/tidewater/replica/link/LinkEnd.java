@@ -43,6 +43,7 @@ public final class LinkEnd {
   private int leader = Vote.NOBODY;
 
   // Outward.
+  private final Clearance clearance;
   private long acknowledged;
   private long sent;
 
@@ -69,6 +70,7 @@ public final class LinkEnd {
     this.ledger = ledger;
     this.link = link;
     this.paths = new PathChooser(carrier);
+    this.clearance = new Clearance(link);
     acknowledged = link.acknowledged();
     sent = acknowledged;
     stalled = link.isStalled();
@@ -81,6 +83,10 @@ public final class LinkEnd {
 
   public Link link() {
     return link;
+  }
+
+  Clearance clearance() {
+    return clearance;
   }
 
   /** How many of the neighbour's messages are here, committed or not. */
@@ -214,8 +220,9 @@ public final class LinkEnd {
   long step(long nowMillis) {
     // New messages would hide from the next leader how many an unheard parent has that are lost.
     if (leader != Vote.NOBODY && !ledger.recovery().isUnheard(link.neighbour())) {
-      while (sent < link.sent() && sent - acknowledged < WINDOW) {
-        sendMessages(link.after(sent, (int) Math.min(FRAME, acknowledged + WINDOW - sent)));
+      long last = Math.min(clearance.position(), acknowledged + WINDOW);
+      while (sent < last) {
+        sendMessages(link.after(sent, (int) Math.min(FRAME, last - sent)));
       }
     }
     if (link.received() > toldReceived) {
@@ -240,8 +247,8 @@ public final class LinkEnd {
 
   /** Silence is met with a question, not a resend, which would only add to a neighbour's load. */
   private void watch(long nowMillis) {
-    if (!awaitsAcknowledgement()) {
-      stalled = false;
+    if (acknowledged >= clearance.position()) {
+      stalled &= awaitsAcknowledgement();
       return;
     }
     if (awaitedSince == NEVER) {

@@ -33,13 +33,14 @@ public final class LinkEnds {
     return Objects.requireNonNull(byNeighbour.get(neighbour));
   }
 
-  /** Sends all that is due, and returns when more will be. */
-  public long step(long nowMillis) {
+  /** Sends all that is due from the entries that are confirmed, and returns when more will be. */
+  public long step(long applied, long confirmed, long nowMillis) {
     long due = Long.MAX_VALUE;
     needsEntry = false;
     messagesWaiting = 0;
     awaitsAcknowledgement = false;
     for (LinkEnd end : ends) {
+      end.clearance().update(applied, confirmed);
       due = Math.min(due, end.step(nowMillis));
       needsEntry |= end.needsEntry(nowMillis);
       messagesWaiting += end.messagesWaiting();

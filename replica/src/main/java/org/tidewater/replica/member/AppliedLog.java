@@ -2,6 +2,7 @@ package org.tidewater.replica.member;
 
 import static java.util.Objects.requireNonNull;
 
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.Snapshot;
 import org.tidewater.replica.consensus.RaftContext;
@@ -29,6 +30,8 @@ final class AppliedLog {
   private Ledger ledger;
   private Position applied;
   private Lineage lineage;
+  private long digest;
+  private long lastBatchIndex;
 
   AppliedLog(
       RaftContext context,
@@ -45,7 +48,9 @@ final class AppliedLog {
     ledger = replay.ledger();
     applied = replay.applied();
     lineage = replay.lineage();
-    crossCheck.startAt(applied, ledger.digest());
+    digest = ledger.digest();
+    lastBatchIndex = applied.index();
+    crossCheck.startAt(applied, digest);
     raft = new RaftGroup(context, replay.log(), applied.index());
   }
 
@@ -85,10 +90,27 @@ final class AppliedLog {
   }
 
   private void apply(Entry entry) {
-    EntryBody.apply(entry.body(), ledger, listener);
+    EntryBody.apply(
+        entry.body(),
+        ledger,
+        (submission, results) -> {
+          lastBatchIndex = entry.index();
+          listener.applied(submission, results);
+        });
     lineage = lineage.advance(applied, entry.position());
     applied = entry.position();
-    crossCheck.applied(applied, ledger.digest());
+    digest = ledger.digest();
+    crossCheck.applied(applied, digest);
+  }
+
+  /** Whether the running digest is still what the last entry left, which is what peers confirm. */
+  boolean isUntouched() {
+    return ledger.digest() == digest;
+  }
+
+  /** No later entry that it has applied held a client's batch. */
+  long lastBatchIndex() {
+    return lastBatchIndex;
   }
 
   /** A copy may lack pages of history, and the last way to make them may be from this log. */
@@ -106,11 +128,20 @@ final class AppliedLog {
   Copy copyAfter(int peer, Position itsApplied) {
     applyCommitted();
     raft.holdFor(peer, applied.index(), context.store().snapshotBytes());
-    EntryRun rest = Fork.isShownBy(applied, lineage, itsApplied) ? null : raft.after(itsApplied);
+    EntryRun rest = entriesAfter(itsApplied);
     return new Copy(
         raft.term(),
         applied.index(),
         rest == null ? freeze() : new LedgerImage(Snapshot.NONE, Lineage.NONE, rest));
+  }
+
+  /** Whether entries alone would bring up a peer that has applied this much. */
+  boolean reaches(Position itsApplied) {
+    return entriesAfter(itsApplied) != null;
+  }
+
+  private @Nullable EntryRun entriesAfter(Position itsApplied) {
+    return Fork.isShownBy(applied, lineage, itsApplied) ? null : raft.after(itsApplied);
   }
 
   /** The books as they are, with no entries after them. */

@@ -3,6 +3,7 @@ package org.tidewater.replica.member;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.consensus.RaftContext;
+import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.rejoin.Copy;
@@ -14,9 +15,14 @@ import org.tidewater.replica.wire.PeerMessage;
 
 /** A replica's trade in copies and pages of history: those that it gives, and those it fetches. */
 final class Copies {
+  /** If nobody confirms or disputes the books in this time, their taker is all that is left to. */
+  private static final int CONFIRM_MILLIS = 500;
+
   private final RaftContext context;
   private final Sessions sessions;
   private final AppliedLog log;
+  private final CrossCheck crossCheck;
+  private final Confirmation confirmation;
   private final Observer observer;
   private final Consumer<Copy> fetched;
   private final CopySource source;
@@ -27,6 +33,8 @@ final class Copies {
       RaftContext context,
       Sessions sessions,
       AppliedLog log,
+      CrossCheck crossCheck,
+      Confirmation confirmation,
       Observer observer,
       Consumer<Copy> fetched) {
     this.context = context;
@@ -34,7 +42,9 @@ final class Copies {
     this.log = log;
     this.observer = observer;
     this.fetched = fetched;
-    source = new CopySource(sessions, context.random(), context.store(), log::copyAfter);
+    this.crossCheck = crossCheck;
+    this.confirmation = confirmation;
+    source = new CopySource(sessions, context.random(), context.store(), new Books());
     pages = new PageExchange(sessions, context, log::ledger, observer);
   }
 
@@ -99,5 +109,21 @@ final class Copies {
 
   private long now() {
     return context.clock().monotonicMillis();
+  }
+
+  /** A taker will vote for the books that it gets, so it gets none that may be the wrong ones. */
+  private final class Books implements CopySource.Books {
+    @Override
+    public @Nullable Copy freeze(int peer, Position itsApplied) {
+      return crossCheck.isDisputed() && !log.reaches(itsApplied)
+          ? null
+          : log.copyAfter(peer, itsApplied);
+    }
+
+    @Override
+    public void clear(Consumer<Boolean> done) {
+      confirmation.await(
+          now() + CONFIRM_MILLIS, confirmed -> done.accept(confirmed || !crossCheck.isDisputed()));
+    }
   }
 }

@@ -78,6 +78,26 @@ public final class CrossCheck {
     asked |= report.disputed() && !disputed;
   }
 
+  /** A peer that has lost the entry at which it differed no longer has those books. */
+  void restarted(int peer, long itsLastIndex) {
+    if (witnesses.get(peer).differedAt > itsLastIndex) {
+      witnesses.get(peer).differedAt = NEVER;
+      news = true;
+    }
+  }
+
+  /** Whether it has applied that entry, and still knows what its digest then was. */
+  boolean remembers(long index) {
+    return index <= applied.index()
+        && index >= Math.max(firstIndex, applied.index() - REMEMBERED + 1);
+  }
+
+  /** Only at an index that it {@link #remembers}. */
+  PeerMessage.Check check(PeerMessage.Check.Kind kind, long index) {
+    int slot = (int) (index % REMEMBERED);
+    return new PeerMessage.Check(kind, new Position(terms[slot], index), digests[slot]);
+  }
+
   void reportSoon() {
     asked = true;
   }
@@ -118,8 +138,7 @@ public final class CrossCheck {
     }
     witness.unjudged = null;
     Position at = report.applied();
-    if (at.index() < Math.max(firstIndex, applied.index() - REMEMBERED + 1)
-        || terms[slot(at)] != at.term()) {
+    if (!remembers(at.index()) || terms[slot(at)] != at.term()) {
       return;
     }
     if (digests[slot(at)] == report.value()) {

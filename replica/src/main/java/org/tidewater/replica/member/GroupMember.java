@@ -57,6 +57,7 @@ public final class GroupMember {
   private final Rejoin rejoin;
   private final CrossCheck crossCheck;
   private final AppliedLog log;
+  private final Confirmation confirmation;
   private final Copies copies;
 
   private Stage stage = Stage.PROBING;
@@ -74,7 +75,8 @@ public final class GroupMember {
       Stalls stalls,
       ReplicaStore store,
       Route route,
-      Listener listener) {
+      Listener listener,
+      Runnable wake) {
     this.config = config;
     this.observer = ports.observer();
 
@@ -102,7 +104,8 @@ public final class GroupMember {
     rejoin = new Rejoin(size);
     crossCheck = new CrossCheck(context, observer, this::diverge);
     log = new AppliedLog(context, listener, crossCheck, recovered);
-    copies = new Copies(context, sessions, log, observer, this::install);
+    confirmation = new Confirmation(context, log, crossCheck, wake);
+    copies = new Copies(context, sessions, log, crossCheck, confirmation, observer, this::install);
   }
 
   private LedgerImage freeze() {
@@ -156,6 +159,18 @@ public final class GroupMember {
     }
   }
 
+  public void receive(int peer, PeerMessage.Check check) {
+    if (stage == Stage.RUNNING) {
+      confirmation.receive(peer, check);
+    }
+  }
+
+  public void receive(int peer, PeerMessage.OnDisk note) {
+    if (stage == Stage.RUNNING) {
+      confirmation.receive(peer, note);
+    }
+  }
+
   /** Someone may be waiting on the books here, for as long as a call can last. */
   public void noteClient() {
     raft().noteClient();
@@ -163,7 +178,11 @@ public final class GroupMember {
 
   /** Hears that this disk holds a leader's log this far. Returns whether that committed any. */
   public boolean synced(Position position) {
-    boolean committed = stage == Stage.RUNNING && raft().synced(position);
+    if (stage != Stage.RUNNING) {
+      return false;
+    }
+    confirmation.synced(position);
+    boolean committed = raft().synced(position);
     if (committed) {
       log.applyCommitted();
     }
@@ -202,6 +221,7 @@ public final class GroupMember {
     if (!isFollowing()) {
       log.applyCommitted();
     }
+    confirmation.step(nowMillis, readyLeader());
     crossCheck.step(nowMillis, readyLeader());
     if (crossCheck.isDisputed()) {
       IntStream.range(0, context.size()).forEach(raft()::attend);
@@ -245,7 +265,10 @@ public final class GroupMember {
     }
     // An install ends outside this replica's turn, so it keeps looking in until its node runs
     // again.
-    long due = stage == Stage.RUNNING ? raft().flush(nowMillis) : nowMillis + PROBE_MILLIS;
+    long due =
+        stage == Stage.RUNNING
+            ? Math.min(raft().flush(nowMillis), confirmation.dueMillis())
+            : nowMillis + PROBE_MILLIS;
     if (!rejoin.isVoting()) {
       if (nowMillis >= nextProbeMillis) {
         nextProbeMillis = nowMillis + PROBE_MILLIS;
@@ -302,6 +325,7 @@ public final class GroupMember {
     }
     log.applyIncludedIn(image);
     stage = Stage.INSTALLING;
+    confirmation.reset();
     if (image.position().index() <= applied().index()) {
       resume(log.books(), copy);
     } else {
@@ -314,6 +338,7 @@ public final class GroupMember {
       return;
     }
     log.continueWith(replay, copy);
+    confirmation.reset();
     stage = Stage.RUNNING;
     sessions.renew();
     raft().start(Math.max(copy.term(), rejoin.highestTerm()));
@@ -326,6 +351,7 @@ public final class GroupMember {
       stage = Stage.DIVERGED;
       caughtUp = false;
       copies.dropFetch();
+      confirmation.reset();
       observer.warn(
           config.name()
               + ": has diverged and stopped serving, because "
@@ -386,6 +412,10 @@ public final class GroupMember {
     return copies.isFetching() || stage == Stage.INSTALLING;
   }
 
+  public Confirmation confirmation() {
+    return confirmation;
+  }
+
   public boolean isProbing() {
     return stage == Stage.PROBING;
   }
@@ -420,6 +450,7 @@ public final class GroupMember {
     @Override
     public void restarted(int peer, ReplicaStanding standing) {
       raft().forget(peer, standing.last().index());
+      crossCheck.restarted(peer, standing.last().index());
     }
 
     @Override

@@ -18,6 +18,7 @@ import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.link.LinkEnd;
 import org.tidewater.replica.link.LinkEnds;
+import org.tidewater.replica.member.Confirmation;
 import org.tidewater.replica.wire.LinkFrame;
 
 /**
@@ -32,6 +33,7 @@ public final class Barriers {
 
   private final Ledger ledger;
   private final RaftGroup raft;
+  private final Confirmation confirmation;
   private final LinkEnds links;
   private final Function<LedgerName, RandomGenerator> nonces;
   private final Map<Reach, SyncRounds> rounds = new LinkedHashMap<>();
@@ -41,11 +43,18 @@ public final class Barriers {
   private final List<FreshnessWaiter> confirming = new ArrayList<>();
   private boolean confirmed;
   private boolean askedAbove;
+  private long steppedMillis;
+  private long awaitedIndex;
 
   public Barriers(
-      Ledger ledger, RaftGroup raft, LinkEnds links, Function<LedgerName, RandomGenerator> nonces) {
+      Ledger ledger,
+      RaftGroup raft,
+      Confirmation confirmation,
+      LinkEnds links,
+      Function<LedgerName, RandomGenerator> nonces) {
     this.ledger = ledger;
     this.raft = raft;
+    this.confirmation = confirmation;
     this.links = links;
     this.nonces = nonces;
   }
@@ -65,8 +74,18 @@ public final class Barriers {
           sync.scope(),
           asker,
           syncQuotas.computeIfAbsent(asker, _ -> new FreshnessWaiter.Quota(MAX_SYNCS_OF_A_CHILD)),
-          () -> from.reply(replica, new LinkFrame.Synced(sync.nonce(), from.link().sent())));
+          () -> answer(from, replica, new LinkFrame.Synced(sync.nonce(), from.link().sent())));
     }
+  }
+
+  private void answer(LinkEnd to, int replica, LinkFrame.Synced answer) {
+    confirmation.await(
+        steppedMillis + SyncRounds.GIVE_UP_MILLIS,
+        sound -> {
+          if (sound) {
+            to.reply(replica, answer);
+          }
+        });
   }
 
   public void receive(LinkEnd from, LinkFrame.Synced answer) {
@@ -86,7 +105,8 @@ public final class Barriers {
 
   /** Moves each waiter on as far as it can go, and returns when more is due. */
   public long step(long nowMillis) {
-    if (confirmed) {
+    steppedMillis = nowMillis;
+    if (confirmed && confirmation.hasApplied(awaitedIndex)) {
       confirmed = false;
       confirming.forEach(this::askAbove);
       confirming.clear();
@@ -94,6 +114,7 @@ public final class Barriers {
     if (confirming.isEmpty() && !arrived.isEmpty()) {
       confirming.addAll(arrived);
       arrived.clear();
+      awaitedIndex = confirmation.announcedIndex();
       raft.confirmLeadership(() -> confirmed = true);
     }
     long due = Long.MAX_VALUE;

@@ -15,7 +15,7 @@ import org.tidewater.replica.wire.LinkFrame;
  */
 final class SyncRounds {
   private static final int RETRY_MILLIS = 300;
-  private static final int GIVE_UP_MILLIS = 2_000;
+  static final int GIVE_UP_MILLIS = 2_000;
   private static final long UNANSWERED = Long.MAX_VALUE;
 
   private static final class Round {

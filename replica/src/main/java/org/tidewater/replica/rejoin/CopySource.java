@@ -3,8 +3,10 @@ package org.tidewater.replica.rejoin;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.Snapshot;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.store.ReplicaStore;
 import org.tidewater.replica.wire.PeerMessage;
@@ -19,6 +21,15 @@ public final class CopySource {
   private static final int GRACE_MILLIS = 2_000;
 
   private static final byte[] NOT_YET = {};
+
+  /** What copies are made of. */
+  public interface Books {
+    /** Null if there is none to be had for now. */
+    @Nullable Copy freeze(int peer, Position itsApplied);
+
+    /** Says, now or later, whether books that were frozen before this call may be given out. */
+    void clear(Consumer<Boolean> done);
+  }
 
   private static final class Offer {
     final long id;
@@ -47,18 +58,14 @@ public final class CopySource {
   private final PeerSender peers;
   private final RandomGenerator random;
   private final ReplicaStore store;
-  private final BiFunction<Integer, Position, Copy> freeze;
+  private final Books books;
   private final Map<Integer, Offer> offers = new TreeMap<>();
 
-  public CopySource(
-      PeerSender peers,
-      RandomGenerator random,
-      ReplicaStore store,
-      BiFunction<Integer, Position, Copy> freeze) {
+  public CopySource(PeerSender peers, RandomGenerator random, ReplicaStore store, Books books) {
     this.peers = peers;
     this.random = random;
     this.store = store;
-    this.freeze = freeze;
+    this.books = books;
   }
 
   public void receive(int peer, PeerMessage.CopyRequest request, long nowMillis) {
@@ -80,12 +87,29 @@ public final class CopySource {
 
   private Offer begin(int peer, PeerMessage.CopyRequest request) {
     Offer offer = new Offer(request.id(), random.nextLong());
+    Copy copy = books.freeze(peer, request.applied());
+    if (copy == null) {
+      offers.remove(peer);
+      return offer;
+    }
     offers.put(peer, offer);
     store.inBackground(
-        freeze.apply(peer, request.applied())::toParts,
+        copy::toParts,
         parts -> {
-          offer.parts = Slice.of(parts);
-          send(peer, offer, 0);
+          Consumer<Boolean> give =
+              cleared -> {
+                if (cleared) {
+                  offer.parts = Slice.of(parts);
+                  send(peer, offer, 0);
+                } else {
+                  offers.remove(peer);
+                }
+              };
+          if (copy.image().state().equals(Snapshot.NONE)) {
+            give.accept(true);
+          } else {
+            books.clear(give);
+          }
         });
     return offer;
   }

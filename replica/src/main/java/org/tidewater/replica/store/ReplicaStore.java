@@ -145,9 +145,9 @@ public final class ReplicaStore {
     }
   }
 
-  /** Notes that the whole log, which ends there, is committed. */
-  public void saveCommitted(Position last) {
-    log(new LogRecord.Entries(last.index(), EntryRun.emptyAfter(last)));
+  /** Notes how much is committed of the log, which ends at {@code last}. */
+  public void saveCommitted(Position last, long committed) {
+    log(new LogRecord.Entries(committed, EntryRun.emptyAfter(last)));
   }
 
   /**

@@ -66,12 +66,14 @@ public final class Outgoing {
   /**
    * A link carries only what is committed. A leader's append is safe too: its term was synced
    * before it led, and it commits nothing that its own disk lacks. A request for votes promises
-   * nothing.
+   * nothing, and the other two tell only of what is synced already.
    */
   private static boolean mayLeaveEarly(Frame frame) {
     return frame instanceof LinkFrame
         || frame instanceof Frame.Peer(_, PeerMessage.Append _)
-        || frame instanceof Frame.Peer(_, PeerMessage.VoteRequest _);
+        || frame instanceof Frame.Peer(_, PeerMessage.VoteRequest _)
+        || frame instanceof Frame.Peer(_, PeerMessage.Check _)
+        || frame instanceof Frame.Peer(_, PeerMessage.OnDisk _);
   }
 
   private boolean isGreeted(HostId host) {

@@ -39,6 +39,11 @@ final class PeerCodec {
         m.applied().write(out.writeByte(40));
         out.writeLong(m.value()).writeBoolean(m.disputed());
       }
+      case PeerMessage.Check m -> {
+        m.applied().write(out.writeByte(41).writeEnum(m.kind()));
+        out.writeLong(m.digest());
+      }
+      case PeerMessage.OnDisk m -> m.entry().write(out.writeByte(42));
       case PeerMessage.Gap m -> out.writeByte(21).writeInt(m.round());
       case PeerMessage.Overloaded m -> out.writeByte(7).writeInt(m.term()).writeLong(m.id());
       case PeerMessage.BarrierRequest m -> {
@@ -196,6 +201,10 @@ final class PeerCodec {
           new PeerMessage.PageRun(
               in.readEnum(Series.values()), in.readLong(), in.readList(ByteReader::readBytes));
       case 40 -> new PeerMessage.Digest(Position.read(in), in.readLong(), in.readBoolean());
+      case 41 ->
+          new PeerMessage.Check(
+              in.readEnum(PeerMessage.Check.Kind.values()), Position.read(in), in.readLong());
+      case 42 -> new PeerMessage.OnDisk(Position.read(in));
       default -> throw new MalformedException("no such peer message: " + tag);
     };
   }

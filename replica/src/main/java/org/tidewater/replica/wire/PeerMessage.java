@@ -169,6 +169,25 @@ public sealed interface PeerMessage {
    */
   record Digest(Position applied, long value, boolean disputed) implements PeerMessage {}
 
+  /** The sender's running digest at a committed entry, on which somebody's answer may wait. */
+  record Check(Kind kind, Position applied, long digest) implements PeerMessage {
+    public enum Kind {
+      /** Asks for one of the other two, for that entry. */
+      ASK,
+      /** The sender's disk calls every client's batch up to that entry committed. */
+      KEPT,
+      /** So do the disks of a majority that have this digest. */
+      CONFIRMED
+    }
+  }
+
+  /**
+   * The sender has synced this entry of its present term, as has its leader. A follower that counts
+   * a majority knows that it is committed, and so can give a {@link Check} without waiting to be
+   * asked.
+   */
+  record OnDisk(Position entry) implements PeerMessage {}
+
   /** Asks for one part of a copy of all that follows {@code applied}. */
   record CopyRequest(long id, Position applied, int part) implements PeerMessage {}
 

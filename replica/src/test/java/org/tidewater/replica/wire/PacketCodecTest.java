@@ -57,6 +57,8 @@ class PacketCodecTest {
                 new PeerMessage.VoteReply(false, 1, true, 2),
                 new PeerMessage.Forward(1, 5, 2, 4, 3, requests),
                 new PeerMessage.Gap(5),
+                new PeerMessage.OnDisk(position),
+                new PeerMessage.Check(PeerMessage.Check.Kind.KEPT, position, -8),
                 new PeerMessage.Digest(new Position(3, 9), -7, true),
                 new PeerMessage.Overloaded(1, 2),
                 new PeerMessage.BarrierRequest(1, Set.of(Tree.CASH), Scope.internal(2)),

@@ -78,6 +78,12 @@ final class ScriptedReplica implements Replica {
   /** It is copying a peer when it is next asked, and then no more. */
   final AtomicBoolean copying = new AtomicBoolean();
 
+  /** While true, no peer has confirmed its books. Those that wait are then told {@link #sound}. */
+  volatile boolean unconfirmed;
+
+  volatile boolean sound = true;
+  final Queue<Consumer<Boolean>> awaitingConfirmation = new ConcurrentLinkedQueue<>();
+
   volatile Set<ClockAlarm> clockAlarms = Set.of();
   volatile int leader;
 
@@ -101,6 +107,9 @@ final class ScriptedReplica implements Replica {
 
   /** A call that is made during a turn is answered in the next. */
   void turn() {
+    while (!unconfirmed && !awaitingConfirmation.isEmpty()) {
+      awaitingConfirmation.remove().accept(sound);
+    }
     for (int due = calls.size(); due > 0 && connected && !slow; due--) {
       calls.remove().run();
     }
@@ -148,6 +157,15 @@ final class ScriptedReplica implements Replica {
       throw new PageLostException(Series.OUTCOMES, 0);
     }
     return new Answer.Ok<>(found);
+  }
+
+  @Override
+  public void whenConfirmed(Consumer<Boolean> done) {
+    if (unconfirmed) {
+      awaitingConfirmation.add(done);
+    } else {
+      done.accept(sound);
+    }
   }
 
   @Override

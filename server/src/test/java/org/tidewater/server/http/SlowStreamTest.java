@@ -36,6 +36,22 @@ class SlowStreamTest extends WithClient {
   }
 
   @Test
+  void holdsAnEventBackUntilItsBooksAreConfirmed() {
+    EmbeddedChannel channel = follow(0, "reader");
+    replica.turn();
+    assertThat(aSecondOf(channel)).contains("id: 1\n");
+
+    replica.unconfirmed = true;
+    issue("second");
+    replica.turn();
+    assertThat(aSecondOf(channel)).doesNotContain("data:");
+
+    replica.unconfirmed = false;
+    replica.turn();
+    assertThat(aSecondOf(channel)).containsOnlyOnce("id: 2\n");
+  }
+
+  @Test
   void givesNoEventToATokenThatWasRevokedElsewhere() {
     replica.missed.add(new Access.Revoke(new CredentialName("reader")));
     assertEndsWithNoEvent();

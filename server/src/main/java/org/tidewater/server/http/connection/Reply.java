@@ -1,5 +1,7 @@
 package org.tidewater.server.http.connection;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -61,6 +63,7 @@ public final class Reply {
   private @Nullable Caller caller;
   private @Nullable HttpResponse response;
   private @Nullable OpenEndedBody stream;
+  private boolean needsConfirmation;
   private int weight = 1;
   private int heldBytes;
   private boolean released;
@@ -142,6 +145,11 @@ public final class Reply {
 
   private boolean isRevoked() {
     return caller != null && caller.isRevoked();
+  }
+
+  /** It is made from the books, so it leaves only once a majority has had the same. */
+  public void awaitConfirmation() {
+    needsConfirmation |= response == null;
   }
 
   /** Whether the client says that an earlier copy of this write went unanswered. */
@@ -321,9 +329,9 @@ public final class Reply {
     return weight;
   }
 
-  /** Null until the answer is known. */
+  /** Null until the answer may leave. */
   @Nullable HttpResponse response() {
-    return response;
+    return needsConfirmation ? null : response;
   }
 
   @Nullable OpenEndedBody stream() {
@@ -351,6 +359,24 @@ public final class Reply {
       connection.endAfter(this);
     }
     response = finished;
-    connection.sendFinished();
+    // An answer that says only to try again tells nothing of the books.
+    needsConfirmation &= !headers.contains(HttpHeaderNames.RETRY_AFTER);
+    if (needsConfirmation) {
+      requireNonNull(caller).replica().whenConfirmed(this::confirmed);
+    } else {
+      connection.sendFinished();
+    }
+  }
+
+  private void confirmed(boolean sound) {
+    if (sound) {
+      needsConfirmation = false;
+      connection.sendFinished();
+    } else {
+      response = null;
+      needsConfirmation = false;
+      headers.clear();
+      fail(Refusals.of(Failure.NOT_FRESH));
+    }
   }
 }

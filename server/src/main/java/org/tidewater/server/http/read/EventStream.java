@@ -54,6 +54,12 @@ public final class EventStream implements OpenEndedBody {
   private boolean confirmed;
   private long last;
   private long newestSeen = Long.MAX_VALUE;
+
+  /** No later event may leave, since no majority is known to have had the books that hold it. */
+  private long cleared;
+
+  private boolean clearing;
+  private boolean waitedToClear;
   private boolean scheduled;
   private boolean waiting;
   private boolean keepsUp;
@@ -64,6 +70,7 @@ public final class EventStream implements OpenEndedBody {
     this.client = client;
     this.caller = caller;
     this.last = after;
+    this.cleared = after;
   }
 
   /** Fresh books have accepted the credential and the cursor, so events may flow. */
@@ -156,26 +163,48 @@ public final class EventStream implements OpenEndedBody {
       caller.ledger().streams().giveWay(client, this);
       return;
     }
+    clear();
     Answer<Notices> answer = readOn(backlog + newEvents());
     if (!(answer instanceof Answer.Ok<Notices>(Notices events)) || events.expired()) {
       open.close(); // The client is told why when it resumes.
       return;
     }
-    if (!events.notices().isEmpty()) {
-      var _ = open.send(new DefaultHttpContent(encode(events.notices(), open.channel().alloc())));
-      last = events.notices().getLast().event();
+    List<Notice> due = events.notices().stream().takeWhile(one -> one.event() <= cleared).toList();
+    if (!due.isEmpty()) {
+      var _ = open.send(new DefaultHttpContent(encode(due, open.channel().alloc())));
+      last = due.getLast().event();
     }
-    keepsUp = last >= events.last();
+    keepsUp = last >= Math.min(cleared, events.last());
     if (!keepsUp && backlog > 0) {
       pumpLater();
     }
   }
 
+  /** Has the newest events confirmed, and writes again if that takes time. */
+  private void clear() {
+    long newest = caller.replica().inspect().events(client, 0, 0).last();
+    newestSeen = newestSeen == Long.MAX_VALUE ? newest : newestSeen;
+    if (clearing || newest <= cleared) {
+      return;
+    }
+    clearing = true;
+    caller
+        .replica()
+        .whenConfirmed(sound -> {
+          clearing = false;
+          cleared = sound ? newest : cleared;
+          if (waitedToClear) {
+            waitedToClear = false;
+            pump();
+          }
+        });
+    waitedToClear = clearing;
+  }
+
   /** With a fixed number, a stream would fall behind a ledger whose turns each end more. */
   private int newEvents() {
-    long newest = caller.replica().inspect().events(client, 0, 0).last();
-    int since = Math.clamp(newest - newestSeen, 0, MOST_PER_WRITE - BACKLOG_PER_WRITE);
-    newestSeen = newest;
+    int since = Math.clamp(cleared - newestSeen, 0, MOST_PER_WRITE - BACKLOG_PER_WRITE);
+    newestSeen = Math.max(newestSeen, cleared);
     return since;
   }
 

@@ -48,7 +48,13 @@ public final class ReadEndpoints {
     // Books only move on, so they are still fresh when the read's turn comes.
     caller
         .replica()
-        .readFresh(trees, _ -> true, reply.onAnswer(_ -> asItStands(caller, query, reply, next)));
+        .readFresh(
+            trees,
+            _ -> true,
+            reply.onAnswer(_ -> {
+              reply.awaitConfirmation();
+              asItStands(caller, query, reply, next);
+            }));
   }
 
   /** Runs the query and {@code next} in one turn, since making the answer often costs the most. */

@@ -97,7 +97,7 @@ public final class SideJob {
     if (caller.isRevoked()) {
       throw new ApiException(Authenticator.invalidToken());
     }
-    Runnable read = () -> reply.guard(() -> done.accept(caller.read(query)));
+    Runnable read = () -> reply.guard(() -> giveOnceConfirmed(caller.read(query), done));
     caller
         .replica()
         .readFresh(
@@ -110,6 +110,12 @@ public final class SideJob {
                 caller.ledger().turns().await(reply.loop(), caller.quota().requests(), read);
               }
             });
+  }
+
+  private <T> void giveOnceConfirmed(Answer<T> read, Consumer<Answer<T>> done) {
+    caller
+        .replica()
+        .whenConfirmed(sound -> done.accept(sound ? read : new Answer.Failed<>(Failure.NOT_FRESH)));
   }
 
   public static void pause(long millis) {

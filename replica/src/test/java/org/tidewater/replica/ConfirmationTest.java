@@ -1,0 +1,143 @@
+package org.tidewater.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.answer.ReplicaStatus.Phase;
+import org.tidewater.replica.wire.LinkFrame;
+import org.tidewater.replica.wire.PeerMessage;
+
+/** Nothing leaves a replica from books that a majority has not had too. */
+class ConfirmationTest {
+  @ParameterizedTest
+  @CsvSource({"3, true", "3, false", "5, true", "5, false"})
+  void wrongBooksAnswerNoWrite(int size, boolean leads) {
+    Rig rig = Rig.alone(size);
+    Machine odd = leads ? rig.leader(Rig.CSD) : rig.followers(Rig.CSD).getFirst();
+    openUnlogged(odd, "main/below");
+
+    // It alone takes "main" for a group, and so refuses to open it.
+    assertThat(rig.submit(odd, Orders.open("main"))).isEqualTo(Rig.failed(Failure.UNKNOWN_OUTCOME));
+    assertThat(odd.status().phase()).isEqualTo(Phase.DIVERGED);
+    rig.commit(rig.leader(Rig.CSD), Orders.issue("later", Orders.SHARE));
+  }
+
+  @Test
+  void wrongBooksTellANeighbourNothingAndTheNextLeaderCarriesOn() {
+    Rig rig = Orders.funded(Rig.network(1));
+    rig.run(3_000);
+    Machine odd = rig.leader(Rig.CSD);
+    openUnlogged(odd, "unlogged");
+    long sinceMillis = rig.nowMillis;
+
+    Orders.trade(rig, "trade");
+    Orders.awaitStatus(rig, Rig.BUYER, "trade", Status.SETTLED);
+
+    assertThat(odd.status().phase()).isEqualTo(Phase.DIVERGED);
+    assertThat(rig.sentSince(sinceMillis))
+        .filteredOn(frame -> frame.from().equals(odd))
+        .noneMatch(frame ->
+            frame.content() instanceof LinkFrame.Messages sent && !sent.messages().isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, true", "3, false", "5, true", "5, false"})
+  void aLostCheckOnlyDelaysAnAnswer(int size, boolean leads) {
+    Rig rig = Rig.alone(size);
+    Machine at = leads ? rig.leader(Rig.CSD) : rig.followers(Rig.CSD).getLast();
+    long untilMillis = rig.nowMillis + 500;
+    rig.drop = frame -> frame.is(PeerMessage.Check.class) && rig.nowMillis < untilMillis;
+
+    rig.commit(at, Orders.open("a"));
+
+    assertThat(rig.nowMillis).isBetween(untilMillis, untilMillis + 150);
+  }
+
+  @Test
+  void aFollowerThatDiesBeforeItConfirmsIsStoodInFor() {
+    Rig rig = Rig.alone(3);
+    rig.run(3_000);
+    Machine leader = rig.leader(Rig.CSD);
+    List<Machine> silent = new ArrayList<>();
+    rig.drop =
+        frame -> {
+          if (silent.isEmpty() && frame.is(PeerMessage.Check.class)) {
+            silent.add(frame.from());
+          }
+          return silent.contains(frame.from());
+        };
+    long sentMillis = rig.nowMillis;
+
+    rig.commit(leader, Orders.open("a"));
+
+    assertThat(rig.nowMillis - sentMillis).isLessThan(250);
+    assertThat(silent).hasSize(1).doesNotContain(leader);
+  }
+
+  @Test
+  void aFreshReadCoversWhatAFollowerCommittedBeforeItsLeader() {
+    Rig rig = Rig.alone(3);
+    rig.commit(rig.leader(Rig.CSD), Orders.open("main"));
+    rig.run(3_000);
+    Machine leader = rig.leader(Rig.CSD);
+    List<Machine> followers = rig.followers(Rig.CSD);
+    long index = leader.status().lastIndex();
+    rig.drop = frame -> frame.to().equals(leader);
+    leader.replica().submit(List.of(Orders.issue("shown", Orders.SHARE)), _ -> {});
+    rig.runUntil(() -> followers.stream().anyMatch(at -> at.status().appliedIndex() > index));
+    Machine ahead =
+        followers.stream()
+            .filter(at -> at.status().appliedIndex() > index)
+            .findFirst()
+            .orElseThrow();
+
+    // The other lacks the entry, and its refusals still confirm the leader.
+    long untilMillis = rig.nowMillis + 120;
+    rig.drop =
+        frame ->
+            frame.from().equals(ahead)
+                || (rig.nowMillis < untilMillis
+                    && frame.peerMessage() instanceof PeerMessage.Append append
+                    && !append.run().entries().isEmpty());
+    rig.run(30);
+
+    assertThat(Rig.valueOf(rig.<Boolean>read(leader, books -> Orders.has(books, "shown"))))
+        .isTrue();
+  }
+
+  @Test
+  void booksInDisputeAreNotCopiedUntilOneSideIsEmptied() {
+    Rig rig = Rig.alone(3);
+    Machine odd = rig.leader(Rig.CSD);
+    Machine sound = rig.followers(Rig.CSD).getFirst();
+    Machine third = rig.followers(Rig.CSD).getLast();
+    Orders.write(rig, odd, "before", 200);
+    third.cutPower();
+    openUnlogged(odd, "unlogged");
+    rig.submit(odd, Orders.open("a"));
+
+    third.restartWith(new MemoryDisk());
+    rig.run(10_000);
+    for (Machine machine : List.of(odd, sound, third)) {
+      assertThat(machine.status().phase()).isEqualTo(Phase.CATCHING_UP);
+    }
+
+    odd.restartWith(new MemoryDisk());
+    rig.assertAgreed(Rig.CSD);
+    assertThat(Orders.has(third.replica().inspect(), "before199")).isTrue();
+    assertThat(third.replica().inspect().accounts(null, null, 9))
+        .noneMatch(path -> path.value().equals("unlogged"));
+  }
+
+  private static void openUnlogged(Machine machine, String account) {
+    Ledger books = machine.replica().inspect();
+    books.apply(books.nowMillis(), Orders.open(account));
+  }
+}
