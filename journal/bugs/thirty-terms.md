@@ -20,7 +20,7 @@ Every wait in an election was fixed, and the round trip that a leader had learnt
 ## Fix
 
 A vote's request and reply carry a time, so replicas know the round trip before there is a leader. Whoever has voted gives the winner twice that, and a new leader starts from the same figure.
-A replica that has backed a rival which goes before it waits as long before it stands. A stranded leader resigns after 3 s, not 1, so one whose answers have only turned slow keeps the lead. Its followers do not wait for that.
+A replica that has backed a rival which goes before it waits as long before it stands. A stranded leader resigns after 3 s, not 1, so one whose answers have only turned slow keeps the lead. Neither its followers nor its clients wait for that.
 
 The cash root in the simulator, four seeds of 40 s each:
 
@@ -46,4 +46,4 @@ We first had each voter time the gap between a candidate's trial and its request
 
 ## Cost
 
-A leader that is cut off calls itself the leader for 2 s longer. It commits nothing, and stops being ready as soon as it did. After an election that an outage slowed, the winner's death can take up to 6 s to notice.
+After an election that an outage slowed, the winner's death can take up to 6 s to notice.

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Order;
@@ -26,6 +27,7 @@ import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Scope;
 
 /** What a ledger does about lag. {@link OverloadTest} has what that comes to under load. */
@@ -297,9 +299,7 @@ class PacingTest {
   void buyersWhoseSellersAreAwayDoNotKeepTheLineWaiting() {
     net.bids = true;
     lagAlpha(600);
-    Stream.generate(() -> net.buy("alpha", net.instruct("beta", sale(60_000).deferred(0, true))))
-        .limit(1_000)
-        .forEach(_ -> {});
+    buyFromAbsentSellers(1_000);
     Handle last = net.buy("alpha", net.sell("beta", 1, 1));
     assertThat(net.locked("alpha", EURO)).isEqualTo(128);
     net.restoreTwin("alpha");
@@ -308,6 +308,61 @@ class PacingTest {
     net.pass(5_000);
 
     assertThat(last.status()).isEqualTo(SETTLED);
+  }
+
+  @Test
+  void norAfterALongStall() {
+    net.bids = true;
+    lagAlpha(600);
+    buyFromAbsentSellers(1_000);
+    net.pass(9_000);
+    net.release();
+    net.pass(3_000);
+
+    Handle next = net.buy("alpha", net.sell("beta", 1, 1));
+    net.run();
+
+    assertThat(next.status()).isEqualTo(SETTLED);
+  }
+
+  @Test
+  void norWhileTheLagLasts() {
+    net.bids = true;
+    net.apply("M", new Command.LinkState(new LedgerName("C"), true));
+    for (int level = 0; level < 3; level++) {
+      buyFromAbsentSellers(64);
+      net.pass(200);
+    }
+    buyFromAbsentSellers(500);
+    assertThat(net.locked("alpha", EURO)).isLessThan(500);
+
+    net.pass(1_500);
+
+    assertThat(net.health("C").refundedLocks()).isEqualTo(692);
+    net.apply("M", new Command.LinkState(new LedgerName("C"), false));
+  }
+
+  private void buyFromAbsentSellers(int purchases) {
+    for (int left = purchases; left > 0; left--) {
+      net.buy("alpha", net.instruct("beta", sale(60_000).deferred(0, true)));
+    }
+  }
+
+  /** A PING would move the link of a drained ledger, and so outdate its backup. */
+  @Test
+  void aLagThatIsLongPastSendsNoPing() {
+    net.hold(hop -> hop.from().equals("alpha"));
+    taken("alpha", 65);
+    net.forge("bank1", "alpha", new Message.Pong(600));
+    net.run();
+    net.release();
+    net.pass(10_000);
+    net.hops.clear();
+
+    net.apply("alpha", new Command.Open(new AccountPath("later")));
+    net.run();
+
+    assertThat(net.hops).noneMatch(hop -> hop.from().equals("alpha"));
   }
 
   @Test

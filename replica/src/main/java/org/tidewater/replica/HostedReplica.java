@@ -326,7 +326,7 @@ final class HostedReplica implements Replica {
         name(),
         member.self(),
         phase(),
-        raft.leader() == Vote.NOBODY ? OptionalInt.empty() : OptionalInt.of(raft.leader()),
+        raft.shownLeader() == Vote.NOBODY ? OptionalInt.empty() : OptionalInt.of(raft.leader()),
         raft.term(),
         raft.last().index(),
         member.appliedIndex(),
@@ -350,7 +350,7 @@ final class HostedReplica implements Replica {
     if (!member.isCaughtUp() || !member.raft().isCurrent()) {
       return member.isProbing() ? ReplicaStatus.Phase.PROBING : ReplicaStatus.Phase.CATCHING_UP;
     }
-    return member.readyLeader() == member.self()
+    return member.readyLeader() == member.self() && member.raft().shownLeader() == member.self()
         ? ReplicaStatus.Phase.LEADER
         : ReplicaStatus.Phase.FOLLOWER;
   }

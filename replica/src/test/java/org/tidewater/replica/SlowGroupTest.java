@@ -45,6 +45,19 @@ class SlowGroupTest {
     assertThat(survivors).allMatch(one -> one.status().term() == term + 1);
   }
 
+  /** It may yet keep the lead, but its clients must not wait to find out. */
+  @Test
+  void aLeaderThatIsCutOffSoonStopsCallingItselfOne() {
+    Rig rig = Rig.alone(3);
+    Machine leader = rig.leader(Rig.CSD);
+    rig.drop = frame -> frame.touches(leader);
+
+    writeFor(rig, leader, 1_300);
+
+    assertThat(leader.status().isLeader()).isFalse();
+    assertThat(leader.status().leader()).isEmpty();
+  }
+
   @Test
   void failoversAreQuickAgainOnceTheAnswersAre() {
     Rig rig = Rig.alone(5);

@@ -26,7 +26,7 @@ public record Waiting(
     HOLD,
     SETTLEMENT_DATE,
     OTHER_SIDE,
-    /** An attempt is under way, or this ledger's parent is taking no new work. */
+    /** An attempt is under way, or it waits its turn, or a parent is taking no new work. */
     NETWORK
   }
 }

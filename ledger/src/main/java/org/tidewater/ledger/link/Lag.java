@@ -228,8 +228,11 @@ public final class Lag {
         return;
       }
       long oftenMillis = marginMillis / 4;
+      boolean lagged =
+          heardMillis(Route.TRADE) >= marginMillis / 2
+              && context.nowMillis() - heardAtMillis < MARGINS_OF_A_STALL * marginMillis;
       boolean queueing =
-          (heardMillis(Route.TRADE) >= marginMillis / 2 || isOnAny(keen))
+          (lagged || isOnAny(keen))
               && context.nowMillis() - heardAtMillis + queuedMillis >= oftenMillis;
       if (link.sent() - pingedPosition >= (queueing ? 1 : MESSAGES_A_PING) && !isAwaited()) {
         ping();

@@ -236,6 +236,7 @@ final class Party implements Holder.Owner {
         Backoff.rest(row, parties.staggerMillis(row.tree(OUT)), context);
       }
       row.become(Giving.OPEN);
+      parties.waits().refunded(row);
       takeLien();
       parties.room().refunded(stake(OUT));
       withdraw();

@@ -77,13 +77,13 @@ final class PayerLine {
   boolean admits(Deadline deadline) {
     long waitMillis = (waiting.size() + open.size()) * SECOND_MILLIS / Math.max(1, doneASecond);
     long leftMillis = context.ladder().expiryMillis(deadline) - context.nowMillis();
-    return !measured || waitMillis + waitMillis / 3 <= leftMillis;
+    return !measured || !hasQueue() || waitMillis + waitMillis / 3 <= leftMillis;
   }
 
   /** Whether this party may begin now. Otherwise it is to be {@link #add}ed. */
   boolean takeTurn(long number) {
     if (number != called) {
-      if (waiting.isEmpty() && context.nowMillis() >= queueUntilMillis) {
+      if (waiting.isEmpty() && !hasQueue()) {
         return true;
       } else if (!waiting.isEmpty() || !hasRoom()) {
         return false;
@@ -99,7 +99,18 @@ final class PayerLine {
   }
 
   private boolean hasRoom() {
-    return open.size() < FEW + OPEN_SECONDS * doneASecond;
+    return !hasQueue() || open.size() < FEW + OPEN_SECONDS * doneASecond;
+  }
+
+  private boolean hasQueue() {
+    return context.nowMillis() < queueUntilMillis;
+  }
+
+  /** Its lock has been up the route and back, so it now waits for its seller. */
+  void refunded(long number) {
+    if (!open.isEmpty() && open.remove(number) != null) {
+      doneThisSecond++;
+    }
   }
 
   void ended(long number, boolean settled) {
@@ -125,7 +136,7 @@ final class PayerLine {
     called = 0;
     if (waiting.isEmpty()) {
       fullSinceMillis = Timers.NEVER;
-      measured &= nowMillis < queueUntilMillis;
+      measured &= hasQueue();
     }
   }
 
@@ -152,7 +163,8 @@ final class PayerLine {
     if (isQueue(lag)) {
       queueUntilMillis = nowMillis + KEPT_MILLIS;
     }
-    peakLagMillis = Math.max(lag, peakLagMillis - (nowMillis / 2 - advancedMillis / 2));
+    long fadedMillis = peakLagMillis - (nowMillis / 2 - advancedMillis / 2);
+    peakLagMillis = Math.max(lag, hasQueue() ? fadedMillis : 0);
     long longestMillis = context.ladder().longestAttemptMillis();
     long placeMillis =
         Math.min(LAGS_A_TRADE * Math.max(peakLagMillis, marginMillis / 2), longestMillis);

@@ -213,6 +213,11 @@ final class WaitingParties {
         : Route.ofTransferIn(order.cash() == null ? Tree.SECURITIES : Tree.CASH);
   }
 
+  /** A party's own lock has come back. */
+  void refunded(PartyRow row) {
+    payers(row.route()).refunded(row.number());
+  }
+
   /** A party has its outcome. */
   void ended(PartyRow row, boolean settled) {
     if (settled && row.isDeferred()) {

@@ -467,6 +467,11 @@ public final class RaftGroup {
     return leading != null ? context.self() : leaderWatch.leader();
   }
 
+  /** The same for clients, who should not wait at a leader that no majority has lately answered. */
+  public int shownLeader() {
+    return leading != null && leading.isUnheard(now()) ? Vote.NOBODY : leader();
+  }
+
   /** The highest commit index that any leader has told of. */
   public long leaderCommitted() {
     return leaderCommitted;

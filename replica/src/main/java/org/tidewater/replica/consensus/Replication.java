@@ -255,6 +255,11 @@ final class Replication {
     return strandedSinceMillis != NEVER;
   }
 
+  /** Whether its clients had better look elsewhere. */
+  boolean isUnheard(long nowMillis) {
+    return strandedSinceMillis <= nowMillis - UNHEARD_MILLIS;
+  }
+
   /** Whether no majority has answered for so long that this replica should stop leading. */
   boolean isAbandoned(long nowMillis) {
     return strandedSinceMillis <= nowMillis - RESIGN_MILLIS

@@ -88,7 +88,7 @@ final class WaitingViews {
               + SettlementDay.format(Instant.ofEpochMilli(order.notBeforeMillis()));
       case PAUSE -> "a random pause to end: it is funded, and must not show by which credit";
       case OTHER_SIDE -> "the other side";
-      case NETWORK -> "the network: this ledger's parent is taking no new work";
+      case NETWORK -> "the network: its turn behind other work, or a parent that is taking none";
     };
   }
 
