@@ -14,7 +14,9 @@ A trade is funded from the account that it names, and the counterparty sees whet
 
 ## Fix
 
-None yet. Hiding that would mean funding one desk's sale from another's shares.
+There is none. Take two institutions with 100 shares, whose desks have 90 and 50, and the same sale of 80 from that desk. The first is funded, so it must settle. The second must not, or the desk would go below zero or be paid for another's shares. A counterparty is told the outcome, so it tells the two apart.
+
+What can be hidden is: it is not told why, the refund of its bid comes at the same moment, and a held or absent seller looks the same. Each probe also needs the desk to instruct a trade of that size. An institution that wants more can sell from one pooled account, and allocate by moves afterwards.
 
 ## Test
 

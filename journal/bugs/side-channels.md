@@ -14,7 +14,11 @@ A block counts by its allocations, since its memory does. The rest is traffic th
 
 ## Fix
 
-None yet. Counting every instruction as the largest block would cut a ledger's capacity 200 times.
+There is none for the limit. A ledger's memory is finite, and the largest block takes over a hundred times what a plain instruction does. Take two runs with the same trades, one all plain and one all in such blocks. If the ledger refuses the same trades in both, it must refuse in the plain run when it is under 1% full. If it takes the plain ones, the two runs differ outside. Counting `open_instructions` by number would pass the test below, but would only move the same refusal to the memory limit, and would let expiries miss their deadline, since their pace follows that limit.
+
+The refusal goes only to the ledger's own client. Outside, it looks like a trade that was instructed late, or not at all.
+
+The rest would need every link padded to a constant rate, and every answer delayed to that of the deepest route. One part was narrowed: [trades between funds](internal-trades-ping-parents.md) no longer cause PINGs above their institution.
 
 ## Test
 

@@ -19,12 +19,16 @@ final class Applier {
   @SuppressWarnings("UnusedVariable") // See Inputs.loaded.
   private long loaded;
 
+  private long visits;
+  private long mostVisits;
+
   Applier(Parts parts) {
     this.parts = parts;
   }
 
   List<Result> applyAll(long timeMillis, List<Command> commands) {
     parts.context.renewErrands();
+    visits = parts.book.visits();
     Inputs inputs = new Inputs(timeMillis, commands, parts);
     List<Result> results = new ArrayList<>(commands.size());
     int first = 0;
@@ -82,6 +86,7 @@ final class Applier {
     if (!(command instanceof Command.Recovering) && !idle) {
       parts.lag.pingIfDue(parts.parties::hasCrowd);
     }
+    noteVisits();
     parts.journal.upkeep();
     parts.digest.answered(result, parts.archive.added());
     return result;
@@ -99,7 +104,17 @@ final class Applier {
       parts.context.setMessagePosition(++position);
       parts.trees.receive(link, inputs.message(first + i));
       parts.context.runErrands();
+      noteVisits();
     }
+  }
+
+  private void noteVisits() {
+    mostVisits = Math.max(mostVisits, parts.book.visits() - visits);
+    visits = parts.book.visits();
+  }
+
+  long mostVisits() {
+    return mostVisits;
   }
 
   private void changeLink(Command.LinkState state) {

@@ -76,6 +76,14 @@ public final class Ledger {
     return parts.usedBytes();
   }
 
+  /**
+   * The most looks at accounts that one command or message has caused at this replica, with the
+   * timers that ran before it.
+   */
+  public long mostWorkOfAnInput() {
+    return applier.mostVisits();
+  }
+
   /** What its index has taken outside the heap. Replicas may differ in it. */
   public long directBytes() {
     return parts.archive.directBytes();

@@ -2,6 +2,7 @@ package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
+import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.split;
 
 import java.lang.management.ManagementFactory;
@@ -73,14 +74,43 @@ class MeasuredHeapTest {
     assertFitsItsCount();
   }
 
-  /** It weighs a copy, which has the same tables and none of the test's own objects. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void aLedgerThatRandomWorkHasFilled(long seed) {
+    RandomFill fill = new RandomFill(net, seed, 16);
+    fill.untilRefused();
+    assertFitsItsCount();
+
+    // What was accepted now takes its liens, pauses and records, and none can be refused.
+    fill.fundEverything();
+    assertFitsItsCount();
+  }
+
+  @Test
+  void aRootThatRemembersAnAttemptForEachMillisecond() {
+    net.fund("alpha", EURO, 40_000);
+    for (int payment = 0; payment < 40_000; payment++) {
+      Handle receiver = net.expect("bank2", EURO, 1);
+      net.run();
+      net.buy("alpha", receiver);
+      net.pass(payment % 4 == 0 ? 1 : 0);
+    }
+    net.hops.clear();
+    assertFitsItsCount("C");
+  }
+
   private void assertFitsItsCount() {
+    assertFitsItsCount("alpha");
+  }
+
+  /** It weighs a copy, which has the same tables and none of the test's own objects. */
+  private void assertFitsItsCount(String name) {
     net.acknowledgeAll();
-    net.restoreTwin("alpha");
-    Ledger alpha = net.ledgers.get("alpha");
-    List<byte[]> snapshot = alpha.snapshot();
+    net.restoreTwin(name);
+    Ledger ledger = net.ledgers.get(name);
+    List<byte[]> snapshot = ledger.snapshot();
     long before = heapBytes();
-    Ledger copy = Ledger.restore(alpha.config(), snapshot, alpha.shelf(), new Salt(1));
+    Ledger copy = Ledger.restore(ledger.config(), snapshot, ledger.shelf(), new Salt(1));
     long measured = heapBytes() - before;
     assertThat(copy.snapshot()).containsExactlyElementsOf(snapshot);
 

@@ -456,6 +456,17 @@ class PacingTest {
   }
 
   @Test
+  void oneThatLapsesAloneIsRetriedAtOnceHoweverManyAreUnmatched() {
+    IntStream.range(0, 2_400).forEach(_ -> net.expect("alpha", SHARE, 1));
+    Handle buyer = pileUp(1).getFirst();
+    net.pass(10_500);
+    net.release();
+    net.pass(1_000);
+
+    assertThat(buyer.status()).isEqualTo(SETTLED);
+  }
+
+  @Test
   void attemptsThatLapseTogetherAreNotRetriedTogether() {
     List<Handle> buyers = pileUp(500);
     net.pass(10_500);

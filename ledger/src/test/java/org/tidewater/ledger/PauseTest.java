@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
@@ -162,6 +164,23 @@ class PauseTest {
     Handle urgent = sale(split(SHARE, 100), 10_000);
     net.pass(3_000);
     assertThat(urgent.status()).isEqualTo(SETTLED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 5", "100, 0"})
+  void howeverManyStandBetweenThem(long theirShares, int theirPriority) {
+    net.pass(60_000);
+    offer(split(SHARE, 100), 36_000_000);
+    net.fund("alpha", SHARE, 100);
+    for (int between = 0; between < 200; between++) {
+      net.instruct(
+          "alpha", Orders.sale(split(SHARE, theirShares), net.in(36_000_000), theirPriority));
+    }
+    Handle urgent = sale(split(SHARE, 100), 10_000);
+    net.restoreTwin("alpha");
+    net.pass(3_000);
+    assertThat(urgent.status()).isEqualTo(SETTLED);
+    net.restoreTwin("alpha");
   }
 
   @Test

@@ -17,6 +17,7 @@ public final class Account {
 
   /** Names it in this replica's memory only, for {@link Book#account}. */
   public int id() {
+    accounts.visits++;
     return id;
   }
 
@@ -37,10 +38,12 @@ public final class Account {
 
   /** The settled balance, including what is locked. */
   public long balance(Asset asset) {
+    accounts.visits++;
     return accounts.figures.first(accounts.table(id), Figure.HELD.of(asset));
   }
 
   public long available(Asset asset) {
+    accounts.visits++;
     return accounts.figures.available(accounts.table(id), asset);
   }
 

@@ -35,6 +35,9 @@ public final class Accounts {
 
   private long heapBytes;
 
+  /** See {@link Book#visits}. */
+  long visits;
+
   private Accounts(AccountNames names, PathOrder order, Figures figures, Rows<long[]> tables) {
     this.names = names;
     this.order = order;

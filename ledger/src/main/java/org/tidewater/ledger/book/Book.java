@@ -172,6 +172,13 @@ public final class Book {
     post(stake, -1, -1, cause);
   }
 
+  /**
+   * How often any account has been looked at here. It measures work, and is no part of the state.
+   */
+  public long visits() {
+    return accounts.visits;
+  }
+
   public void debit(ResolvedLeg stake, Cause cause) {
     post(stake, -1, 0, cause);
   }

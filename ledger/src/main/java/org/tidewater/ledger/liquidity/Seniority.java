@@ -2,8 +2,11 @@ package org.tidewater.ledger.liquidity;
 
 import static java.util.Comparator.comparingLong;
 
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Invariant;
 import org.tidewater.protocol.ladder.Ladder;
@@ -27,6 +30,9 @@ final class Seniority {
 
   private static final long MOST_PATIENCE_MILLIS = 86_400_000;
 
+  /** How many, in each of two orders, are looked at for a deadline that a wait would cost them. */
+  private static final int RIVALS = 64;
+
   record Standing(
       long line, int slot, Waiter waiter, long sinceMillis, long sinceFlow, long dueFlow)
       implements Members.Member {
@@ -41,10 +47,15 @@ final class Seniority {
 
   private final Members<Standing> sleepers;
   private final long line;
+  private final Instructions instructions;
   private long flow;
   private long nextTurnFlow;
 
-  Seniority(WaitingFacts register, long line) {
+  /** Only a long line has one, since a short one can be searched. */
+  private @Nullable NavigableSet<Waiter> byDeadline;
+
+  Seniority(WaitingFacts register, long line, Instructions instructions) {
+    this.instructions = instructions;
     this.sleepers = new Members<>(register, BY_DUE);
     this.line = line;
   }
@@ -59,10 +70,39 @@ final class Seniority {
 
   private void put(Waiter waiter, long sinceMillis, long sinceFlow, long dueFlow) {
     sleepers.put(slot -> new Standing(line, slot, waiter, sinceMillis, sinceFlow, dueFlow));
+    if (byDeadline != null) {
+      byDeadline.add(waiter);
+    } else if (sleepers().size() > RIVALS) {
+      byDeadline =
+          new TreeSet<>(
+              comparingLong((Waiter one) -> instructions.deadline(one.number()).epochMillis())
+                  .thenComparingLong(Waiter::number));
+      byDeadline.addAll(sleepers());
+    }
   }
 
   void remove(Waiter waiter) {
     Invariant.check(sleepers.remove(waiter), "a waiter is not in its line");
+    if (byDeadline != null) {
+      byDeadline.remove(waiter);
+      byDeadline = sleepers().size() > RIVALS ? byDeadline : null;
+    }
+  }
+
+  /** Of those that so much could pay: the first in line, and those with the nearest deadlines. */
+  List<Waiter> rivals(long available) {
+    List<Waiter> rivals = new ArrayList<>();
+    Waiter next = sleepers.isEmpty() ? null : sleepers().first();
+    while (next != null && rivals.size() < RIVALS) {
+      if (next.need() <= available) {
+        rivals.add(next);
+      }
+      next = sleepers().higher(next.need() <= available ? next : next.endOfPriority());
+    }
+    if (next != null && byDeadline != null) {
+      byDeadline.stream().limit(RIVALS).filter(one -> one.need() <= available).forEach(rivals::add);
+    }
+    return rivals;
   }
 
   /** In the order of the line. */

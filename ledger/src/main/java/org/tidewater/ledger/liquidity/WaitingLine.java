@@ -17,9 +17,6 @@ import org.tidewater.protocol.wire.ByteReader;
  * leave.
  */
 final class WaitingLine implements Comparable<WaitingLine> {
-  /** How many of those next in line are looked at for a deadline that a pause would cost them. */
-  private static final int RIVALS = 64;
-
   /** What a snapshot says of the line as a whole. */
   record Head(
       long line,
@@ -60,7 +57,7 @@ final class WaitingLine implements Comparable<WaitingLine> {
     this.serial = room.register().nextSerial();
     this.pauses = new Members<>(room.register(), Pause.BY_END);
     this.earmarks = new Earmarks(room.register(), serial);
-    this.seniority = new Seniority(room.register(), serial);
+    this.seniority = new Seniority(room.register(), serial, room.instructions());
   }
 
   void join(Waiter waiter) {
@@ -197,8 +194,8 @@ final class WaitingLine implements Comparable<WaitingLine> {
       return null;
     }
     long leastMillis = Agenda.NEVER;
-    for (Waiter rival : seniority.sleepers().stream().limit(RIVALS).toList()) {
-      long millis = rival.need() <= available() ? room.pauseDraw().patienceMillis(rival) : 0;
+    for (Waiter rival : seniority.rivals(available())) {
+      long millis = room.pauseDraw().patienceMillis(rival);
       if (millis >= room.context().ladder().hopMillis()) {
         leastMillis = Math.min(leastMillis, millis);
       } else if (millis > 0 && rival.need() <= usableBy(rival, true) && stepFor(rival)) {
@@ -262,10 +259,9 @@ final class WaitingLine implements Comparable<WaitingLine> {
   /** Whether one that the balance could pay has only a few seconds left. */
   boolean hasUrgentUpTo(int priority) {
     long stepMillis = Turn.stepMillis(room.context().ladder());
-    return seniority.sleepers().tailSet(new Waiter(priority, 0, 0), true).stream()
-        .limit(RIVALS)
+    return seniority.rivals(available()).stream()
         .anyMatch(rival ->
-            rival.need() <= available() && room.pauseDraw().patienceMillis(rival) < stepMillis);
+            rival.priority() <= priority && room.pauseDraw().patienceMillis(rival) < stepMillis);
   }
 
   long nextTimerMillis() {

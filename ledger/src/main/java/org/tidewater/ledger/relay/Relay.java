@@ -362,9 +362,8 @@ public final class Relay {
     return (long) Memory.RECORD_BYTES * (records.expectCount() + records.lockCount());
   }
 
-  /** The open EXPECTs and locks that the parent knows of. */
-  public int recordsWithParent() {
-    return records.withParent();
+  public int lockCount() {
+    return records.lockCount();
   }
 
   public long rungMillis(Cutoff cutoff) {

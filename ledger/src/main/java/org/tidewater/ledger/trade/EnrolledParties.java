@@ -44,7 +44,7 @@ final class EnrolledParties implements Instructions {
 
   @Override
   public int weight(long number) {
-    return table.get(number).weight();
+    return table.workOf(table.get(number));
   }
 
   @Override

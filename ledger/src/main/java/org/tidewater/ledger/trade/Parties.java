@@ -191,9 +191,7 @@ public final class Parties {
    * refunded together, and their retries would otherwise crowd out every other trade.
    */
   long staggerMillis(Tree paidIn) {
-    return STAGGER_MILLIS
-        * relay(paidIn).recordsWithParent()
-        % context.ladder().longestAttemptMillis();
+    return STAGGER_MILLIS * relay(paidIn).lockCount() % context.ladder().longestAttemptMillis();
   }
 
   void setTimer(PartyRow row, long millis) {

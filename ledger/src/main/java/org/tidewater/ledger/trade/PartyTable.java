@@ -135,4 +135,13 @@ final class PartyTable {
   long digestOf(ClientId client, Reference reference) {
     return salt.of(reference.composed(), client.value().hashCode());
   }
+
+  /**
+   * The weight of its start. Where this ledger decides, the other side follows in the same step.
+   */
+  int workOf(PartyRow row) {
+    PartyRow other =
+        row.scope().stepsUp() == 0 ? firstPlayer(row.hash(), !row.holdsSecret(), _ -> true) : null;
+    return Math.max(row.weight(), other == null ? 0 : other.weight());
+  }
 }

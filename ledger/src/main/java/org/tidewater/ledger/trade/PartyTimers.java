@@ -92,11 +92,15 @@ final class PartyTimers {
       PartyRow row;
       if (rests.isDue(nowMillis) && retrying.allowsStep(nowMillis)) {
         row = table.at(rests.poll());
-        retrying.step(nowMillis, row.weight());
+        retrying.step(nowMillis, table.workOf(row));
       } else if (timers.isDue(nowMillis) && opensMillis() <= nowMillis) {
         long earliest = timers.nextMillis() * PARTS_A_MILLISECOND - TURNS_AT_ONCE * PARTS_A_TURN;
         row = table.at(timers.poll());
         nextPart = Math.max(nextPart, earliest) + row.weight() * partsATurn();
+        if (nowMillis < expiryMillis(row) && table.workOf(row) > row.weight()) {
+          // It starts at the pace of retries, since more weight here would put expiries off.
+          row.setBackoff(row.failures(), Math.max(row.restsUntilMillis(), nowMillis + 1));
+        }
       } else {
         return;
       }

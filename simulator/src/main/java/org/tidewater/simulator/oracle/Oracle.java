@@ -9,6 +9,7 @@ import org.tidewater.simulator.layout.Cluster;
 
 /** Watches a run from its start, and throws a {@link Violation} when a promise is broken. */
 public final class Oracle {
+  private final Cluster cluster;
   private final ClientHistory history;
   private final Topology topology;
   private final Trust trust;
@@ -21,6 +22,7 @@ public final class Oracle {
   private final DigestJudge digests = new DigestJudge();
 
   public Oracle(Cluster cluster, ClientHistory history) {
+    this.cluster = cluster;
     this.history = history;
     topology = cluster.topology();
     trust = new Trust(topology);
@@ -87,5 +89,6 @@ public final class Oracle {
     }
     privacy.judgeDisks();
     journals.judge();
+    WorkJudge.judge(cluster);
   }
 }

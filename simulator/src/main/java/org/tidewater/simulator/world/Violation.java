@@ -12,6 +12,7 @@ public final class Violation extends RuntimeException {
     PRIVACY("promise 6, privacy"),
     CONTROL("holds, settlement dates and credentials are obeyed"),
     NO_HALT("no replica halts on an invariant"),
+    BOUNDED_WORK("no input holds a ledger's loop"),
     PROGRESS("a working network finishes its work");
 
     private final String words;

@@ -1,0 +1,25 @@
+# Sixty-four instructions hid an urgent one from a pause
+
+## Found by
+
+The tester of the core.
+
+## How it showed
+
+An account had a paused sale with no buyer, and 64 instructions of a higher priority that it could not fund. A covered transfer with 20 s to go expired, on 5 to 8 of 10 accounts.
+
+## Cause
+
+A pause is cut short for those behind it, but only the first 64 in line were looked at, whether or not the balance could pay them.
+
+## Fix
+
+The first 64 that the balance could pay are looked at. Covered ones with far deadlines could hide an urgent one just as well, so a line of over 64 is also kept by deadline, and the 64 nearest are looked at too.
+
+## Test
+
+`PauseTest.howeverManyStandBetweenThem`.
+
+## Cost
+
+An urgent one is still missed while 64 covered ones stand before it, and 64 that cannot be paid have nearer deadlines.
