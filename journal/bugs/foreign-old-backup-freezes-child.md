@@ -14,12 +14,13 @@ A gap from any parent was final, even from one whose own books nobody had confir
 
 ## Fix
 
-A gap from a parent that is no witness now makes it unheard: the child serves no client, and goes on asking. It also confirms no backup of that parent, since the gap may be real. A witness's answer then frees or freezes it.
+A gap from a parent that is no witness no longer freezes a child, which goes on asking. A child that has stayed up knows that it has not gone back, and only refuses to confirm that backup.
+For one that has restarted whole the gap may be real, so it serves no client and confirms no backup of that parent. A witness's answer then frees or freezes it.
 
 ## Test
 
-`NewMachinesTest.aParentWithAnotherNetworksBackupHoldsItsChildOnlyUntilItHasTheRightOne`.
+`NewMachinesTest.aParentWithAnotherNetworksBackupHoldsARestartedChildOnlyUntilItHasTheRightOne` and `andAChildThatHasStayedUpConfirmsTheRightOneByItself`.
 
 ## Cost
 
-After such a slip, an institution or a root needs `excuse` for each child that saw the gap. `restore` still cannot tell whose a backup of 0.1.0 or 0.2.0 is.
+After such a slip, an institution or a root needs `excuse` for each child that restarted whole and saw the gap. `restore` still cannot tell whose a backup of 0.1.0 or 0.2.0 is.

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,18 +54,12 @@ class NewMachinesTest {
   }
 
   @Test
-  void aParentWithAnotherNetworksBackupHoldsItsChildOnlyUntilItHasTheRightOne() throws IOException {
-    byte[] foreign = backUp(Orders.funded(Rig.network(2)), Rig.CSD);
+  void aParentWithAnotherNetworksBackupHoldsARestartedChildOnlyUntilItHasTheRightOne()
+      throws IOException {
     byte[] right = backUpParent();
     Predicate<Rig.Sent> quietRoots = rig.drop;
-    rig.drop =
-        frame ->
-            quietRoots.test(frame)
-                || (frame.from().ledger().equals(Rig.CSD)
-                    && frame.to().ledger().equals(Rig.RESERVE));
-    var _ = restore(Rig.CSD, foreign);
-    Machine deposed = rig.leader(Rig.SELLER);
-    deposed.restartWith(deposed.disk);
+    restoreForeignBackup();
+    rig.group(Rig.SELLER).forEach(machine -> machine.restartWith(machine.disk));
     rig.run(10_000);
 
     assertThat(recovery(Rig.SELLER).isServing()).isTrue();
@@ -77,6 +73,50 @@ class NewMachinesTest {
     assertThat(recovery(Rig.CSD).isServing()).isTrue();
     assertThat(recovery(Rig.SELLER).isServing()).isTrue();
     assertThat(recovery(Rig.SELLER).awaitsParent()).isFalse();
+  }
+
+  @Test
+  void andAChildThatHasStayedUpConfirmsTheRightOneByItself() throws IOException {
+    byte[] right = backUpParent();
+    Predicate<Rig.Sent> quietRoots = rig.drop;
+    restoreForeignBackup();
+    Machine deposed = rig.leader(Rig.SELLER);
+    deposed.restartWith(deposed.disk);
+    rig.run(10_000);
+
+    rig.drop = quietRoots;
+    assertThat(restore(Rig.CSD, right).isServing()).isTrue();
+    assertThat(recovery(Rig.SELLER).isServing()).isTrue();
+    assertThat(recovery(Rig.SELLER).awaitsParent()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEmptyParentDoesNotProveAnEmptyChild(boolean newMachines) throws IOException {
+    byte[] backup = backUpParent();
+    Stream.of(Rig.RESERVE, Rig.CSD, Rig.SELLER)
+        .forEach(ledger -> rig.group(ledger).forEach(Machine::kill));
+    for (LedgerName ledger : List.of(Rig.CSD, Rig.SELLER)) {
+      for (Machine machine : rig.group(ledger)) {
+        machine.config = machine.config.withFirstStart(newMachines);
+        machine.restartWith(new MemoryDisk());
+      }
+    }
+    rig.run(10_000);
+    rig.group(Rig.CSD).forEach(Machine::kill);
+    rig.group(Rig.RESERVE).forEach(Machine::start);
+    rig.run(10_000);
+
+    assertThat(restore(Rig.CSD, backup).isUnwitnessed(Rig.SELLER)).isTrue();
+  }
+
+  /** The other root does not hear of it. */
+  private void restoreForeignBackup() throws IOException {
+    byte[] foreign = backUp(Orders.funded(Rig.network(2)), Rig.CSD);
+    rig.drop =
+        rig.drop.or(frame ->
+            frame.from().ledger().equals(Rig.CSD) && frame.to().ledger().equals(Rig.RESERVE));
+    var _ = restore(Rig.CSD, foreign);
   }
 
   private void found(LedgerName ledger) {

@@ -28,7 +28,8 @@ public record Machine(String name, int cores, long memoryMib, String site) {
           Map.of(
               "site",
               Pattern.compile(
-                  "zone|region|location|cent(er|re)$|^(az|dc|city|campus|facility)(id|name)?$")));
+                  "(?<!web|[oi])site|(?<!time)zone|region|(?<!al)location|datacent(er|re)"
+                      + "|^(az|dc|city|campus|facility)(id|name|code)?$")));
   private static final int MOST = 100_000;
 
   /** Checks what a user gave. */

@@ -128,7 +128,18 @@ class MachinePlacementTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"zone", "Region", "Availability Zone", "data_center", "AZ", "location"})
+  @ValueSource(
+      strings = {
+        "zone",
+        "Region",
+        "Availability Zone",
+        "data_center",
+        "AZ",
+        "location",
+        "Site Name",
+        "site_id",
+        "Data Center Name"
+      })
   void anotherWordForSiteIsNotSkipped(String title, @TempDir Path folder) throws IOException {
     Path hosts = folder.resolve("hosts.csv");
     Files.writeString(hosts, "host,cores,memory_gb," + title + "\na1,8,32,north\n");
@@ -137,6 +148,14 @@ class MachinePlacementTest {
     Files.writeString(
         hosts, "host,cores,memory_gb,owner,site," + title + "\na1,8,32,me,n1,north\n");
     assertThat(Machine.readAll(hosts)).extracting(Machine::site).containsExactly("n1");
+  }
+
+  @Test
+  void aColumnThatOnlyEndsLikeOneIsTheUsersOwn(@TempDir Path folder) throws IOException {
+    String text =
+        "host,cores,memory_gb,cost_center,Time Zone,allocation,website\na1,8,32,a,b,c,d\n";
+
+    assertThat(Machine.readAll(Files.writeString(folder.resolve("hosts.csv"), text))).hasSize(1);
   }
 
   @Test

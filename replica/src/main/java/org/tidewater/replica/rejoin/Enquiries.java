@@ -84,7 +84,7 @@ final class Enquiries {
   }
 
   /** Replicas that start on empty disks look like a new ledger, which has taken no request yet. */
-  private boolean mayBeEmpty(Link link) {
+  boolean mayBeEmpty(Link link) {
     return link.sent() == 0
         && link.received() == 0
         && ledger.accounts(null, null, ledger.links().all().size() + 1).stream()

@@ -72,6 +72,9 @@ public final class RollbackGuard {
     /** A parent that has not confirmed these books since they began empty, or it showed a gap. */
     boolean unproved;
 
+    /** A parent that is no witness, and whose latest answer showed a gap. */
+    boolean contradicts;
+
     Watch(LinkEnd end, RandomGenerator nonces) {
       this.end = end;
       this.neighbour = end.link().neighbour();
@@ -151,7 +154,10 @@ public final class RollbackGuard {
   private boolean isUnprovedTo(LedgerName asker) {
     boolean isParent = ledger.config().trusts(asker);
     return trusted.stream()
-        .anyMatch(watch -> watch.unproved && (!isParent || watch.neighbour.equals(asker)));
+        .anyMatch(watch ->
+            watch.neighbour.equals(asker)
+                ? watch.unproved || watch.contradicts
+                : watch.unproved && !isParent);
   }
 
   /** Whether the leader may speak on its links and let time pass. */
@@ -221,8 +227,12 @@ public final class RollbackGuard {
     long unapplied = Math.max(0, positions.acknowledged() - watch.end.link().received());
     var comparison =
         new Command.Compared(watch.neighbour, watch.excess(positions.held()), unapplied);
-    if (comparison.isGap() && !positions.witness() && watch.trusted && recovery.isServing()) {
-      doubt(watch);
+    watch.contradicts =
+        comparison.isGap() && !positions.witness() && watch.trusted && recovery.isServing();
+    if (watch.contradicts) {
+      if (mayBeOld || watch.unheard || watch.unproved) {
+        doubt(watch);
+      }
       return;
     }
     boolean witness = positions.witness() && positions.held() >= watch.acknowledgedAtEnquiry;
@@ -252,8 +262,8 @@ public final class RollbackGuard {
   }
 
   /**
-   * A parent that is no witness may have been given the wrong backup. Its gap holds this ledger, as
-   * its silence after an outage would, and only a witness's freezes it.
+   * A parent that is no witness may have been given the wrong backup. Its gap holds a ledger that
+   * may have gone back, as its silence after an outage would, and only a witness's freezes it.
    */
   private void doubt(Watch watch) {
     if (!watch.unproved) {
@@ -318,7 +328,7 @@ public final class RollbackGuard {
 
   private long ask(Watch watch, boolean waiting, long nowMillis) {
     if (nowMillis >= watch.askAtMillis) {
-      watch.end.broadcast(new LinkFrame.Enquiry(watch.nonce, !recovery.isServing()));
+      watch.end.broadcast(new LinkFrame.Enquiry(watch.nonce, needsProof(watch)));
       watch.askAtMillis =
           nowMillis + (waiting && watch.trusted ? HURRIED_RETRY_MILLIS : watch.retryMillis);
       if (watch.unheard) {
@@ -330,6 +340,17 @@ public final class RollbackGuard {
       }
     }
     return watch.askAtMillis;
+  }
+
+  /**
+   * Whether it asks as a restored ledger does, so that a parent which may be empty too proves
+   * nothing. Two new roots have nobody else to ask.
+   */
+  private boolean needsProof(Watch watch) {
+    return !recovery.isServing()
+        || (!watch.neighbour.equals(ledger.config().otherRoot())
+            && (watch.unproved
+                || ((watch.awaited || watch.unheard) && enquiries.mayBeEmpty(watch.end.link()))));
   }
 
   public boolean needsEntry() {
