@@ -28,7 +28,7 @@ def _parser() -> argparse.ArgumentParser:
     load.add_argument("out", type=Path, help="a new folder for the record")
     load.add_argument("--seed", type=int, default=random.randrange(10**9), help="fresh unless given")
     load.add_argument("--rate", type=float, default=100, help="stories a second (default 100)")
-    load.add_argument("--seconds", type=float, default=220, help="how long the load lasts (default 220)")
+    load.add_argument("--seconds", type=float, default=275, help="how long the load lasts (default 275)")
     parser = argparse.ArgumentParser(prog="python3 -m outside", description="Checks Tidewater's promises from outside.")
     commands = parser.add_subparsers(dest="command", required=True)
     running = commands.add_parser(

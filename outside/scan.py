@@ -10,6 +10,7 @@ from .network import MARKER, Network, marker
 
 FILE = "scans.jsonl"
 _BLOCK = 1 << 24
+_PAGE, _CONTENT = 4096, 4076
 
 
 @dataclass
@@ -36,11 +37,18 @@ def scan(network: Network, process: Path, pid: int) -> Scan:
         except (IsADirectoryError, FileNotFoundError):  # A running node renames its files.
             continue
         size += len(content)
-        text = content.rstrip(b"\0").decode("latin-1")
+        text = _without_trailers(path, content).rstrip(b"\0").decode("latin-1")
         found.update(pattern.findall(text))
         if path.suffix == ".log":  # A log may not hold even its own ledger's markers.
             found.update(f"{mark} in a log" for mark in MARKER.findall(text))
     return Scan(process.name.rpartition("-")[0], process.stem, size, sorted(found), _in_memory(network, pid))
+
+
+def _without_trailers(path: Path, content: bytes) -> bytes:
+    """Each page of a log ends in a trailer, which would hide a name that it cuts, or complete it as another."""
+    if not path.name.startswith(("wal-", "spare-")):
+        return content
+    return b"".join(content[start : start + _CONTENT] for start in range(0, len(content), _PAGE))
 
 
 def _in_memory(network: Network, pid: int) -> list[str]:

@@ -8,6 +8,7 @@ FILE = "timeline.csv"
 COLUMNS = "start,end,what,ledger,replicas,result,clock_error"
 PAUSE_IN_TURN, FAILOVER, EVERY_LINK_CUT = "pause-in-turn", "failover", "every-link-cut"
 SITE_LOST = "site-lost"
+BRIEF_PAUSE, BRIEF_CUT = "brief-pause-all", "brief-partition-all"
 
 
 @dataclass
@@ -22,6 +23,15 @@ class Step:
     result: str = ""
     clock_error: float = 0
     """By how many seconds their clocks were set ahead, or behind if negative."""
+
+    @property
+    def cuts_only_links(self) -> bool:
+        """Whether the ledger lost its neighbours, while its replicas ran and reached each other."""
+        return self.what in (EVERY_LINK_CUT, BRIEF_CUT, "partition-all", "one-way-in-all", "one-way-out-all")
+
+    @property
+    def needs_no_restart(self) -> bool:
+        return self.what == EVERY_LINK_CUT or any(kind in self.what for kind in ("pause", "partition", "one-way"))
 
 
 def append(folder: Path, step: Step) -> None:

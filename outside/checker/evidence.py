@@ -46,6 +46,10 @@ class Evidence:
         return Outages(self.steps, self.calls, self.replicas)
 
     @cached_property
+    def _own_outages(self) -> Outages:
+        return Outages([step for step in self.steps if not step.cuts_only_links], self.calls, self.replicas)
+
+    @cached_property
     def postings(self) -> dict[str, list[Posting]]:
         return stated_postings(self.calls, self.by_key)
 
@@ -56,6 +60,11 @@ class Evidence:
         """Whether all of the call fell within the cut of every link, when no replica is struck."""
         cuts = (step for step in self.steps if step.what == timeline.EVERY_LINK_CUT and step.ledger == call.ledger)
         return any(cut.start < call.sent and call.done < cut.end for cut in cuts)
+
+    def at_a_sound_replica(self, call: Call) -> bool:
+        """Whether its replica and a majority of its ledger were sound throughout, with or without their links."""
+        own, span = self._own_outages, (call.sent, call.done)
+        return not own.has_failed(call.ledger, call.replica, *span) and not own.touch({call.ledger}, *span)
 
     def closing(self, path: str) -> dict[tuple[str, int], Call]:
         return {(call.ledger, call.replica): call for call in self.answered(path) if call.purpose == "closing"}

@@ -10,14 +10,17 @@ from .history import FINAL, Instruction, Key
 
 _BEHIND = 4.0
 """How much earlier than its commit a posting may be dated: the ladder's allowance."""
+_LEG_WAIT = 0.99
+"""A look-up waits a second for a decided trade's other leg, by a clock that counts whole milliseconds."""
 
 
 def look_ups_are_fresh(evidence: Evidence) -> Cases:
-    """Once one party is told settled, the other's look-up says so, or names the leg to come, or fails"""
+    """Once one party is told settled, the other's look-up says so, or waits and names the leg to come, or fails"""
     for side, call in _look_ups(evidence):
         if _is_fresh(call) and _other_was_told(side, call) and call.sent < side.told:
             if call.ok:
-                yield None if _shows_settled(call.reply) else f"{call} says {call.reply['status']}"
+                waited = call.done - call.sent >= _LEG_WAIT and _leg_to_come(call.reply)
+                yield None if _shows_settled(call.reply) or waited else f"{call} says {call.reply['status']}"
             elif call.error == "not_fresh":
                 yield None
 
@@ -44,9 +47,9 @@ def look_ups_are_marked(evidence: Evidence) -> Cases:
 
 
 def as_it_stands_needs_no_parent(evidence: Evidence) -> Cases:
-    """A ledger that has its majority and no neighbour answers a look-up as it stands"""
-    for _, call in _look_ups(evidence):
-        if not _is_fresh(call) and evidence.while_alone(call):
+    """A sound replica with its majority answers every read as it stands, whatever has befallen other ledgers"""
+    for call in evidence.calls:
+        if not _is_fresh(call) and evidence.at_a_sound_replica(call):
             yield None if call.ok else f"{call}: {call.reply}"
 
 
@@ -62,12 +65,14 @@ def a_leg_to_come_comes(evidence: Evidence) -> Cases:
 
 
 def a_booked_leg_is_told(evidence: Evidence) -> Cases:
-    """An open trade that has had one leg booked for 4 s names the other"""
+    """An open trade that has had one leg booked for 4 s names the other, and needs no parent to say so"""
     legs = _legs(evidence)
     for side, call in _look_ups(evidence):
         booked = min(legs[side.key].values(), default=call.sent)
         if call.ok and call.reply["status"] not in FINAL and booked + _BEHIND < call.sent:
             yield None if _leg_to_come(call.reply) else f"{call} says {call.reply.get('waiting')}"
+        elif call.error == "not_fresh" and booked + _BEHIND < call.sent and evidence.at_a_sound_replica(call):
+            yield f"{call} failed, with a leg booked {call.sent - booked:.1f} s before"
 
 
 def _look_ups(evidence: Evidence) -> Iterator[tuple[Instruction, Call]]:
@@ -98,7 +103,7 @@ def _other_was_told(side: Instruction, call: Call) -> bool:
 
 
 def _shows_settled(state: Json) -> bool:
-    return state["status"] == "settled" or (state["status"] in ("locked", "overdue") and _leg_to_come(state) is not None)
+    return state["status"] == "settled" or (state["status"] == "overdue" and _leg_to_come(state) is not None)
 
 
 def _leg_to_come(state: Json) -> str | None:

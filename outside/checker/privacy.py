@@ -3,7 +3,7 @@
 import json
 import re
 
-from ..network import MARKER, Network, marker
+from ..network import Network, marker
 from ..scan import telltales
 from .evidence import Cases, Evidence
 
@@ -17,12 +17,9 @@ def _allowed(network: Network, ledger: str) -> set[str]:
 def files_keep_secrets(evidence: Evidence) -> Cases:
     """No process's files hold another ledger's names or a non-neighbour, and no log holds an account or reference"""
     network, scans = evidence.network, {scan.process: scan for scan in evidence.scans}
-    real = set(map(marker, network.ledgers))
     for ledger in network.ledgers:
         for process in (f"{ledger}-{replica}" for replica in evidence.replicas):
             found = set(scans[process].found) if process in scans else set()
-            # A marker that runs over the end of a page may be completed by chance, into one that is nobody's.
-            found -= {name for name in found if MARKER.fullmatch(name)} - real
             # Its own names must be there, or the scan could not have seen anybody else's.
             missing = {ledger, *([marker(ledger)] if ledger in network.institutions else [])} - found
             leaked = found - _allowed(network, ledger)

@@ -13,7 +13,7 @@ _RECONNECTING = 3.0
 _ENOUGH_TIME = 15.0
 _NEXT_TRY = 4.0
 _CROWD = 50
-_DESCENT = 5.75
+_DESCENT, _EXPIRY = 5.75, 6.75
 _AHEAD, _BEHIND = 1.0, 4.0
 """The ladder's skew, and its allowance, since a follower's reading of its clock can reach the leader late."""
 
@@ -37,7 +37,7 @@ def outcomes_stand(evidence: Evidence) -> Cases:
 
 
 def told_by_deadline(evidence: Evidence) -> Cases:
-    """Each party has its outcome by the deadline, unless a ledger above it was out"""
+    """Each party has its outcome by the deadline, unless the ledgers above it were out for over 3 s"""
     return in_time(evidence, evidence.accepted)
 
 
@@ -57,9 +57,7 @@ def a_shared_deadline_is_kept(evidence: Evidence) -> Cases:
 
 def in_time(evidence: Evidence, sides: list[Instruction]) -> Cases:
     for side in sides:
-        if not evidence.outages.touch(
-            evidence.network.relied_on(side.ledger), side.first_sent, side.deadline + _RECONNECTING
-        ):
+        if not _is_excused(evidence, side):
             booked = from_rfc3339(side.event["finished_at"]) - side.deadline if side.event else float("inf")
             heard = side.told - side.deadline
             yield (
@@ -69,11 +67,17 @@ def in_time(evidence: Evidence, sides: list[Instruction]) -> Cases:
             )
 
 
+def _is_excused(evidence: Evidence, side: Instruction) -> bool:
+    """Only outages since the last attempt could begin can make an outcome late."""
+    above = evidence.network.relied_on(side.ledger)
+    return evidence.outages.outlast_the_margins(above, side.deadline - _EXPIRY, side.deadline + _RECONNECTING)
+
+
 def told_after_an_outage(evidence: Evidence) -> Cases:
     """A party that an outage excused has its outcome as soon as the ledgers above it have been back for one descent"""
     for side in evidence.accepted:
-        above = evidence.network.relied_on(side.ledger)
-        if evidence.outages.touch(above, side.first_sent, side.deadline + _RECONNECTING):
+        if _is_excused(evidence, side):
+            above = evidence.network.relied_on(side.ledger)
             due = evidence.outages.calm_for(above, side.deadline, _DESCENT + _RECONNECTING)
             yield None if side.told <= due < math.inf else f"{side} heard {side.told - due:.1f} s after it was due"
 

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from ..network import TREES
-from ..timeline import SITE_LOST, Step
+from ..timeline import BRIEF_CUT, BRIEF_PAUSE, SITE_LOST, Step
 from .evidence import Evidence
 from .failover import rounds_of_failovers
 from .settlement import in_time
@@ -22,6 +22,7 @@ def lines(evidence: Evidence) -> Iterator[str]:
     for steps in rounds_of_failovers(evidence):
         yield "Failovers in turn, ms: " + " ".join(f"{1000 * (step.end - step.start):.0f}" for step in steps)
     yield from _lost_site(evidence)
+    yield from _brief_outages(evidence)
     yield f"{'Timeline':24} times  under load  at a root  at the leader"
     for what in sorted({step.what for step in evidence.steps}):
         steps = [step for step in evidence.steps if step.what == what]
@@ -38,3 +39,13 @@ def _lost_site(evidence: Evidence) -> Iterator[str]:
         sides = [side for side in evidence.accepted if side.first_sent < end and start < side.told]
         judged = sum(1 for _ in in_time(evidence, sides))
         yield f"A site was out for {end - start:.0f} s: {judged:,} of {len(sides):,} outcomes had no excuse"
+
+
+def _brief_outages(evidence: Evidence) -> Iterator[str]:
+    """Each is within the ladder's margins, so none of these should have been excused."""
+    for step in evidence.steps:
+        if step.what in (BRIEF_PAUSE, BRIEF_CUT):
+            below = (side for side in evidence.accepted if step.ledger in evidence.network.relied_on(side.ledger))
+            sides = [side for side in below if side.first_sent < step.end and step.start < side.told]
+            judged = sum(1 for _ in in_time(evidence, sides))
+            yield f"{step.ledger} was out briefly: {judged:,} of {len(sides):,} outcomes had no excuse"

@@ -105,7 +105,7 @@ class Striker:
     def _partition(self, suffix: str, victims: Group, seconds: float) -> None:
         """Clients still reach the victims."""
         inside = [victim.name for victim in victims]
-        outward = inside, [name for name in self._relays.names if name not in inside]
+        outward = inside, self._relays.names_but(inside)
         what, directions = self._random.choice(
             [("partition", [outward, outward[::-1]]), ("one-way-out", [outward]), ("one-way-in", [outward[::-1]])]
         )
@@ -121,11 +121,13 @@ class Striker:
         self._launcher.perform("hand-over", ledger, ["hand-over", *self._launcher.profile(ledger)])
 
     def _replace(self, victim: Process) -> None:
-        old = victim.folder, victim.address
+        # A machine that is lost gets none of the news that `replace` leaves in its folder.
+        lost, address = self._launcher.network_folder / "lost" / victim.folder.name, victim.address
         with self._down("replaced", [victim]):
+            shutil.copytree(victim.folder, lost)
             place = ["--replica", str(victim.replica), "--host", f"{HOSTS[victim.replica]}:{free_ports(2)}"]
             self._launcher.perform("replace", victim.ledger, ["replace", *place, *self._operator(victim.ledger)])
-        self._bring_back(victim, *old)
+        self._bring_back(victim, lost, address)
 
     def _bring_back(self, successor: Process, folder: Path, address: str) -> None:
         """The replaced machine starts beside its successor, with its disk and key, and must never serve."""
@@ -167,7 +169,9 @@ class Striker:
     def _restart(self, group: Group) -> None:
         """`restart` ends each process, and this plays the supervisor that starts it again."""
         ledger = group[0].ledger
-        stop = f'kill "$(cat {shlex.quote(str(self._launcher.network_folder / ledger))}-$REPLICA.pid)"'
+        folder = self._launcher.network_folder
+        name = f"{shlex.quote(str(folder / ledger))}-$REPLICA"
+        stop = f'touch {name}.stopped && kill "$(cat {name}.pid)"'
         with ThreadPoolExecutor(1) as pool:
             command = pool.submit(
                 self._launcher.perform, "restart", ledger, ["restart", "--with", stop, *self._launcher.profile(ledger)]
@@ -176,8 +180,10 @@ class Striker:
                 time.sleep(0.1)
                 for process in group:
                     if process.running.poll() is not None:
-                        with self._noted("restarted", [process]):
-                            process.start()
+                        stopped = (folder / f"{process.name}.stopped").stat().st_mtime
+                        process.start()
+                        step = timeline.Step(stopped, now(), "restarted", ledger, [process.replica])
+                        timeline.append(self._launcher.out, step)
             command.result()
 
     def _victim(self, group: Group) -> Process:

@@ -12,6 +12,7 @@ from .. import timeline
 from ..record import now
 
 _STALL = 0.25
+_ABANDONED_GAP = 0.01
 
 
 class Relays:
@@ -20,12 +21,16 @@ class Relays:
         files = sorted(network_folder.glob("nodes/*/node.json"))
         self.names = [file.parent.name for file in files]
         self._cut = multiprocessing.RawArray("b", len(files) ** 2)
+        self._abandoned = asyncio.Lock()
         self._routes: list[tuple[socket.socket, str, str, str]] = []
         for file in files:
             self._divert(file)
         # A process of its own, so that the recorder's work does not delay packets.
         self._relay = multiprocessing.get_context("fork").Process(target=lambda: asyncio.run(self._serve(out)))
         self._relay.start()
+
+    def names_but(self, these: list[str]) -> list[str]:
+        return [name for name in self.names if name not in these]
 
     def set_cut(self, senders: list[str], receivers: list[str], cut: bool) -> None:
         """Cuts are counted, since two can overlap."""
@@ -59,7 +64,7 @@ class Relays:
     async def _join(
         self, dialler: str, peer: str, address: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        with suppress(OSError, EOFError):
+        with suppress(OSError):
             early = await self._outwait(self._place(dialler, peer), reader)
             far_reader, far_writer = await asyncio.open_connection(*address.split(":"))
             far_writer.write(early)
@@ -70,14 +75,16 @@ class Relays:
         writer.close()
 
     async def _outwait(self, place: int, reader: asyncio.StreamReader) -> bytes:
-        """What a dial sends during a cut. One that is given up never arrives, as on a real network."""
+        """What a dial sends during a cut. Those that were given up arrive too, in turn, lest they stall the relays."""
         early = b""
         while self._cut[place]:
+            await asyncio.sleep(0.2)
             with suppress(TimeoutError):
-                async with asyncio.timeout(0.2):
-                    if not (data := await reader.read(1 << 16)):
-                        raise EOFError
-                    early += data
+                async with asyncio.timeout(0):
+                    early += await reader.read(1 << 16)
+        if reader.at_eof():
+            async with self._abandoned:
+                await asyncio.sleep(_ABANDONED_GAP)
         return early
 
     async def _pump(self, place: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

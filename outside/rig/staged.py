@@ -6,7 +6,7 @@ from pathlib import Path
 from .. import timeline
 from ..network import Network, marker
 from ..record import now
-from ..timeline import EVERY_LINK_CUT, FAILOVER, PAUSE_IN_TURN, Step
+from ..timeline import BRIEF_CUT, BRIEF_PAUSE, EVERY_LINK_CUT, FAILOVER, PAUSE_IN_TURN, Step
 from .faults import Group
 from .processes import Process
 from .relays import Relays
@@ -16,6 +16,8 @@ _CALM = 12
 """Between the two, so that the cut excuses no trade whose attempt the failovers delayed."""
 _DECIDE, _CUT = 2, 14
 """Together long enough for a lock to become overdue."""
+_BRIEF = 2.9
+"""Just within the ladder's margins, so that it excuses nothing."""
 
 
 class Stage:
@@ -27,6 +29,7 @@ class Stage:
         time.sleep(_WARM_UP)
         self._pause_leaders_in_turn()
         time.sleep(_CALM)
+        self._take_out_briefly()
         self._cut_every_link()
 
     def _pause_leaders_in_turn(self) -> None:
@@ -56,6 +59,26 @@ class Stage:
             time.sleep(0.1)
         raise RuntimeError(f"{ledger} has no leader, though nothing has struck it")
 
+    def _take_out_briefly(self) -> None:
+        """The ledger that decides, one that relays and one that is told, far enough apart not to add up."""
+        descent = self._network.longest_descent()
+        for what, ledger in ((BRIEF_PAUSE, descent[0]), (BRIEF_CUT, descent[2]), (BRIEF_PAUSE, descent[-2])):
+            start, group = now(), self._groups[ledger]
+            self._set_out(what, group, True)
+            time.sleep(_BRIEF)
+            self._set_out(what, group, False)
+            timeline.append(self._out, Step(start, now(), what, ledger, [process.replica for process in group]))
+            time.sleep(_CALM + _BRIEF)
+
+    def _set_out(self, what: str, group: Group, out: bool) -> None:
+        if what == BRIEF_CUT:
+            inside = self._names(group[0].ledger)
+            self._relays.set_cut(inside, self._relays.names_but(inside), out)
+            self._relays.set_cut(self._relays.names_but(inside), inside, out)
+        else:
+            for process in group:
+                (process.pause if out else process.resume)()
+
     def _cut_every_link(self) -> None:
         """Two links of the descent go first, downwards only, so that trades are decided and only their cash booked."""
         descent = self._network.longest_descent()
@@ -78,7 +101,7 @@ class Stage:
     def _set_every_cut(self, cut: bool) -> None:
         for ledger in self._groups:
             inside = self._names(ledger)
-            self._relays.set_cut(inside, [name for name in self._relays.names if name not in inside], cut)
+            self._relays.set_cut(inside, self._relays.names_but(inside), cut)
 
     def _names(self, ledger: str) -> list[str]:
         return [process.name for process in self._groups[ledger]]

@@ -79,10 +79,17 @@ def booked_late(record: Evidence) -> None:
     retell(record, side, finished_at=to_rfc3339(side.deadline + 0.01))
 
 
+@caught_by(settlement.told_by_deadline)
+def booked_late_behind_a_brief_outage(record: Evidence) -> None:
+    booked_late(record)
+    side = _settled(record)[0]
+    record.steps.append(Step(side.deadline - 5, side.deadline - 2.1, "pause-all", side.ledger, [0, 1, 2]))
+
+
 @caught_by(settlement.told_after_an_outage)
 def told_long_after_an_outage(record: Evidence) -> None:
     side = _settled(record)[-1]
-    record.steps[:] = [Step(side.first_sent, side.first_sent + 1, "kill-all", side.ledger, [0, 1, 2])]
+    record.steps[:] = [Step(side.first_sent, side.first_sent + 4, "kill-all", side.ledger, [0, 1, 2])]
     side.request["deadline"] = to_rfc3339(side.first_sent)
     for event in record.events:
         event.heard += 60
@@ -199,6 +206,11 @@ def a_custodian_stores_an_account(record: Evidence) -> None:
     next(scan for scan in record.scans if scan.ledger == "heron-custody").found.append(marker("birch-asset"))
 
 
+@caught_by(privacy.files_keep_secrets)
+def a_file_holds_a_marker_that_is_nobodys(record: Evidence) -> None:
+    record.scans[0].found.append(marker("nobody"))
+
+
 @caught_by(privacy.memory_keeps_secrets)
 def a_custodian_was_sent_an_account(record: Evidence) -> None:
     next(scan for scan in record.scans if scan.ledger == "heron-custody").in_memory.append(marker("birch-asset"))
@@ -250,6 +262,22 @@ def a_malformed_file_gets_another_code(record: Evidence) -> None:
 def a_revoked_tokens_read_is_only_forbidden(record: Evidence) -> None:
     call = _call(record, "revoked", "balances")
     call.status, call.reply = 403, {"error": {"code": "forbidden"}}
+
+
+@caught_by(desk.revocation_is_immediate)
+def a_revoked_readers_write_is_taken(record: Evidence) -> None:
+    _succeed(_revoked_write(record, "reader"))
+
+
+@caught_by(desk.revocation_is_immediate)
+def a_revoked_traders_write_is_only_forbidden(record: Evidence) -> None:
+    call = _revoked_write(record, "trader")
+    call.status, call.reply = 403, {"error": {"code": "forbidden"}}
+
+
+def _revoked_write(record: Evidence, role: str) -> Call:
+    names = {call.body["name"] for call in record.answered("credentials") if call.body["role"] == role}
+    return next(c for c in record.calls if c.purpose == "revoked" and c.path == "moves" and c.client in names)
 
 
 @caught_by(desk.revoked_tokens_book_nothing)

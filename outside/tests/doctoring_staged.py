@@ -6,6 +6,7 @@ from ..checker import failover, heartbeats, lookups, settlement
 from ..checker.evidence import Check, Evidence
 from ..checker.history import Instruction
 from ..record import Call, to_rfc3339
+from ..timeline import EVERY_LINK_CUT
 from . import doctoring
 from .doctoring import Doctor, retell
 
@@ -72,6 +73,20 @@ def an_overdue_look_up_does_not_say_that_it_is_decided(record: Evidence) -> None
     _before_its_own_event(record)[1].reply |= {"status": "overdue", "waiting": {"cause": "network"}}
 
 
+@caught_by(lookups.look_ups_are_fresh)
+def a_look_up_does_not_wait_for_the_leg_to_come(record: Evidence) -> None:
+    _, call = _before_its_own_event(record)
+    call.done = call.sent + 0.9
+    call.reply |= {"status": "locked", "waiting": {"cause": "network", "leg_to_come": "cash"}}
+
+
+@caught_by(lookups.look_ups_are_fresh)
+def a_look_up_waits_and_does_not_say_that_it_is_decided(record: Evidence) -> None:
+    _, call = _before_its_own_event(record)
+    call.done = call.sent + 1.1
+    call.reply |= {"status": "locked", "waiting": {"cause": "network"}}
+
+
 @caught_by(lookups.listings_are_fresh)
 def a_listing_keeps_a_settled_trade(record: Evidence) -> None:
     side, _ = _before_its_own_event(record)
@@ -91,6 +106,14 @@ def a_look_up_as_it_stands_waits_for_a_parent(record: Evidence) -> None:
     call.status, call.reply = 503, {"error": {"code": "not_fresh"}}
 
 
+@caught_by(lookups.as_it_stands_needs_no_parent)
+def a_look_up_as_it_stands_is_turned_away_after_the_cut(record: Evidence) -> None:
+    call = next(call for _, call in _look_ups(record) if call.query and record.while_alone(call))
+    for step in record.steps:
+        step.end = min(step.end, call.sent - 1) if step.what == EVERY_LINK_CUT else step.end
+    call.status, call.reply = 429, {"error": {"code": "overloaded"}}
+
+
 @caught_by(lookups.a_leg_to_come_comes)
 def a_decided_trade_expires(record: Evidence) -> None:
     for side in _with_a_leg_to_come(record)[0][0].sides:
@@ -108,6 +131,12 @@ def the_booked_leg_is_named(record: Evidence) -> None:
 def no_leg_to_come_is_named(record: Evidence) -> None:
     for _, call in _with_a_leg_to_come(record):
         del call.reply["waiting"]["leg_to_come"]
+
+
+@caught_by(lookups.a_booked_leg_is_told)
+def a_decided_trade_needs_its_parent(record: Evidence) -> None:
+    for _, call in _with_a_leg_to_come(record):
+        call.status, call.reply = 503, {"error": {"code": "not_fresh"}}
 
 
 @caught_by(heartbeats.only_on_request)

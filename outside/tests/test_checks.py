@@ -72,6 +72,23 @@ class OutageTest(unittest.TestCase):
         self.assertFalse(three.touch({"a"}, 0, 15))
         self.assertTrue(three.touch({"a"}, 15, 16))
 
+    def test_only_outages_that_add_up_to_over_three_seconds_outlast_the_margins(self) -> None:
+        serving = [
+            Call("watch", ledger, r, "", "status", {}, None, 20, 20, 200, {"role": "follower"})
+            for ledger in "ab"
+            for r in (0, 1)
+        ]
+        brief = Step(10, 12.9, "pause-all", "a", [0, 1])
+        for steps, excused in (
+            ([brief], False),
+            ([brief, replace(brief, ledger="b")], False),
+            ([replace(brief, end=13.1)], True),
+            ([brief, Step(14, 15, "partition-all", "b", [0, 1])], True),
+            ([replace(brief, what="kill-all")], True),
+        ):
+            with self.subTest(steps):
+                self.assertEqual(excused, Outages(steps, serving, range(3)).outlast_the_margins({"a", "b"}, 0, 99))
+
     def test_a_calm_starts_again_after_each_outage(self) -> None:
         serving = [
             Call("watch", "a", r, "", "status", {}, None, t, t, 200, {"role": "follower"})
@@ -118,6 +135,13 @@ class ScanTest(unittest.TestCase):
             data.mkdir(parents=True)
             (data / "wal").write_bytes(b"\xff\0" + marker("birch-asset").encode() + b"\0larch-fund\0\0")
             self.assertEqual(["larch-fund", marker("birch-asset")], self._scan(data.parent).found)
+
+    def test_a_name_that_runs_over_a_page_is_found_whole(self) -> None:
+        name, trailer = marker("birch-asset").encode(), b"0" * 20
+        for cut in range(1, len(name)):
+            with self.subTest(cut), tempfile.TemporaryDirectory() as folder:
+                Path(folder, "wal-01").write_bytes(name[:cut].rjust(4076, b"\0") + trailer + name[cut:])
+                self.assertEqual([name.decode()], self._scan(Path(folder)).found)
 
     def test_tells_a_log_from_a_disk(self) -> None:
         with tempfile.TemporaryDirectory() as folder:
