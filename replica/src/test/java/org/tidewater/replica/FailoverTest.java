@@ -31,7 +31,7 @@ class FailoverTest {
 
       assertThat(rig.nowMillis - paused).isLessThan(mostMillis);
       assertThat(follower.status().term()).isEqualTo(term + 1);
-      rig.run(4_000); // Short pauses, so often, would be learnt as normal.
+      rig.run(2_000); // Short pauses, so often, would be learnt as normal.
       leader.paused = false;
       rig.assertAgreed(Rig.CSD);
     }

@@ -27,7 +27,7 @@ import org.tidewater.simulator.world.Violation;
  * Every ledger between the cash root and the deepest fund loses its leader, at the worst moment.
  */
 class FailoversInTurnTest {
-  private static final List<String> DESCENT =
+  static final List<String> DESCENT =
       List.of(
           TopologyBuilder.CENTRAL_BANK,
           TopologyBuilder.DEPOSITORY,
@@ -161,6 +161,18 @@ class FailoversInTurnTest {
     assertThat(trade.isSettled()).isTrue();
   }
 
+  @Test
+  @ExpectedToFail(value = "closing-trade", withExceptions = AssertionError.class)
+  void nearDeadlinesAreTakenAsSoonAsTheClocksAreMended() {
+    Simulation sim = deepest(0);
+    shiftClocks(sim, TopologyBuilder.CENTRAL_BANK, -4_000).forEach(Fault::heal);
+
+    Deal trade = sell(sim);
+    sim.finish();
+
+    assertThat(trade.isSettled()).isTrue();
+  }
+
   /** The news comes down one ledger at each comparison of clocks. */
   private static List<Fault> shiftClocks(Simulation sim, String ledger, int errorMillis) {
     List<Fault> faults =
@@ -219,7 +231,7 @@ class FailoversInTurnTest {
     assertThat(trade.isSettled()).isTrue();
   }
 
-  private static Deal sell(Simulation sim) {
+  static Deal sell(Simulation sim) {
     return sell(sim, ONE_ATTEMPT_MILLIS);
   }
 
@@ -230,7 +242,7 @@ class FailoversInTurnTest {
   }
 
   /** A round trip of zero leaves the wires as they are, at a few milliseconds. */
-  private static Simulation deepest(int roundTripMillis) {
+  static Simulation deepest(int roundTripMillis) {
     TopologyBuilder sketch =
         TopologyBuilder.ofInstitutions("bob")
             .custodian("upper", TopologyBuilder.DEPOSITORY)

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.network.topology.Topology;
@@ -29,14 +30,20 @@ final class BalanceJudge {
 
   private final Trust trust;
   private final ExpectedPostings postings;
+  private final Gifts gifts;
   private final Map<HashLock, Long> decidedMicros = new HashMap<>();
 
   /** Omnibus accounts above a cheater, which can move them without any client's word. */
   private final Set<AccountPath> aboveCheaters = new HashSet<>();
 
   BalanceJudge(
-      Topology topology, Trust trust, Collection<SimulatedParty> parties, List<Sent> transcript) {
+      Topology topology,
+      Trust trust,
+      Collection<SimulatedParty> parties,
+      List<Sent> transcript,
+      Predicate<LedgerName> alarmed) {
     this.trust = trust;
+    this.gifts = new Gifts(trust, transcript, alarmed);
     this.postings = new ExpectedPostings(topology, parties);
     for (Sent sent : transcript) {
       if (sent.message() instanceof Message.Settled settled) {
@@ -61,10 +68,13 @@ final class BalanceJudge {
               .mapToLong(ExpectedPostings.Posting::change)
               .sum();
       Balances.Holding found = shown(reading, pocket);
-      List<Long> gifts =
-          all.stream().filter(this::mayBeGift).map(ExpectedPostings.Posting::change).toList();
+      List<Long> free =
+          all.stream()
+              .filter(posting -> mayBeGift(pocket, posting))
+              .map(ExpectedPostings.Posting::change)
+              .toList();
       boolean wrong =
-          isKnowable(pocket, all) && !isSumOfSome(found.balance().units() - expected, gifts);
+          isKnowable(pocket, all) && !isSumOfSome(found.balance().units() - expected, free);
       if (wrong || found.locked().units() != 0) {
         throw Promise.NEVER_ONE_LEG.broken(
             "%s ends with %s in %s, where the outcomes that clients were told add up to %s"
@@ -92,7 +102,8 @@ final class BalanceJudge {
       boolean booked = posting.isBooked();
       if (booked && reading.isFresh() && acknowledgedMicros(party) < reading.beganMicros()) {
         certain += posting.change();
-      } else if ((booked || mayBeGift(posting)) && earliestMicros(party) <= reading.endedMicros()) {
+      } else if ((booked || mayBeGift(pocket, posting))
+          && earliestMicros(party) <= reading.endedMicros()) {
         possible.add(posting.change());
       }
     }
@@ -106,12 +117,10 @@ final class BalanceJudge {
   }
 
   /** A cheater's free leg may also arrive after its receiver was told that the deal expired. */
-  private boolean mayBeGift(ExpectedPostings.Posting posting) {
-    SimulatedParty party = posting.party();
+  private boolean mayBeGift(ExpectedPostings.Pocket pocket, ExpectedPostings.Posting posting) {
     return posting.change() > 0
         && !posting.isBooked()
-        && trust.mayGetGift(party)
-        && party.hash().filter(decidedMicros::containsKey).isPresent();
+        && gifts.mayInclude(posting.party(), pocket.asset().tree());
   }
 
   private static Balances.Holding shown(BalanceReading reading, ExpectedPostings.Pocket pocket) {

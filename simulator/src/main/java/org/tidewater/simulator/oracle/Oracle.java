@@ -1,7 +1,9 @@
 package org.tidewater.simulator.oracle;
 
 import java.util.List;
+import org.tidewater.ledger.view.Alarm;
 import org.tidewater.network.topology.Topology;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.simulator.client.BalanceReading;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.SimulatedParty;
@@ -80,7 +82,9 @@ public final class Oracle {
         outcomes.judge(party);
       }
     }
-    BalanceJudge balances = new BalanceJudge(topology, trust, history.parties(), transcript.all());
+    BalanceJudge balances =
+        new BalanceJudge(
+            topology, trust, history.parties(), transcript.all(), this::saysLegsDiffer);
     closing.forEach(balances::judgeClosing);
     for (BalanceReading reading : history.readings()) {
       if (reading.page().isPresent() && trust.protects(reading.ledger())) {
@@ -90,5 +94,10 @@ public final class Oracle {
     privacy.judgeDisks();
     journals.judge();
     WorkJudge.judge(cluster);
+  }
+
+  private boolean saysLegsDiffer(LedgerName ledger) {
+    long nowMillis = cluster.world().timeline().wallMillis();
+    return cluster.books(ledger).health(nowMillis).alarms().containsKey(Alarm.LEGS_DIFFER);
   }
 }

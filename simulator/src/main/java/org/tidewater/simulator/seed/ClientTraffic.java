@@ -101,6 +101,14 @@ final class ClientTraffic {
     return deal;
   }
 
+  /** A trade that has time for one attempt at most, and whose parties both instruct then. */
+  void hurryAt(int millis) {
+    List<LedgerName> parties = dice.shuffled(institutions);
+    Deadline deadline = simulation.deadlineIn(deadlineMillis(millis, true));
+    Deal deal = agreeTrade(parties.getFirst(), parties.getLast(), true, deadline);
+    simulation.after(millis, () -> clients.instruct(deal));
+  }
+
   private void trade(int makerMillis, boolean hurried) {
     List<LedgerName> parties = dice.shuffled(institutions);
     LedgerName seller = parties.getFirst();

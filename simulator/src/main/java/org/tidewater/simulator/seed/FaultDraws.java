@@ -83,16 +83,16 @@ final class FaultDraws {
   }
 
   /** Takes a ledger or one of its links away. */
-  void outage(LedgerName ledger) {
+  Fault outage(LedgerName ledger) {
     Topology topology = cluster.topology();
-    switch (dice.nextInt(6)) {
+    return switch (dice.nextInt(6)) {
       case 0 -> faults.cut(topology.root(Tree.SECURITIES), topology.root(Tree.CASH));
       case 1 -> faults.isolate(ledger);
       case 2 -> faults.cut(ledger, neighbour(ledger));
       case 3 -> oneWay(cluster.group(ledger), cluster.group(neighbour(ledger)));
-      case 4 -> cluster.group(ledger).forEach(faults::pause);
+      case 4 -> Fault.allOf(cluster.group(ledger).stream().map(faults::pause).toList());
       default -> faults.cutPower(ledger);
-    }
+    };
   }
 
   /** One direction of a link, or all that one replica sends to its peers. */

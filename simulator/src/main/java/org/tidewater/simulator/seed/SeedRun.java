@@ -100,6 +100,9 @@ public final class SeedRun {
     if (!minorityOnly && staleness.percent(20)) {
       StaleHeartbeats.stage(simulation, staleness);
     }
+    if (minorityOnly) {
+      BriefOutage.stage(simulation, traffic, dice.fork("brief outage"));
+    }
     simulation.finish();
     return tally(deals);
   }

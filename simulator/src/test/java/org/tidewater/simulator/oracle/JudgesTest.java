@@ -1,5 +1,6 @@
 package org.tidewater.simulator.oracle;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
 import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
@@ -20,6 +21,7 @@ import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.answer.ReplicaStatus.Phase;
 import org.tidewater.replica.port.Disk;
@@ -74,10 +76,31 @@ class JudgesTest {
     trade();
     BalanceJudge judge =
         new BalanceJudge(
-            LAYOUT.topology(), trust, sim.history().parties(), sim.oracle().transcript().all());
+            LAYOUT.topology(),
+            trust,
+            sim.history().parties(),
+            sim.oracle().transcript().all(),
+            _ -> false);
     judge.judgeClosing(read("bob"));
 
     assertObjects("the outcomes that clients were told", () -> judge.judgeClosing(before));
+  }
+
+  @Test
+  void aFreeLegNeedsACheaterAnHonestDeliveryOfThatLegAndAnAlarm() {
+    SimulatedParty buyer = trade().taker();
+    sim.heal();
+    List<Sent> all = sim.oracle().transcript().all();
+    List<Sent> undelivered =
+        all.stream().filter(sent -> !sent.from().equals(sim.ledger("bob-custodian"))).toList();
+    assertThat(new Gifts(trust, all, _ -> true).mayInclude(buyer, Tree.SECURITIES)).isFalse();
+
+    trust.addCheater(sim.ledger("alice"));
+
+    assertThat(new Gifts(trust, all, _ -> true).mayInclude(buyer, Tree.SECURITIES)).isTrue();
+    assertThat(new Gifts(trust, all, _ -> false).mayInclude(buyer, Tree.SECURITIES)).isFalse();
+    assertThat(new Gifts(trust, undelivered, _ -> true).mayInclude(buyer, Tree.SECURITIES))
+        .isFalse();
   }
 
   @Test
