@@ -48,8 +48,6 @@ final class DueAtOnce implements Callable<Integer> {
 
   private static final int RELEASES_IN_FLIGHT = 4_000;
 
-  private static final int WARM_UP_RELEASES = 30_000;
-
   @Mixin ScenarioRun scenario;
 
   @Option(
@@ -67,10 +65,6 @@ final class DueAtOnce implements Callable<Integer> {
         flood,
         List.of(),
         day -> {
-          if (release) {
-            // Releasing is code too, and has to be compiled.
-            play(day, flood, _ -> true, WARM_UP_RELEASES);
-          }
           scenario.say("A crowd among all the institutions");
           open(day, flood, _ -> true);
           scenario.say("A crowd that " + seller + " sells to " + buyer);
