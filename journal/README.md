@@ -69,6 +69,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [The simulator](simulator.md) | Do its faults reach the dangerous states, and would its oracle notice? |
 | [Chaos runs](chaos.md) | How are real processes judged from what clients saw? |
 | [The outside check](outside-check.md) | What did faults on separate machines find, and what could the check not see? |
+| [Loosened checks](loosened-checks.md) | Which checks were changed after they failed, and what do they demand now? |
 | [The rigs apart from the node](rigs-apart.md) | How are the test rigs kept out of the jar that holds money, and which checks stay twice? |
 | [Bugs](bugs.md) | Which real bugs were found, and by what? Those since 0.2.0 have [a page each](bugs) |
 | [What the fixes of 0.3.0 cost](cost-of-the-fixes.md) | Did they slow a trade, and what do they refuse? |

@@ -195,6 +195,18 @@ Small batches are synced on the loop, so these networks hardly try the sync besi
 
 One machine's timeline had its heading twice, since two replicas had both found it empty, and the checker stopped there. We deleted that line and judged the record again.
 
+## Runs of 0.3.0
+
+Each is a single run on one machine, whose 32 cores were shared with builds and tests.
+
+| Commit | Run | Result |
+|---|---|---|
+| `b185d039` | Groups of three, 220 s, seed 123818697, at a load average of about 45 | 53 of 54 passed. **93 look-ups named a leg to come before it was overdue,** which [the check was wrong to forbid](loosened-checks.md#one-check-that-changed-since) |
+| `1a347f44` | Groups of three, 275 s, the same seed, with the stricter checks, at about 40 | 53 passed. **Two replaced machines refused to start,** where the rig expected them to probe |
+
+`replace` had left its news in the old machine's folder, which a lost machine would never get. The rig now brings back a copy from before the command.
+Judged by the stricter checks, the first record also had a look-up that got no reply. A rolling restart had just ended that process, and the rig noted the time at which it saw the exit. It now notes the signal's.
+
 ## Runs of 0.2.0
 
 Each is a single run, on one machine.

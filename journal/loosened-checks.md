@@ -1,0 +1,58 @@
+# Checks that were changed after they failed
+
+**Problem.** Before 0.2.0, 18 checks were changed after a failing run, and three with no failure recorded. Such a change can hide a bug.
+We compared each with the promise that it tests. One that was weaker was restored, or replaced with one that demands the promise, but for the three in bold.
+
+## Those that were weaker
+
+| Check | What it had become | What it is now | Why |
+|---|---|---|---|
+| recovery-judge | Forgetting counted from the end of the sync, not of the turn | Whatever a replica has told a peer also counts, from the moment that it leaves | Forgetting is harmless unless somebody relied on it |
+| clock-fault-longer | A fault of a whole ledger's clocks excused 8 s more | No step of a clock excuses anything | The log no longer follows one. The outside check has not been run with such steps since |
+| one-slow-sync | A leader had to outlast syncs of 130 ms, not 700 | Those stay. No payment may wait as long as a sync of 700 ms, and at a follower it may cause no election | For 300 ms such a sync cannot be told from a hung disk, whose leader must be replaced by then |
+| period-not-begun | A refused statement was excused when most clocks were behind | The excuse is gone | The log no longer follows those clocks |
+| as-it-stands | A look-up as it stands had to succeed only while every link was cut | Every read as it stands must succeed, and not with a 429, unless its own replica or its ledger's majority has failed | It is promised to need no other ledger. A run now judges about 6,500 reads, where it judged 1,858 |
+| free-leg-allowed | With a cheater about, an expired party could gain a leg of any deal for which anybody had sent `SETTLED` | An honest ledger must have settled that very leg there, and the party's ledger must have raised `LEGS_DIFFER` | The promise is that the outcome stands, nothing is paid and an alarm is raised. To forbid the gain would [unbalance the omnibus](limits.md) |
+| buyers-bank | That bottleneck was left out of four tests of overload, and held to 60% of capacity | It is held to 90%, and is back in the two tests of stalls. A flood of a buying branch stands in for the other two | It hid [a bug](bugs/buying-branch-expires.md) |
+| doomed-attempt | Deleted with its feature | Both are back | It hid [a bug](bugs/doomed-attempt.md) |
+| release-warm-up | `due-at-once --release` warmed up with 30,000 releases | No warm-up | A real process gets none. The scenario missed its rate even with it, and has not been run since. Every trade of those runs settled in time, so that is a matter of speed |
+| stray-markers | The scan of files ignored a marker that was no ledger's | Any marker but the ledger's own fails. The scan drops the trailer of each page of the log, so it also finds a name that a page cuts | [The explanation is now shown](#stray-markers) |
+| relay-dials | The relays dropped dials that were given up during a cut | They arrive after the cut again, 10 ms apart | It was the relays that stalled under them, and the product should still meet them |
+| closing-trade | The simulator waited 3 s after healing, for leaders to forget wrong clocks | **It still does** | Without the wait, 7 seeds of 200 failed. In the one that we read, the trade was [refused](bugs/closing-trade.md), which is an open bug |
+| `FailoverTest`'s pauses | 4 s apart | 2 s apart | It passes |
+| The browser's wait | 60 s | **Still 60 s** | No promise gives a time for a page. It has not been tried at 30 s again |
+| Chaos's logs | 2 MiB | **Still 2 MiB,** which the manual now says | They grew eightfold when each batch began to fill a page of 4 KiB. Whether they compact as often as before has not been measured |
+
+## Those that were not
+
+| Check | Change | Why it stays |
+|---|---|---|
+| revoked-reader | A revoked reader's write may get `forbidden` | The promise is that no replica takes the write, and a reader's is never taken. A replica that has yet to apply the revocation gives the other true reason. The check fails if that write succeeds, or if a trader's write or any read gets `forbidden` |
+| loop-probe | The probe of `large-ledger` has a thread of its own | It measures the ledger's loop, and had been measuring its own driver |
+| late-copy | A late copy that asks for what already stands must succeed | The API says so. One that asks for anything else must still be refused |
+| planned-repeats | A simulated run waits for the repeats that it planned | The closing read was being compared with a later write |
+| driver-resends | The driver resends sales that it had dropped | It offers more work, and excuses none |
+| refitted-tests | Tests of secrets, the console and metrics follow the product | They demand the same of new formats and words |
+
+## Stray markers
+
+We had guessed that the end of a page cut a marker, and that the next byte completed it. Two runs left 4.7 million markers in their files, and five were nobody's.
+All five were in the log, at bytes 4,065 to 4,076 of a page: eleven characters, and the first byte of the trailer. With the trailers dropped there were none.
+
+## Brief outages
+
+Promise 2 excuses only an outage that outlasts the ladder's margins, but both checks excused any. We expected restarts and resends to eat the margin, and they did not.
+
+| Where | What is demanded | Result |
+|---|---|---|
+| `BriefOutageTest` | Each of the deepest route's seven ledgers is paused, cut off or without power for 3 s from the last cut-off, with the cash root's clocks a second slow | All 21 refunds are in time. An outage of a whole descent is caught |
+| The simulator's seeds | Each that demands deadlines ends with an outage of up to 3 s, among 20 hurried trades | No outcome was late |
+| The outside check | Only outages near a deadline that add up to over 3 s excuse it. Three of 2.9 s are staged | None was late. One record that had held 13,729 outcomes to their deadline now holds 21,525 |
+
+The chaos checker still excuses any outage in a party's last ten seconds.
+
+## One check that changed since
+
+The outside check let a look-up name a leg to come only once it was overdue, and 93 failed it after [decided-lookup-fails](bugs/decided-lookup-fails.md) was fixed.
+The API had always promised an answer as soon as one leg is booked, so the check demanded that bug. It now accepts such an answer if the look-up first waited its second for the other leg,
+and fails a `not_fresh` once a leg has been booked for 4 s. That finds the bug eleven times in the sample record of 0.2.0.
