@@ -15,7 +15,8 @@ import org.tidewater.api.json.Json;
 
 /** Gathers one reply. */
 final class ReplyBuffer {
-  private static final int MAX_BYTES = 256 << 20;
+  /** The longest reply is a sese.024 for each row of the largest file. */
+  private static final int MAX_BYTES = 1 << 30;
 
   private final HttpResponse head;
   private final ByteArrayOutputStream body = new ByteArrayOutputStream(256);
