@@ -25,6 +25,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.disk.DataDirectory;
+import org.tidewater.server.disk.DiskFailedException;
 import org.tidewater.server.disk.Folders;
 import org.tidewater.server.upgrade.Upgrade;
 
@@ -77,6 +78,20 @@ class GatheredUpgradeTest {
     gather(0, 1, 2);
     assertThat(Upgrade.run(gathered, THIS_RELEASE)).isTrue();
     sendDrafts();
+    assertAllStartWithTheLastWrite();
+  }
+
+  @Test
+  void aDraftThatCannotBeWrittenOutIsAFailedDiskAndLosesNothing() throws Exception {
+    gather(0, 1, 2);
+    Upgrade.run(gathered, THIS_RELEASE);
+    sendDrafts();
+    Path obstacle =
+        Files.createSymbolicLink(data(machines, leader, Upgrade.KEPT), scratch.resolve("nowhere"));
+
+    assertThatThrownBy(() -> start(leader)).matches(DiskFailedException::isBehind);
+
+    Files.delete(obstacle);
     assertAllStartWithTheLastWrite();
   }
 

@@ -2,6 +2,7 @@ package org.tidewater.server.disk;
 
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.util.zip.ZipException;
 
 /**
  * A read, write or sync of the data failed. Linux reports a lost write only once, so the next start
@@ -14,7 +15,7 @@ public final class DiskFailedException extends IOException {
     T run() throws IOException;
   }
 
-  interface Action {
+  public interface Action {
     void run() throws IOException;
   }
 
@@ -32,18 +33,18 @@ public final class DiskFailedException extends IOException {
     return false;
   }
 
-  /** Any failure is the disk's, but for a want of permission. */
+  /** Any failure is the disk's, but for a want of permission, or an archive that came damaged. */
   static <T> T around(Call<T> call) throws IOException {
     try {
       return call.run();
-    } catch (AccessDeniedException e) {
+    } catch (AccessDeniedException | ZipException e) {
       throw e;
     } catch (IOException e) {
       throw new DiskFailedException(e);
     }
   }
 
-  static void during(Action action) throws IOException {
+  public static void during(Action action) throws IOException {
     around(() -> {
       action.run();
       return true;

@@ -91,6 +91,8 @@ record Draft(int version, HostId host, FixedSettings settings, String source, Li
   }
 
   private static IOException damaged(Path archive, Exception cause) {
-    return new IOException(archive + " is damaged or cut short; send it again", cause);
+    ZipException damage = new ZipException(archive + " is damaged or cut short; send it again");
+    damage.initCause(cause);
+    return damage;
   }
 }

@@ -17,6 +17,7 @@ import org.tidewater.replica.store.DiskSurvey;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.FixedSettings;
 import org.tidewater.server.config.RunningRules;
+import org.tidewater.server.disk.DiskFailedException;
 import org.tidewater.server.disk.Folders;
 
 /**
@@ -117,6 +118,10 @@ record StoppedHost(HostConfig config, Path data) {
     if (refusal != null) {
       throw new IOException(draftFile() + ": " + refusal + " (docs/runbooks/upgrade.md)");
     }
+    DiskFailedException.during(() -> putInPlace(draft));
+  }
+
+  private void putInPlace(Draft draft) throws IOException {
     if (!draft.equals(folder("").origin())) {
       putBack();
       Path scratch = emptyScratch();
