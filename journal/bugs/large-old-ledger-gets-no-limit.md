@@ -18,7 +18,7 @@ The limit that the heap holds is set whatever is in use. `upgrade` and `restore`
 
 ## Test
 
-`UpgradeTest.soDoesOneThatNearlyFillsIt`.
+`RaisedLimitsTest.butAnUpgradeGivesItTheOneThatItsHeapHolds`.
 
 ## Cost
 

@@ -55,6 +55,18 @@ class RaisedLimitsTest {
   }
 
   @Test
+  void butAnUpgradeGivesItTheOneThatItsHeapHolds() {
+    TestNetwork unlimited = new TestNetwork(Limits.DEFAULT);
+    for (int i = 0; i < 10_000; i++) {
+      unlimited.apply("M", new Command.Open(new AccountPath("fund/a" + i)));
+    }
+
+    unlimited.ledgers.get("M").limitMemory(2);
+
+    assertThat(unlimited.ledgers.get("M").limits().memoryMib()).isEqualTo(2);
+  }
+
+  @Test
   void aFullLedgerOpensAccountsAgain() {
     Command last = new Command.Open(new AccountPath("last"));
     for (int i = 0; i < FOUNDING.accounts(); i++) {

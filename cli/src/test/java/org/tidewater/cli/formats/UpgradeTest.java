@@ -92,25 +92,19 @@ class UpgradeTest {
   }
 
   @Test
-  void soDoesOneThatNearlyFillsIt() throws Exception {
+  void oneThatALaterReleaseLeftWithNoneGetsNone() throws Exception {
     HostConfig config = Samples.config(Samples.file("alder"));
-    Path large = scratch.resolve("large.twb");
+    Path later = scratch.resolve("later.twb");
     try (InputStream in = Files.newInputStream(Samples.file("alder/log-end.twb"));
-        OutputStream out = Files.newOutputStream(large);
-        DataDirectory data = DataDirectory.lock(scratch.resolve("grown"))) {
+        OutputStream out = Files.newOutputStream(later);
+        DataDirectory data = DataDirectory.lock(scratch.resolve("unlimited"))) {
       BackupReader backup = new BackupReader(in);
       Ledger ledger =
           backup.carryOver(config.replicas().getFirst().ledger(), data.disk(config.id()), 0, false);
-      for (int i = 0; i < 8_000; i++) {
-        ledger.apply(ledger.nowMillis(), new Command.Open(new AccountPath("grown/a" + i)));
-      }
-      assertThat(ledger.usedBytes()).isGreaterThan(800 << 10);
       Backup.of(ledger, backup.heading().position()).writeTo(out);
     }
-    List<Path> alder = layOutAlder();
-    Files.writeString(alder.getLast().resolveSibling("jvm.options"), "-Xmx67m\n");
 
-    assertThat(upgrade(alder, large)).allMatch(ledger -> ledger.limits().memoryMib() == 1);
+    assertThat(upgrade(layOutAlder(), later)).allMatch(ledger -> ledger.limits().memoryMib() == 0);
   }
 
   @Test

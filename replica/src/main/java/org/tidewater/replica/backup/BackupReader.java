@@ -85,12 +85,13 @@ public final class BackupReader {
    * As {@link #restore}, for a backup of the very end of a stopped group's log. Nothing has been
    * lost, so the ledger carries on as after any other stop.
    *
-   * @param memoryMib its memory limit, if it has none yet
+   * @param memoryMib its memory limit, if release 0.1.0 made this backup
    * @param doubted whether this replica's own log was missing or damaged
    */
   public Ledger carryOver(LedgerConfig config, Disk disk, int memoryMib, boolean doubted)
       throws IOException {
-    return seed(config, disk, doubted, ledger -> limit(ledger, memoryMib));
+    limitFirstReleaseTo(memoryMib);
+    return seed(config, disk, doubted, _ -> {});
   }
 
   private static void limit(Ledger ledger, int memoryMib) {
