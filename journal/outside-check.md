@@ -203,9 +203,13 @@ Each is a single run on one machine, whose 32 cores were shared with builds and 
 |---|---|---|
 | `b185d039` | Groups of three, 220 s, seed 123818697, at a load average of about 45 | 53 of 54 passed. **93 look-ups named a leg to come before it was overdue,** which [the check was wrong to forbid](loosened-checks.md#one-check-that-changed-since) |
 | `1a347f44` | Groups of three, 275 s, the same seed, with the stricter checks, at about 40 | 53 passed. **Two replaced machines refused to start,** where the rig expected them to probe |
+| `fa937ba6` | Groups of five, 275 s, seed 805771632, at 55 to 70 when it failed | 52 passed. **15 reads as they stand, and 4 look-ups of decided trades, got `not_fresh`.** The relays stalled for 13 s in all |
 
 `replace` had left its news in the old machine's folder, which a lost machine would never get. The rig now brings back a copy from before the command.
 Judged by the stricter checks, the first record also had a look-up that got no reply. A rolling restart had just ended that process, and the rig noted the time at which it saw the exit. It now notes the signal's.
+
+In groups of five, all 15 reads were sent within half a second of the mending of every link. The relays then stalled eight times in 4 s, and one of the two ledgers had no leader for 2.5 s.
+So we think that the rig took their majorities away, perhaps by delivering the abandoned dials again. That is not proved, and the checks stay as they are.
 
 ## Runs of 0.2.0
 
