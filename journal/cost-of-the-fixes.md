@@ -14,7 +14,18 @@ taskset -c 0-7 ./tidewater bench --workload work/hot --out work/result --warm-up
 | `a0f63cd2` | 0.289, 0.269, 0.254 | 361, 353, 338 |
 | `a0278292` | 0.273, 0.280, 0.272 | 334, 353, 346 |
 
-The medians differ by 1.5%, which is inside the spread of the first. This is about half the rate that those cores hold, so it says nothing of the peak.
+The medians differ by 1.5%, which is inside the spread of the first.
+
+We ran it again once replicas [confirmed their books](confirming-the-books.md) before answering.
+
+| Build | CPU a trade, ms | Median wait, ms | p99 wait, ms |
+|---|---|---|---|
+| `a0f63cd2` | 0.310, 0.291, 0.256 | 224, 213, 204 | 424, 334, 321 |
+| `e5ee4338` | 0.291, 0.286, 0.353 | 260, 257, 275 | 398, 381, 578 |
+
+The processor time is the same within the noise. The median wait is about 47 ms longer, or 22%, and longer in every run. We did not time the changes one by one.
+
+This load is about half the rate that those cores hold, so it says nothing of the peak.
 
 ## Availability
 
@@ -24,3 +35,6 @@ Each bug's page gives its own cost. The largest are these.
 - A replica that is out of touch with its leader refuses issued tokens, and is not ready.
 - Short trades of funds, and of ledgers with desks, always pause.
 - On a small heap, requests get 429 sooner.
+- A restarted ledger whose only parent's clocks are over a minute behind logs nothing until they are mended.
+- Distant or skewed networks refuse near deadlines, and overloaded ones refuse purchases too.
+- A client's new connection costs two more handshakes, and up to half a second if both other replicas hang.
