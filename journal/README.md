@@ -31,6 +31,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Restoring](restoring.md) | How does a ledger know that all its replicas have gone back in time, and whose word counts? |
 | [Witnesses of a restore](restore-witnesses.md) | Who can confirm a restored ledger? |
 | [The log's time](log-time.md) | Which clocks does the log believe, and when? |
+| [Confirming the books](confirming-the-books.md) | How does a replica know that a majority has its books before it answers? |
 | [The manifest](manifest.md) | How does a start know what its disk should hold? |
 | [Upgrading from copies](upgrade-drafts.md) | How does an upgrade avoid trusting a stale copy? |
 | [Changing the rules](changing-the-rules.md) | How is a log kept from other code than wrote it, and how does a ledger get to a new release? |
@@ -69,6 +70,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [The simulator](simulator.md) | Do its faults reach the dangerous states, and would its oracle notice? |
 | [Chaos runs](chaos.md) | How are real processes judged from what clients saw? |
 | [The outside check](outside-check.md) | What did faults on separate machines find, and what could the check not see? |
+| [Checks of work and heap](work-and-heap-checks.md) | How do we know that an input's work, and a full ledger's heap, are bounded? |
 | [Loosened checks](loosened-checks.md) | Which checks were changed after they failed, and what do they demand now? |
 | [The rigs apart from the node](rigs-apart.md) | How are the test rigs kept out of the jar that holds money, and which checks stay twice? |
 | [Bugs](bugs.md) | Which real bugs were found, and by what? Those since 0.2.0 have [a page each](bugs) |
