@@ -62,3 +62,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, instance: "a:1"}
             exp_annotations: {summary: "The heap at a:1 stays over 80% full after collections"}
+
+  - name: overdue locks count at a lone survivor, and not at a replica that is only behind
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_overdue_locks{instance="a:1", ledger="alder"}', values: 2x5}
+      - {series: 'tidewater_replica_caught_up{instance="a:1", ledger="alder"}', values: 0x5}
+      - {series: 'tidewater_overdue_locks{instance="b:1", ledger="birch"}', values: 2x5}
+      - {series: 'tidewater_replica_caught_up{instance="b:1", ledger="birch"}', values: 0x5}
+      - {series: 'tidewater_overdue_locks{instance="b:2", ledger="birch"}', values: 0x5}
+      - {series: 'tidewater_replica_caught_up{instance="b:2", ledger="birch"}', values: 1x5}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: TidewaterOverdueLocks
+        exp_alerts:
+          - exp_labels: {severity: page, instance: "a:1", ledger: alder}
+            exp_annotations: {summary: alder has locks past their rung; its path to the cash root is cut}

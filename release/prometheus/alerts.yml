@@ -17,7 +17,9 @@ groups:
           summary: "Claims pass {{ $labels.ledger }} with almost no time left"
 
       - alert: TidewaterOverdueLocks
-        expr: tidewater_overdue_locks > 0 and tidewater_replica_caught_up == 1
+        expr: >-
+          tidewater_overdue_locks > 0 and tidewater_replica_caught_up == 1
+          or tidewater_overdue_locks > 0 and on (ledger) sum by (ledger) (tidewater_replica_caught_up) == 0
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.ledger }} has locks past their rung; its path to the cash root is cut"

@@ -305,6 +305,36 @@ class HistoryOnDiskTest {
   }
 
   @Test
+  void anUnreadableSectorIsMendedLikeAnyOtherBadPage() {
+    rig.run(5_000);
+    follower.disk.badSectorIn = follower.disk.named("postings-").getFirst();
+
+    for (int minute = 0; minute < 10 && follower.warnings.isEmpty(); minute++) {
+      rig.run(60_000);
+    }
+
+    assertThat(follower.warnings).anyMatch(text -> text.contains("replaced from a peer"));
+    assertThat(follower.disk.badSectorIn).isNull();
+  }
+
+  @Test
+  void aPageThatIsRottenEverywhereIsNotAskedForEndlessly() {
+    for (Machine machine : rig.group(Rig.CSD)) {
+      machine.disk.flipBit(machine.disk.named("postings-").getFirst(), IN_SECOND_PAGE);
+    }
+    assertThatThrownBy(() -> audit(follower)).isInstanceOf(PageLostException.class);
+    awaitWarning(follower, "damaged on every replica");
+    rig.run(5_000);
+    long sinceMillis = rig.nowMillis;
+
+    rig.run(20_000);
+
+    assertThat(rig.sentSince(sinceMillis))
+        .filteredOn(sent -> sent.is(PeerMessage.PageRequest.class))
+        .hasSizeLessThan(10);
+  }
+
+  @Test
   void aDiskThatLacksAFileOfPostingsCannotBeVouchedFor() {
     rig.followers(Rig.CSD).getLast().cutPower();
     follower.disk.delete(follower.disk.named("postings-").getFirst());

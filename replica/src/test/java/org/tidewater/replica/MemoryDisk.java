@@ -19,6 +19,9 @@ public final class MemoryDisk implements Disk {
 
   int syncs;
 
+  /** The file whose second page cannot be read until it is written again, or null. */
+  String badSectorIn;
+
   /** Whether a power cut zeroes all of each page that has an unsynced change. */
   boolean tearsPages;
 
@@ -93,7 +96,10 @@ public final class MemoryDisk implements Disk {
       }
 
       @Override
-      public byte[] read(long offset, int length) {
+      public byte[] read(long offset, int length) throws IOException {
+        if (name.equals(badSectorIn) && offset == PAGE_BYTES) {
+          throw new IOException("Input/output error");
+        }
         return Arrays.copyOfRange(content.bytes, (int) offset, (int) offset + length);
       }
 
@@ -102,6 +108,7 @@ public final class MemoryDisk implements Disk {
         if (failing && content.refusedSync && !forgetful) {
           throw new IOException("no space left");
         }
+        badSectorIn = name.equals(badSectorIn) && offset == PAGE_BYTES ? null : badSectorIn;
         int end = (int) offset + bytes.remaining();
         if (end > content.bytes.length) {
           content.bytes = Arrays.copyOf(content.bytes, end);

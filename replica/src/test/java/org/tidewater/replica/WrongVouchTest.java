@@ -20,6 +20,29 @@ class WrongVouchTest {
     assertThat(returnAfterRunningOnFor(0)).isEqualTo(Phase.DIVERGED);
   }
 
+  @Test
+  void holdersStopThoughOnlyAnUncommittedEntryShowsWhatWasLost() {
+    Machine leader = rig.leader(Rig.CSD);
+    Machine holder = rig.followers(Rig.CSD).getFirst();
+    Machine behind = rig.followers(Rig.CSD).getLast();
+    behind.cutPower();
+    Orders.write(rig, leader, "acknowledged", 5);
+    List<Machine> holders = List.of(leader, holder);
+    List<MemoryDisk> disks = List.of(leader.disk, holder.disk);
+    holders.forEach(machine -> machine.restartWith(new MemoryDisk()));
+    behind.start();
+    rig.settled();
+
+    behind.restartWith(behind.disk);
+    holders.forEach(machine -> machine.restartWith(disks.get(holders.indexOf(machine))));
+    rig.run(5_000);
+
+    for (Machine machine : holders) {
+      assertThat(machine.status().phase()).isEqualTo(Phase.DIVERGED);
+      assertThat(machine.notices).filteredOn(text -> text.contains("copying")).hasSizeLessThan(5);
+    }
+  }
+
   private Phase returnAfterRunningOnFor(long millis) {
     Machine leader = rig.leader(Rig.CSD);
     List<Machine> others = rig.followers(Rig.CSD);

@@ -31,6 +31,7 @@ final class AppliedLog {
   private Position applied;
   private Lineage lineage;
   private long digest;
+  private int commitTerm;
   private long lastBatchIndex;
 
   AppliedLog(
@@ -52,6 +53,7 @@ final class AppliedLog {
     lastBatchIndex = applied.index();
     crossCheck.startAt(applied, digest);
     raft = new RaftGroup(context, replay.log(), applied.index());
+    commitTerm = raft.term();
   }
 
   /** Goes on from a copy's entries, after the books in {@code replay}. Its node is not started. */
@@ -99,6 +101,7 @@ final class AppliedLog {
         });
     lineage = lineage.advance(applied, entry.position());
     applied = entry.position();
+    commitTerm = raft.term();
     digest = ledger.digest();
     crossCheck.applied(applied, digest);
   }
@@ -106,6 +109,11 @@ final class AppliedLog {
   /** Whether the running digest is still what the last entry left, which is what peers confirm. */
   boolean isUntouched() {
     return ledger.digest() == digest;
+  }
+
+  /** All that it has applied was committed by this term, so every later leader had it. */
+  int commitTerm() {
+    return commitTerm;
   }
 
   /** No later entry that it has applied held a client's batch. */

@@ -18,6 +18,8 @@ final class Copies {
   /** If nobody confirms or disputes the books in this time, their taker is all that is left to. */
   private static final int CONFIRM_MILLIS = 500;
 
+  private static final int REST_MILLIS = 2_000;
+
   private final RaftContext context;
   private final Sessions sessions;
   private final AppliedLog log;
@@ -28,6 +30,7 @@ final class Copies {
   private final CopySource source;
   private final PageExchange pages;
   private @Nullable CopyFetch fetch;
+  private long restUntilMillis;
 
   Copies(
       RaftContext context,
@@ -71,7 +74,7 @@ final class Copies {
 
   /** Returns whether it began: it does not while another is on its way, or from nobody. */
   boolean startFetch(int peer) {
-    if (fetch != null || peer == Vote.NOBODY) {
+    if (fetch != null || peer == Vote.NOBODY || now() < restUntilMillis) {
       return false;
     }
     fetch = new CopyFetch(sessions, pages, peer, context.random().nextLong(), log.applied(), now());
@@ -81,6 +84,11 @@ final class Copies {
 
   boolean isFetching() {
     return fetch != null;
+  }
+
+  /** The last copy was of no use, and another would be the same. */
+  void rest() {
+    restUntilMillis = now() + REST_MILLIS;
   }
 
   void dropFetch() {

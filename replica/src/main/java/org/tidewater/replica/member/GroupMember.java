@@ -323,6 +323,15 @@ public final class GroupMember {
     if (!image.tail().last().isAfter(raft().last())) {
       return;
     }
+    if (Fork.isShownBy(image.tail(), applied())) {
+      // An entry from before the term of this commit may be one that never committed itself.
+      if (image.tail().last().term() >= log.commitTerm()) {
+        diverge(Fork.REASON);
+      } else {
+        copies.rest();
+      }
+      return;
+    }
     log.applyIncludedIn(image);
     stage = Stage.INSTALLING;
     confirmation.reset();

@@ -18,11 +18,12 @@ final class FetchWindow {
 
   private static final int MOST_WAIT_MILLIS = 2_000;
 
-  /** Rounds are kept between this and twice this. */
+  /** A round is kept between this and twice this longer than one of a single slice. */
   private static final int ROUND_MILLIS = 300;
 
   private int slices = 1;
   private long beganMillis;
+  private long singleMillis;
   private long waitMillis = LEAST_WAIT_MILLIS;
 
   int slices() {
@@ -46,9 +47,10 @@ final class FetchWindow {
 
   void end(long nowMillis) {
     long tookMillis = nowMillis - beganMillis;
-    if (tookMillis < ROUND_MILLIS) {
+    singleMillis = slices == 1 ? tookMillis : singleMillis;
+    if (tookMillis - singleMillis < ROUND_MILLIS) {
       slices = Math.min(2 * slices, MOST_SLICES);
-    } else if (tookMillis > 2 * ROUND_MILLIS) {
+    } else if (tookMillis - singleMillis > 2 * ROUND_MILLIS) {
       slices = Math.max(slices / 2, 1);
     }
     waitMillis = Math.min(LEAST_WAIT_MILLIS + 2 * tookMillis, MOST_WAIT_MILLIS);

@@ -64,7 +64,7 @@ public final class PageExchange {
     for (int i = 0; i < count; i++) {
       byte[] page = shelf.find(wanted.series(), wanted.first() + i);
       if (page == null) {
-        repair.suspect(wanted.series(), wanted.first() + i);
+        repair.suspectAsked(wanted.series(), wanted.first() + i);
       }
       pages.add(page == null ? LACKING : page);
     }

@@ -30,6 +30,9 @@ final class PageRepair {
   /** A page that only an absent peer may have must not keep a replica from serving for ever. */
   private static final int PATIENCE_MILLIS = 5_000;
 
+  /** Peers that lack the same page would otherwise set each other off for ever. */
+  private static final int QUIET_MILLIS = 60_000;
+
   private final PeerSender peers;
   private final RaftContext context;
   private final DiskShelf shelf;
@@ -57,6 +60,7 @@ final class PageRepair {
   private int asked = 1;
   private long mended;
   private long abandoned;
+  private long quietUntilMillis;
 
   PageRepair(
       PeerSender peers, RaftContext context, Function<Series, Extent> kept, Observer observer) {
@@ -73,6 +77,13 @@ final class PageRepair {
         && stretches.stream()
             .noneMatch(known -> known.series() == series && known.contains(page))) {
       stretches.add(new Extent(series, page, page + STRETCH_PAGES));
+    }
+  }
+
+  /** The same for a page that a peer has asked for, unless the group has just given one up. */
+  void suspectAsked(Series series, long page) {
+    if (context.clock().monotonicMillis() >= quietUntilMillis) {
+      suspect(series, page);
     }
   }
 
@@ -194,6 +205,7 @@ final class PageRepair {
       return true;
     } else if (lacking.add(peer) && lacking.size() == context.size() - 1) {
       warn(++abandoned, "are damaged on every replica, so statements that need them will fail");
+      quietUntilMillis = context.clock().monotonicMillis() + QUIET_MILLIS;
       advanceTo(number + 1);
     }
     return false;

@@ -123,8 +123,12 @@ public final class DiskShelf implements Shelf {
     if (fileBytes < offset(page) + pageBytes) {
       return null;
     }
-    byte[] bytes = file.read(offset(page), pageBytes);
-    return isSound(page, bytes) ? bytes : null;
+    try {
+      byte[] bytes = file.read(offset(page), pageBytes);
+      return isSound(page, bytes) ? bytes : null;
+    } catch (IOException unreadable) {
+      return null; // A drive mends a bad sector when it is written. If that fails, the host halts.
+    }
   }
 
   /** Makes these pages durable, whoever wrote them. */

@@ -1,5 +1,7 @@
 package org.tidewater.server.metrics;
 
+import org.tidewater.replica.answer.ReplicaStatus;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,11 +44,18 @@ public final class AlarmLog {
     }
   }
 
+  /** What it last logged of that ledger. */
+  public SortedSet<String> standing(LedgerName ledger) {
+    return logged.getOrDefault(ledger, Collections.emptySortedSet());
+  }
+
   private void check() {
     for (Replica replica : replicas) {
       HeapClaims.OWN.note(replica.name(), replica.inspect().limits().memoryMib());
       // While it catches up, its books are old and every lock in them would look overdue.
-      if (replica.status().isCaughtUp()) {
+      // One that has only lost its leader may be all that is left to raise the alarm.
+      ReplicaStatus status = replica.status();
+      if (status.isCaughtUp() || (status.leader().isEmpty() && logged.containsKey(replica.name()))) {
         check(replica.name(), troubles(replica));
       }
     }
