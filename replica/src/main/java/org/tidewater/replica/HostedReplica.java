@@ -371,9 +371,6 @@ final class HostedReplica implements Replica {
       loop.ports().observer().warn(name() + ": an operator has vouched for these books");
       leading.vouch();
     }
-    if (leading != null && leading.differsFromNeighbours()) {
-      leading.vouchForClocks();
-    }
     return true;
   }
 

@@ -128,10 +128,6 @@ final class Leadership {
     guard.vouch();
   }
 
-  void vouchForClocks() {
-    neighbourClocks.vouch();
-  }
-
   void excuse(LedgerName child) {
     guard.excuse(child);
   }

@@ -1,5 +1,6 @@
 package org.tidewater.replica;
 
+import org.tidewater.replica.wire.LinkFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -90,11 +91,21 @@ class LogTimeTest {
     assertThat(logMillis(at)).isBetween(sentMillis - 10, network.wallMillis());
   }
 
-  @Test
-  void clocksThatAreAheadAtAStartDoNotTakeTheLogWithThem() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 140, 300})
+  void clocksThatAreAheadAtAStartDoNotTakeTheLogWithThem(int oneWayMillis) {
     Rig network = Orders.funded(Rig.network(1));
+    List<Rig.Sent> onTheWay = new ArrayList<>();
+    network.drop = frame -> frame.is(LinkFrame.Time.class) && onTheWay.add(frame);
     restart(network.group(Rig.RESERVE), HOUR);
-    network.run(5_000);
+    for (int millis = 0; millis < 5_000; millis++) {
+      network.run(1);
+      while (!onTheWay.isEmpty()
+          && onTheWay.getFirst().atMillis() + 2L * oneWayMillis <= network.nowMillis) {
+        onTheWay.removeFirst().deliver();
+      }
+    }
+    network.drop = _ -> false;
     network.submit(network.leader(Rig.RESERVE), Orders.open("early"));
     assertThat(network.leader(Rig.RESERVE).replica().clockAlarms())
         .contains(ClockAlarm.NEIGHBOUR_TIME_DIFFERS);
@@ -119,7 +130,7 @@ class LogTimeTest {
   }
 
   @Test
-  void anOperatorsWordOutweighsAParentWhoseClocksAreBehind() {
+  void noVouchOutweighsAParentsTimeButPuttingItsClocksRightDoes() {
     Rig network = Orders.funded(Rig.network(1));
     List<Machine> group = network.group(Rig.RESERVE);
     network.group(Rig.CSD).forEach(Machine::cutPower);
@@ -132,6 +143,11 @@ class LogTimeTest {
     assertThat(network.wallMillis() - logMillis(at)).isGreaterThan(HOUR);
 
     at.replica().vouchForDisk();
+    network.submit(at, Orders.open("early"));
+    assertThat(network.wallMillis() - logMillis(at)).isGreaterThan(HOUR);
+
+    network.group(Rig.CSD).forEach(machine -> machine.clockErrorMillis = 0);
+    network.run(15_000);
     network.commit(at, Orders.open("a"));
     assertThat(network.wallMillis() - logMillis(at)).isBetween(0L, 10L);
   }

@@ -27,8 +27,7 @@ public final class VouchCommand extends LedgerCommand {
     require(
         !awaitsParent || !status.isCaughtUp() || status.isLeader(),
         "the ledger waits for a parent, so vouch at its leader, which `status` names");
-    boolean timeDiffers = status.alarms().containsKey("neighbour_time_differs");
-    if (status.isCaughtUp() && !awaitsParent && !timeDiffers) {
+    if (status.isCaughtUp() && !awaitsParent) {
       print(status, replica + " has caught up, and needs nobody to vouch for it");
       return true;
     }

@@ -30,6 +30,7 @@ public final class NeighbourClocks {
     final LinkEnd end;
     final RandomGenerator nonces;
     long nonce;
+    long askedMillis;
     boolean answered;
     boolean differs;
 
@@ -41,7 +42,8 @@ public final class NeighbourClocks {
       this.end = end;
     }
 
-    LinkFrame query() {
+    LinkFrame query(long nowMillis) {
+      askedMillis = nowMillis;
       nonce = nonces.nextLong();
       answered = false;
       return new LinkFrame.TimeQuery(nonce);
@@ -91,7 +93,7 @@ public final class NeighbourClocks {
     int pauseMillis = pauseMillis();
     if (nowMillis - askedMillis >= pauseMillis) {
       askedMillis = nowMillis;
-      parents.forEach(parent -> parent.end.sendToLeader(parent.query()));
+      parents.forEach(parent -> parent.end.sendToLeader(parent.query(nowMillis)));
     }
     return askedMillis + pauseMillis;
   }
@@ -129,16 +131,16 @@ public final class NeighbourClocks {
 
   private long enquire(long nowMillis) {
     if (unsureSinceMillis == NEVER || nowMillis - askedMillis >= HURRIED_MILLIS) {
+      for (Parent parent : parents) {
+        // A question stays the same until it is answered, or a distant parent would seem silent.
+        boolean open = unsureSinceMillis != NEVER && !parent.answered;
+        parent.end.broadcast(
+            open ? new LinkFrame.TimeQuery(parent.nonce) : parent.query(nowMillis));
+      }
       unsureSinceMillis = Math.min(unsureSinceMillis, nowMillis);
       askedMillis = nowMillis;
-      parents.forEach(parent -> parent.end.broadcast(parent.query()));
     }
     return askedMillis + HURRIED_MILLIS;
-  }
-
-  /** An operator's word that the group's clocks are right, whatever a parent's show. */
-  public void vouch() {
-    clock.leapMillis().ifPresent(clock::accept);
   }
 
   /** One that waits to leap says where to, since two roots may be waiting for each other. */
@@ -151,22 +153,26 @@ public final class NeighbourClocks {
 
   public void receive(LinkEnd from, LinkFrame.Time answer, long nowMillis) {
     for (Parent parent : parents) {
-      if (parent.end.equals(from)
-          && parent.nonce == answer.nonce()
-          && nowMillis - askedMillis <= PROMPT_MILLIS) {
-        parent.answered = true;
-        clock.hearNeighbour(answer.agreedMillis());
-        parent.offsetMillis = answer.agreedMillis() - nowMillis;
-        long ownMillis = clock.leapMillis().orElseGet(clock::estimateMillis);
-        parent.differs = Math.abs(answer.agreedMillis() - ownMillis) > LogClock.ALARMING_MILLIS;
-        if (answer.descent() != null) {
-          // It read its clock at some moment of the trip, so this is the least that they differ by.
-          long tripMillis = nowMillis - askedMillis;
-          long leastMillis = answer.agreedMillis() - ownMillis;
-          long aheadMillis = leastMillis > 0 ? leastMillis : Math.min(0, leastMillis + tripMillis);
-          gauge.noteParent(from.link().neighbour(), answer.descent(), aheadMillis, tripMillis);
-        }
+      if (parent.end.equals(from) && parent.nonce == answer.nonce() && !parent.answered) {
+        hear(parent, answer, nowMillis);
       }
+    }
+  }
+
+  /** A late answer may only hold a leap back, until the next question is answered. */
+  private void hear(Parent parent, LinkFrame.Time answer, long nowMillis) {
+    parent.answered = true;
+    parent.offsetMillis = answer.agreedMillis() - nowMillis;
+    long tripMillis = nowMillis - parent.askedMillis;
+    if (tripMillis <= PROMPT_MILLIS) {
+      clock.hearNeighbour(answer.agreedMillis());
+    }
+    // It read its clock at some moment of the trip, so this is the least that they differ by.
+    long leastMillis = answer.agreedMillis() - clock.leapMillis().orElseGet(clock::estimateMillis);
+    long aheadMillis = leastMillis > 0 ? leastMillis : Math.min(0, leastMillis + tripMillis);
+    parent.differs = Math.abs(aheadMillis) > LogClock.ALARMING_MILLIS;
+    if (tripMillis <= PROMPT_MILLIS && answer.descent() != null) {
+      gauge.noteParent(parent.end.link().neighbour(), answer.descent(), aheadMillis, tripMillis);
     }
   }
 
