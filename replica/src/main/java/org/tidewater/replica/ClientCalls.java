@@ -176,7 +176,10 @@ final class ClientCalls {
     if (!recovery.isServing()) {
       return Failure.WITHHELD;
     }
-    return recovery.awaitsParent() ? Failure.PARENT_UNHEARD : null;
+    if (recovery.awaitsParent()) {
+      return Failure.PARENT_UNHEARD;
+    }
+    return member.highWater().isLost() ? Failure.WITHHELD : null;
   }
 
   long agreedMillis() {

@@ -350,9 +350,17 @@ final class HostedReplica implements Replica {
     if (!member.isCaughtUp() || !member.raft().isCurrent()) {
       return member.isProbing() ? ReplicaStatus.Phase.PROBING : ReplicaStatus.Phase.CATCHING_UP;
     }
+    if (member.highWater().isLost() && !member.ledger().isFrozen()) {
+      return ReplicaStatus.Phase.CATCHING_UP;
+    }
     return member.readyLeader() == member.self() && member.raft().shownLeader() == member.self()
         ? ReplicaStatus.Phase.LEADER
         : ReplicaStatus.Phase.FOLLOWER;
+  }
+
+  @Override
+  public Position mark() {
+    return member.highWater().mark();
   }
 
   @Override

@@ -217,7 +217,7 @@ final class Leadership {
   }
 
   private boolean takesRequests() {
-    return !ledger.recovery().awaitsParent();
+    return !ledger.recovery().awaitsParent() && !member.highWater().isLost();
   }
 
   private boolean isIdle() {

@@ -1,5 +1,6 @@
 package org.tidewater.replica;
 
+import org.tidewater.replica.log.Position;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -84,6 +85,9 @@ public interface Replica {
 
   /** Whether it is fetching or opening a peer's copy, which it holds beside its own ledger. */
   boolean isCopying();
+
+  /** What to keep apart from the disk, for the next start to tell whether every disk is old. */
+  Position mark();
 
   /** The committed books even while rejoining. For metrics and checks, never for a client. */
   Ledger inspect();

@@ -26,7 +26,7 @@ class KnownIssuesTest {
 
   @Test
   @ExpectedToFail(value = "old-directories-unnoticed", withExceptions = AssertionError.class)
-  void oldDirectoriesThatLackOnlyLocalWorkAreNotServedFrom() {
+  void wholeMachinesThatLackOnlyLocalWorkAreNotServedFrom() {
     Rig rig = Orders.funded(Rig.network(1));
     rig.run(5_000);
     List<Machine> group = rig.group(Rig.SELLER);

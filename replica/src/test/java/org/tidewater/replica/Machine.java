@@ -1,5 +1,7 @@
 package org.tidewater.replica;
 
+import org.tidewater.replica.log.Position;
+import java.util.Map;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -21,6 +23,10 @@ final class Machine implements Background, Clock, Observer {
   final List<String> warnings = new ArrayList<>();
   final List<String> notices = new ArrayList<>();
   MemoryDisk disk = new MemoryDisk();
+
+  /** What its process has kept apart from the disk. A test that wants any sets them. */
+  Map<LedgerName, Position> marks = Map.of();
+
   Host host;
   Exception haltedBy;
   long clockErrorMillis;
@@ -57,7 +63,7 @@ final class Machine implements Background, Clock, Observer {
             this,
             this);
     try {
-      host = Host.open(config, ports);
+      host = Host.open(config.withMarks(marks), ports);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,7 @@
 package org.tidewater.replica.config;
 
+import org.tidewater.replica.log.Position;
+import java.util.Map;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,17 +13,19 @@ import org.tidewater.replica.port.HostId;
  *
  * @param owner tells its disk from that of another network with the same names
  * @param firstStart whether something apart from its disk shows that it has never run
+ * @param marks each replica's {@link org.tidewater.replica.Replica#mark}, as kept apart from its disk
  */
 public record HostConfig(
-    HostId id, List<ReplicaConfig> replicas, Tuning tuning, String owner, boolean firstStart) {
+    HostId id, List<ReplicaConfig> replicas, Tuning tuning, String owner, boolean firstStart, Map<LedgerName, Position> marks) {
   public static final String NO_OWNER = "";
 
   public HostConfig(HostId id, List<ReplicaConfig> replicas, Tuning tuning) {
-    this(id, replicas, tuning, NO_OWNER, false);
+    this(id, replicas, tuning, NO_OWNER, false, Map.of());
   }
 
   public HostConfig {
     replicas = List.copyOf(replicas);
+    marks = Map.copyOf(marks);
     Set<LedgerName> names = new HashSet<>();
     for (ReplicaConfig replica : replicas) {
       if (!replica.members().contains(id) || !names.add(replica.name())) {
@@ -32,10 +36,14 @@ public record HostConfig(
   }
 
   public HostConfig ownedBy(String other) {
-    return new HostConfig(id, replicas, tuning, other, firstStart);
+    return new HostConfig(id, replicas, tuning, other, firstStart, marks);
   }
 
   public HostConfig withFirstStart(boolean first) {
-    return new HostConfig(id, replicas, tuning, owner, first);
+    return new HostConfig(id, replicas, tuning, owner, first, marks);
+  }
+
+  public HostConfig withMarks(Map<LedgerName, Position> kept) {
+    return new HostConfig(id, replicas, tuning, owner, firstStart, kept);
   }
 }

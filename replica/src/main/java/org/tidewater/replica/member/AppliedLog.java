@@ -33,6 +33,7 @@ final class AppliedLog {
   private long digest;
   private int commitTerm;
   private long lastBatchIndex;
+  private Position lastRequest = Position.START;
 
   AppliedLog(
       RaftContext context,
@@ -97,6 +98,7 @@ final class AppliedLog {
         ledger,
         (submission, results) -> {
           lastBatchIndex = entry.index();
+          lastRequest = results.isEmpty() ? lastRequest : entry.position();
           listener.applied(submission, results);
         });
     lineage = lineage.advance(applied, entry.position());
@@ -163,6 +165,15 @@ final class AppliedLog {
 
   Ledger ledger() {
     return ledger;
+  }
+
+  /** The last entry with a client's request that it has applied since its start. */
+  Position lastRequest() {
+    return lastRequest;
+  }
+
+  Lineage lineage() {
+    return lineage;
   }
 
   Position applied() {

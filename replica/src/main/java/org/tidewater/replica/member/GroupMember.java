@@ -1,5 +1,6 @@
 package org.tidewater.replica.member;
 
+import org.tidewater.replica.rejoin.HighWater;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.tidewater.ledger.Ledger;
@@ -59,6 +60,7 @@ public final class GroupMember {
   private final AppliedLog log;
   private final Confirmation confirmation;
   private final Copies copies;
+  private final HighWater highWater;
 
   private Stage stage = Stage.PROBING;
   private boolean caughtUp;
@@ -102,6 +104,7 @@ public final class GroupMember {
             this::send);
     sessions = new Sessions(self, route, clock, random, new Greetings());
     rejoin = new Rejoin(size);
+    highWater = new HighWater(host.marks().getOrDefault(config.name(), Position.START), recovered);
     crossCheck = new CrossCheck(context, observer, this::diverge);
     log = new AppliedLog(context, listener, crossCheck, recovered);
     confirmation = new Confirmation(context, log, crossCheck, wake);
@@ -255,6 +258,13 @@ public final class GroupMember {
     if (stage == Stage.RUNNING && !copies.isAwaited(now())) {
       caughtUp = true;
       observer.notice(config.name() + ": caught up at index " + index);
+      if (highWater.judge(raft().last(), applied(), log.lineage())) {
+        observer.warn(
+            config.name()
+                + ": serves no client, since its group's disks are old: they lack entry "
+                + highWater.mark().index()
+                + ", which it once applied; see docs/runbooks/restore.md");
+      }
     }
   }
 
@@ -386,6 +396,10 @@ public final class GroupMember {
 
   /** Returns false if the disk is known to be damaged: nobody's word brings back what it lost. */
   public boolean vouch() {
+    if (highWater.isLost()) {
+      observer.warn(config.name() + ": an operator has given up the writes that its disks lack");
+      highWater.waive();
+    }
     if (rejoin.isVoting()) {
       return true;
     }
@@ -395,6 +409,7 @@ public final class GroupMember {
     }
     observer.warn(config.name() + ": an operator has vouched for this disk");
     rejoin.vouch();
+    highWater.waive();
     return true;
   }
 
@@ -423,6 +438,11 @@ public final class GroupMember {
 
   public Confirmation confirmation() {
     return confirmation;
+  }
+
+  public HighWater highWater() {
+    highWater.raiseTo(log.lastRequest());
+    return highWater;
   }
 
   public boolean isProbing() {

@@ -49,6 +49,7 @@ final class RunningHost implements AutoCloseable {
   private final Clock clock = new SystemClock();
   private final LoopConfig config;
   private final HostConfig hostConfig;
+  private final Marks marks;
   private final File dataFolder;
   private final int number;
   private final long descriptors;
@@ -66,11 +67,13 @@ final class RunningHost implements AutoCloseable {
     number = files.config().loops().indexOf(config);
     descriptors = descriptorsForClients() / files.config().loops().size();
     HostId id = config.host();
+    marks = new Marks(files.folder(), id);
     hostConfig =
         files
             .config()
             .hostConfig(config)
             .ownedBy(owner(files))
+            .withMarks(marks.read())
             .withFirstStart(new Known(files.folder()).isFirstStart());
     Disk disk = files.data().disk(id);
     dataFolder = files.data().file(id.value()).toFile();
@@ -166,6 +169,7 @@ final class RunningHost implements AutoCloseable {
         () -> {
           long dueMillis = Math.min(memory.checkIfDue(), host.turn());
           alarms.checkIfDue();
+          marks.keepIfDue(host.replicas(), clock.monotonicMillis());
           return dueMillis;
         },
         host::napUntilMillis);
@@ -235,6 +239,7 @@ final class RunningHost implements AutoCloseable {
     Host host = recovery.awaitUninterruptibly().getNow();
     loop.close();
     background.close();
+    marks.finish();
     if (host != null) {
       host.close();
     }

@@ -169,6 +169,11 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
+  public Position mark() {
+    return Position.START;
+  }
+
+  @Override
   public long agreedMillis() {
     return System.currentTimeMillis() - clockErrorMillis;
   }
