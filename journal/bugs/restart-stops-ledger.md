@@ -14,7 +14,14 @@ It cannot prove from its own disk that the disk is not an old copy, and one othe
 
 ## Fix
 
-None yet. Trusting the disk would lose acknowledged writes whenever it is old. Groups of five do not have the fault.
+None is possible while a replica may return with an old disk. Call the survivor L, the one that restarts F, and the silent one X.
+
+1. X dies. F stops, and starts again on its own disk.
+2. L is cut off at the moment when F stopped in the first history. F and X elect X, and acknowledge a write. X dies, and F starts on a copy of its disk from that moment.
+
+L has heard the same in both, and F has the same disk. So if the two serve in the first, they serve in the second, and an acknowledged write is lost with only one disk gone back. No timeout helps, since the second history can be as quick as an election and a commit, and a restart takes longer.
+
+A record outside the data directory, such as [the one in `known/`](old-directories-unnoticed.md), can show that a disk is old. It cannot show that one is current, since a machine's snapshot takes it back too. Groups of five do not have the fault.
 
 ## Test
 

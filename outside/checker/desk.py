@@ -5,7 +5,6 @@ import re
 
 from ..record import Json, from_rfc3339
 from .evidence import Cases, Evidence
-from .periods import had_not_begun
 
 _SKEW = 1.0
 _DEADLINE = re.compile(r"\d{4}-\d\d-\d\dT[\d:.]+Z")
@@ -113,8 +112,6 @@ def sound_requests_are_served(evidence: Evidence) -> Cases:
             errors -= {"overloaded", "unavailable", "not_fresh", "unknown_outcome", "draining"}
             errors -= {_LOST_RACES.get(call.purpose)}
             if errors == {"deadline_too_near"} and _may_be_late(evidence, call.ledger, call.body, call.done):
-                errors.clear()
-            if errors == {"invalid_value"} and had_not_begun(evidence, call):
                 errors.clear()
             yield f"{call.purpose} {call}: {call.reply}" if errors else None
 

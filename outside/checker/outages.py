@@ -23,6 +23,8 @@ class _Span(NamedTuple):
 
 
 class Outages:
+    """A wrong clock is no failure: a running process does not believe a step that lasts under ten minutes."""
+
     def __init__(self, steps: list[Step], calls: list[Call], replicas: range) -> None:
         self._serving: dict[tuple[str, int], list[float]] = defaultdict(list)
         for call in calls:
@@ -30,7 +32,7 @@ class Outages:
                 self._serving[call.ledger, call.replica].append(call.sent)
         self._failed: dict[tuple[str, int], list[_Span]] = defaultdict(list)
         for step in steps:
-            for replica in step.replicas:
+            for replica in () if step.what == "clock" else step.replicas:
                 back = self.back(step, replica)
                 lifted = step.end if step.needs_no_restart else back
                 self._failed[step.ledger, replica].append(_Span(step.ledger, step.start, lifted, back))

@@ -83,7 +83,7 @@ def told_after_an_outage(evidence: Evidence) -> Cases:
 
 
 def one_clock_moves_nothing(evidence: Evidence) -> Cases:
-    """Each outcome is dated between its request and its telling, whatever one replica's clock says"""
+    """Each outcome is dated between its request and its telling, whatever any clock says"""
     for instruction in evidence.by_key.values():
         if instruction.event:
             sent, told = instruction.first_sent, instruction.told

@@ -101,28 +101,19 @@ class OutageTest(unittest.TestCase):
 
 
 class PeriodTest(unittest.TestCase):
-    def test_only_a_majority_of_slow_clocks_excuses_a_refusal(self) -> None:
-        slow = Step(100, 115, "clock", "a", [0, 1], clock_error=-6)
-        self.assertEqual("pass", self._verdict(slow))
-        for step in (
-            replace(slow, replicas=[2]),
-            replace(slow, ledger="b"),
-            replace(slow, clock_error=6),
-            replace(slow, clock_error=0),
-            replace(slow, clock_error=-2),
-            replace(slow, end=108),
-            replace(slow, start=111),
-        ):
-            with self.subTest(step):
-                self.assertEqual("FAIL", self._verdict(step))
+    def test_no_step_of_any_clocks_excuses_a_refusal(self) -> None:
+        for replicas in ([], [2], [0, 1], [0, 1, 2]):
+            for begins in (105, 108.5):
+                with self.subTest(replicas=replicas, begins=begins):
+                    step = Step(100, 115, "clock", "a", replicas, clock_error=-600)
+                    self.assertEqual("FAIL", self._verdict(step, begins))
 
-    def test_without_such_a_majority_a_period_has_begun_after_a_second(self) -> None:
-        for replicas in ([], [2]):
-            with self.subTest(replicas):
-                step = Step(100, 115, "clock", "a", replicas, clock_error=-600)
-                self.assertEqual("FAIL", self._verdict(step, begins=108.5))
+    def test_nor_is_it_an_outage(self) -> None:
+        step = Step(100, 115, "clock", "a", [0, 1, 2], clock_error=8)
+        self.assertFalse(Outages([step], [], range(3)).touch({"a"}, 0, 200))
+        self.assertTrue(Outages([replace(step, what="pause")], [], range(3)).touch({"a"}, 0, 200))
 
-    def _verdict(self, step: Step, begins: float = 105) -> str:
+    def _verdict(self, step: Step, begins: float) -> str:
         refusal = {"error": {"code": "invalid_value", "field": "from"}}
         call = Call("statement", "a", 2, "", "statement", {"from": to_rfc3339(begins)}, None, 110, 110, 400, refusal)
         return verdict(list(sound_requests_are_served(Evidence(SAMPLE.network, [call], [], [step], []))))

@@ -81,6 +81,32 @@ class SlowDiskTest {
     sim.finish();
   }
 
+  /** A leader that stayed would hold each for the whole sync, so the election must do better. */
+  @Test
+  void oneVerySlowSyncDelaysNoPaymentForAsLongAsItLasts() {
+    Fault hiccup = sim.faults().slowDisk(first, 700_000);
+    sim.after(300, hiccup::heal);
+
+    for (int payments = 0; payments < 40; payments++) {
+      assertThat(millisToPay()).isLessThan(700);
+    }
+    sim.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void oneVerySlowSyncAtAFollowerCostsNoElection(int place) {
+    int term = first.replica(sim.ledger(C)).orElseThrow().status().term();
+    Fault hiccup = sim.faults().slowDisk(sim.followers(C).get(place), 700_000);
+    payFor(300);
+    hiccup.heal();
+    payFor(3_000);
+
+    assertThat(sim.cluster().replicas(sim.ledger(C)))
+        .allSatisfy(replica -> assertThat(replica.status().term()).isEqualTo(term));
+    sim.finish();
+  }
+
   private void payFor(int millis) {
     for (int elapsed = 0; elapsed < millis; elapsed += 100) {
       pay();

@@ -1,5 +1,7 @@
 package org.tidewater.simulator.world;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -26,6 +28,7 @@ final class HostProcess implements Clock, Network, Background, Observer {
   private final Dice backgroundDice;
   private final long monotonicOffsetMillis;
   private final Queue<Runnable> inputs = new ArrayDeque<>();
+  private final List<byte[]> sentInTurn = new ArrayList<>();
   private @Nullable Host host;
   private @Nullable Job syncUnderWay;
   private boolean alive = true;
@@ -128,7 +131,8 @@ final class HostProcess implements Clock, Network, Background, Observer {
       halted(e);
     }
     inTurn = false;
-    machine.turned(host);
+    machine.turned(host, sentInTurn);
+    sentInTurn.clear();
   }
 
   @Override
@@ -154,6 +158,7 @@ final class HostProcess implements Clock, Network, Background, Observer {
   public void send(HostId to, byte[] packet) {
     if (survives(CrashPoint.ANY)) {
       world.trace().absorb(packet);
+      sentInTurn.add(packet);
       world.wires().between(machine.id(), to).send(packet, busyUntilMicros);
     }
   }

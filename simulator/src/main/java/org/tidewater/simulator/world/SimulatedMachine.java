@@ -20,6 +20,9 @@ public final class SimulatedMachine {
     /** The host may have died during this turn. */
     default void turned(SimulatedMachine machine, Host host) {}
 
+    /** What left it in a turn, even one that ended in a crash. It comes before {@link #turned}. */
+    default void sent(SimulatedMachine machine, List<byte[]> packets) {}
+
     default void received(SimulatedMachine machine, HostId from, byte[] packet) {}
 
     default void logged(SimulatedMachine machine, String line) {}
@@ -223,7 +226,8 @@ public final class SimulatedMachine {
     return Optional.ofNullable(process).map(HostProcess::syncUnderWay);
   }
 
-  void turned(Host host) {
+  void turned(Host host, List<byte[]> packets) {
+    watchers.forEach(watcher -> watcher.sent(this, packets));
     diskSuspect = diskSuspect && !isCaughtUp();
     watchers.forEach(watcher -> watcher.turned(this, host));
   }
