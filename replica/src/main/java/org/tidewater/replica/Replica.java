@@ -1,6 +1,5 @@
 package org.tidewater.replica;
 
-import org.tidewater.replica.log.Position;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -15,6 +14,7 @@ import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.backup.Backup;
+import org.tidewater.replica.log.Position;
 
 /**
  * One replica of one ledger, as its clients see it. Leader and followers serve alike.

@@ -1,6 +1,5 @@
 package org.tidewater.replica;
 
-import org.tidewater.replica.wire.LinkFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.consensus.SteadyClock;
+import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.replica.wire.PeerMessage;
 
 /** Entries bear the right time through pauses and wrong clocks, or else an alarm says so. */

@@ -1,16 +1,16 @@
 package org.tidewater.replica;
 
-import org.tidewater.replica.log.Position;
-import java.util.Map;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.log.Position;
 import org.tidewater.replica.port.Background;
 import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.HostId;

@@ -1,11 +1,11 @@
 package org.tidewater.replica.config;
 
-import org.tidewater.replica.log.Position;
-import java.util.Map;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.log.Position;
 import org.tidewater.replica.port.HostId;
 
 /**
@@ -13,10 +13,16 @@ import org.tidewater.replica.port.HostId;
  *
  * @param owner tells its disk from that of another network with the same names
  * @param firstStart whether something apart from its disk shows that it has never run
- * @param marks each replica's {@link org.tidewater.replica.Replica#mark}, as kept apart from its disk
+ * @param marks each replica's {@link org.tidewater.replica.Replica#mark}, as kept apart from its
+ *     disk
  */
 public record HostConfig(
-    HostId id, List<ReplicaConfig> replicas, Tuning tuning, String owner, boolean firstStart, Map<LedgerName, Position> marks) {
+    HostId id,
+    List<ReplicaConfig> replicas,
+    Tuning tuning,
+    String owner,
+    boolean firstStart,
+    Map<LedgerName, Position> marks) {
   public static final String NO_OWNER = "";
 
   public HostConfig(HostId id, List<ReplicaConfig> replicas, Tuning tuning) {

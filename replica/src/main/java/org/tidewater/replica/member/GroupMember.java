@@ -1,6 +1,5 @@
 package org.tidewater.replica.member;
 
-import org.tidewater.replica.rejoin.HighWater;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.tidewater.ledger.Ledger;
@@ -19,6 +18,7 @@ import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.rejoin.Copy;
 import org.tidewater.replica.rejoin.Fork;
+import org.tidewater.replica.rejoin.HighWater;
 import org.tidewater.replica.rejoin.Rejoin;
 import org.tidewater.replica.rejoin.Sessions;
 import org.tidewater.replica.store.ReplicaStore;

@@ -7,7 +7,8 @@ import java.util.List;
 
 /**
  * One flat directory that belongs to one host. Several threads may call it at the same time, but
- * never share an open {@link File}. Any exception halts the host, unless it is from reading a page of history.
+ * never share an open {@link File}. Any exception halts the host, unless it is from reading a page
+ * of history.
  */
 public interface Disk {
   /** A write that is cut short may damage all of each aligned page that it touches. */

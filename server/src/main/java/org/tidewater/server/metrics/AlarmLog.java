@@ -1,6 +1,5 @@
 package org.tidewater.server.metrics;
 
-import org.tidewater.replica.answer.ReplicaStatus;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.port.Clock;
 import org.tidewater.server.config.Heap;
 import org.tidewater.server.config.HeapClaims;
@@ -55,7 +55,8 @@ public final class AlarmLog {
       // While it catches up, its books are old and every lock in them would look overdue.
       // One that has only lost its leader may be all that is left to raise the alarm.
       ReplicaStatus status = replica.status();
-      if (status.isCaughtUp() || (status.leader().isEmpty() && logged.containsKey(replica.name()))) {
+      if (status.isCaughtUp()
+          || (status.leader().isEmpty() && logged.containsKey(replica.name()))) {
         check(replica.name(), troubles(replica));
       }
     }

@@ -1,20 +1,20 @@
 package org.tidewater.simulator.oracle;
 
-import org.tidewater.replica.wire.PeerMessage;
-import org.tidewater.replica.wire.PacketCodec;
-import org.tidewater.replica.wire.Frame;
-import org.tidewater.replica.wire.Envelope;
-import org.tidewater.replica.log.Position;
-import java.util.function.BinaryOperator;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.ReplicaStatus;
+import org.tidewater.replica.log.Position;
 import org.tidewater.replica.port.Background;
+import org.tidewater.replica.wire.Envelope;
+import org.tidewater.replica.wire.Frame;
+import org.tidewater.replica.wire.PacketCodec;
+import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Violation.Promise;
 

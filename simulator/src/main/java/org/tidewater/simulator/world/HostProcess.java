@@ -1,9 +1,9 @@
 package org.tidewater.simulator.world;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
