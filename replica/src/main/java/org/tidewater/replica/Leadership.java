@@ -168,6 +168,9 @@ final class Leadership {
   }
 
   void receive(int peer, PeerMessage.BarrierRequest request) {
+    if (neighbourClocks.differ() && raft.agreedMillis().isEmpty()) {
+      return; // No write can be dated, and a read would judge deadlines by the doubted clocks.
+    }
     barriers.read(
         request.trees(),
         request.scope(),

@@ -13,6 +13,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.replica.answer.ClockAlarm;
+import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.consensus.SteadyClock;
 import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.replica.wire.PeerMessage;
@@ -144,6 +145,7 @@ class LogTimeTest {
 
     at.replica().vouchForDisk();
     network.submit(at, Orders.open("early"));
+    assertThat(network.read(at, _ -> 0)).isEqualTo(Rig.failed(Failure.NOT_FRESH));
     assertThat(network.wallMillis() - logMillis(at)).isGreaterThan(HOUR);
 
     network.group(Rig.CSD).forEach(machine -> machine.clockErrorMillis = 0);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tidewater.replica.answer.ReplicaStatus.Phase;
+import org.tidewater.replica.wire.PeerMessage;
 
 /** An operator vouches for an old disk, and the last holder of a write then comes back. */
 class WrongVouchTest {
@@ -31,7 +32,11 @@ class WrongVouchTest {
     List<MemoryDisk> disks = List.of(leader.disk, holder.disk);
     holders.forEach(machine -> machine.restartWith(new MemoryDisk()));
     behind.start();
-    rig.settled();
+    long lastIndex = behind.status().lastIndex();
+    rig.drop = sent -> sent.is(PeerMessage.Appended.class) || sent.is(PeerMessage.OnDisk.class);
+    rig.runUntil(() -> behind.status().lastIndex() > lastIndex);
+    rig.run(5);
+    rig.drop = _ -> false;
 
     behind.restartWith(behind.disk);
     holders.forEach(machine -> machine.restartWith(disks.get(holders.indexOf(machine))));

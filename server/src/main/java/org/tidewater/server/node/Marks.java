@@ -28,7 +28,8 @@ final class Marks {
   private static final int PERIOD_MILLIS = 200;
 
   /** Only whole lines, since a power cut may tear the file. */
-  private static final Pattern LINE = Pattern.compile("(?m)^([a-z0-9-]+) (\\d{1,9}) (\\d{1,18})\n");
+  private static final Pattern LINE =
+      Pattern.compile("(?m)^([A-Za-z0-9][\\w.-]{0,62}) (\\d{1,9}) (\\d{1,18})\n");
 
   private final Path file;
   private String written = "";
