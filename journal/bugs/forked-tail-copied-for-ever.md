@@ -10,11 +10,11 @@ Two disks were put back after their group had elected a leader without them. Bot
 
 ## Cause
 
-A copy was searched for a fork only up to what its source had applied. The new term's first entry lay after that, so the copy looked later, and changed nothing.
+A copy was searched for a fork only up to what its source had applied. The new term's first entry lay after that, so the source seemed to be ahead, and its copy changed nothing.
 
 ## Fix
 
-Its entries are searched too. One from a term in which this replica's own were already committed shows a fork. An earlier one may never have committed, so the replica only waits 2 s before its next copy.
+Source and taker now search the later entries too. One from a term in which this replica's own were already committed shows a fork. An earlier one may never have committed, so the replica only waits 2 s before its next copy.
 
 ## Test
 

@@ -151,7 +151,10 @@ final class AppliedLog {
   }
 
   private @Nullable EntryRun entriesAfter(Position itsApplied) {
-    return Fork.isShownBy(applied, lineage, itsApplied) ? null : raft.after(itsApplied);
+    boolean forked =
+        Fork.isShownBy(applied, lineage, itsApplied)
+            || Fork.isShownBy(requireNonNull(raft.after(applied)), itsApplied);
+    return forked ? null : raft.after(itsApplied);
   }
 
   /** The books as they are, with no entries after them. */
