@@ -22,4 +22,4 @@ A period that has not done enough is drawn out, to twice the time between paymen
 
 ## Cost
 
-On an account whose credits stop during a turn, covered small payments wait longer, but not past their deadlines.
+On an account whose credits stop during a turn, covered small payments wait longer, but not past their deadlines. More large trades get their turn, so over ten seeds `thin-market`'s mean share went from 100.28% to 100.13%, and its worst from 99.27% to 98.51%. Asking for three times the evidence before a long turn gave 100.28% and 98.56%.

@@ -14,7 +14,7 @@ A pause is cut short for those behind it, but only the first 64 in line were loo
 
 ## Fix
 
-The first 64 that the balance could pay are looked at. Covered ones with far deadlines could hide an urgent one just as well, so a line of over 64 is also kept by deadline, and the 64 nearest are looked at too.
+The first 64 that the balance could pay are looked at. Covered ones with far deadlines could hide an urgent one just as well, so a line of over 64 is also kept by deadline, and the 64 nearest are looked at too. Those always shorten a pause, but pass the line only once an earmark has lapsed. Letting them always pass took `oversold` from 99.86% of its ideal count to 99.44%, since large trades then displaced small ones.
 
 ## Test
 

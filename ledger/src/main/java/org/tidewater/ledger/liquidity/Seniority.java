@@ -89,8 +89,8 @@ final class Seniority {
     }
   }
 
-  /** Of those that so much could pay: the first in line, and those with the nearest deadlines. */
-  List<Waiter> rivals(long available) {
+  /** The first in line that so much could pay, and on request those with the nearest deadlines. */
+  List<Waiter> rivals(long available, boolean fromFarBack) {
     List<Waiter> rivals = new ArrayList<>();
     Waiter next = sleepers.isEmpty() ? null : sleepers().first();
     while (next != null && rivals.size() < RIVALS) {
@@ -99,7 +99,7 @@ final class Seniority {
       }
       next = sleepers().higher(next.need() <= available ? next : next.endOfPriority());
     }
-    if (next != null && byDeadline != null) {
+    if (fromFarBack && next != null && byDeadline != null) {
       byDeadline.stream().limit(RIVALS).filter(one -> one.need() <= available).forEach(rivals::add);
     }
     return rivals;

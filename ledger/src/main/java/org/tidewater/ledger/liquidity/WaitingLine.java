@@ -194,11 +194,16 @@ final class WaitingLine implements Comparable<WaitingLine> {
       return null;
     }
     long leastMillis = Agenda.NEVER;
-    for (Waiter rival : seniority.rivals(available())) {
+    // Only absentees give a reason to pass a long line.
+    List<Waiter> mayPass = seniority.rivals(available(), earmarks.slack() > 0);
+    for (Waiter rival : seniority.rivals(available(), true)) {
       long millis = room.pauseDraw().patienceMillis(rival);
       if (millis >= room.context().ladder().hopMillis()) {
         leastMillis = Math.min(leastMillis, millis);
-      } else if (millis > 0 && rival.need() <= usableBy(rival, true) && stepFor(rival)) {
+      } else if (millis > 0
+          && rival.need() <= usableBy(rival, true)
+          && mayPass.contains(rival)
+          && stepFor(rival)) {
         return rival;
       }
     }
@@ -259,7 +264,7 @@ final class WaitingLine implements Comparable<WaitingLine> {
   /** Whether one that the balance could pay has only a few seconds left. */
   boolean hasUrgentUpTo(int priority) {
     long stepMillis = Turn.stepMillis(room.context().ladder());
-    return seniority.rivals(available()).stream()
+    return seniority.rivals(available(), true).stream()
         .anyMatch(rival ->
             rival.priority() <= priority && room.pauseDraw().patienceMillis(rival) < stepMillis);
   }
