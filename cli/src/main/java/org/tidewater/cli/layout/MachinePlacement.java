@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
@@ -161,7 +162,7 @@ public final class MachinePlacement {
         own.stream().allMatch(each -> inSameSite(each, rest) >= packing.replicas());
     if (2 * cores(rest) >= cores(fillings) && 3 * room >= 4 * unplaced && everySiteHasEnough) {
       own.forEach(each -> each.reserved = true);
-      if (!hasPlacesFor(later)) {
+      if (sparePlaces(later) < 0) {
         own.forEach(each -> each.reserved = false);
       }
     }
@@ -187,9 +188,14 @@ public final class MachinePlacement {
           "no host has memory left for a replica of %s; add hosts%s"
               .formatted(operator.name(), site == null ? "" : " in " + site));
     }
+    List<Filling> allowed =
+        ranked.stream().filter(each -> inSameSite(each, own) < mostInASite()).toList();
+    // Its own replicas that are still to come may each need a spare place too.
+    long wanted = Math.min(sparePlaces(later), packing.replicas() - own.size() - 1);
     Filling best =
-        ranked.stream()
-            .filter(each -> inSameSite(each, own) < mostInASite() && leavesPlaces(each, later))
+        LongStream.of(wanted, 0)
+            .boxed()
+            .flatMap(least -> allowed.stream().filter(each -> spareAfter(each, later) >= least))
             .findFirst()
             .orElse(ranked.getFirst());
     if (site == null && inSameSite(best, own) >= mostInASite()) {
@@ -203,22 +209,22 @@ public final class MachinePlacement {
   }
 
   /** A small site that fills early may leave the last operators too few to spread over. */
-  private boolean leavesPlaces(Filling candidate, int later) {
+  private long spareAfter(Filling candidate, int later) {
     candidate.processes++;
-    boolean enough = hasPlacesFor(later);
+    long spare = sparePlaces(later);
     candidate.processes--;
-    return enough;
+    return spare;
   }
 
   /** Each operator can use a machine once, and a site only for a minority. */
-  private boolean hasPlacesFor(int operators) {
+  private long sparePlaces(int operators) {
     Map<String, Long> bySite = new HashMap<>();
     for (Filling each : fillings) {
       bySite.merge(each.machine.site(), (long) Math.min(each.room(), operators), Long::sum);
     }
     long mostEach = (long) operators * mostInASite();
     return bySite.values().stream().mapToLong(places -> Math.min(places, mostEach)).sum()
-        >= (long) operators * packing.replicas();
+        - (long) operators * packing.replicas();
   }
 
   /** Of one operator's replicas. With fewer than three sites, one must have a majority. */

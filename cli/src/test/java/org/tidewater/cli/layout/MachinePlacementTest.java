@@ -189,6 +189,33 @@ class MachinePlacementTest {
   }
 
   @Test
+  void norAreHostsForFiveReplicas() {
+    Topology shape = Networks.tiny();
+    int operators = shape.members().size();
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 20_000; round++) {
+      List<Machine> fleet = new ArrayList<>();
+      int places = 0;
+      for (char site = 'a'; site <= 'c'; site++) {
+        int room = 0;
+        for (int host = random.nextInt(1, 3); host >= 0; host--) {
+          fleet.add(
+              new Machine(
+                  site + "" + host, 1 << random.nextInt(6), random.nextInt(300, 3_500), "" + site));
+          room += Math.min(operators, JvmOptions.mostProcesses(fleet.getLast()));
+        }
+        places += Math.min(room, 2 * operators);
+      }
+      if (places >= 5 * operators) {
+        Plan plan =
+            new MachinePlacement(Packing.unpacked(shape, 5), Traffic.even(shape), fleet, 7_400)
+                .place();
+        assertThat(sites(plan).values()).allMatch(own -> own.size() == 3);
+      }
+    }
+  }
+
+  @Test
   void everyHeapFitsItsMachineEvenWhenAllAreFull() {
     Map<String, List<ProcessPlan>> placed =
         machines(FLEET).place().processes().stream().collect(groupingBy(ProcessPlan::machine));

@@ -180,7 +180,13 @@ public final class RollbackGuard {
     }
     switch (frame) {
       case LinkFrame.Enquiry enquiry -> enquiries.add(watch.end, replica, enquiry);
-      case LinkFrame.Positions positions -> compare(watch, positions);
+      case LinkFrame.Positions positions -> {
+        compare(watch, positions);
+        if (watch.unproved && !watch.answered) {
+          // A new parent is soon confirmed itself.
+          watch.askBy(nowMillis + UNHEARD_RETRY_MILLIS);
+        }
+      }
       case LinkFrame.Messages messages -> check(watch, messages.acknowledged(), nowMillis);
       case LinkFrame.Resume resume -> check(watch, resume.held(), nowMillis);
       case LinkFrame.Sync _,
@@ -230,7 +236,8 @@ public final class RollbackGuard {
     watch.contradicts =
         comparison.isGap() && !positions.witness() && watch.trusted && recovery.isServing();
     if (watch.contradicts) {
-      if (mayBeOld || watch.unheard || watch.unproved) {
+      // One that is still awaited will be unheard, unless a majority turns out to have stayed up.
+      if (watch.unheard || watch.unproved) {
         doubt(watch);
       }
       return;
