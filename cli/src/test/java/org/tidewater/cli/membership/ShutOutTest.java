@@ -232,12 +232,19 @@ class ShutOutTest {
   @Test
   void aRestartOnOneMachineStartsNoTwinOfAnothersReplica() throws Exception {
     Path machine = copyOf(office);
-    NetworkFolder.deleteTree(machine.resolve("nodes/alder-0"));
-    Files.createSymbolicLink(machine.resolve("nodes/alder-0"), replicas().getFirst().home());
+    replicas().getFirst().kill();
+    try (LocalNetwork here = LocalNetwork.open(machine)) {
+      try {
+        here.processesOf(ALDER).getFirst().start();
 
-    assertThat(live.fail("restart --ledger alder --dir", machine.toString()))
-        .contains("not this machine's");
-    assertThat(machine.resolve("nodes/alder-1/node.log")).doesNotExist();
+        assertThat(live.fail("restart --ledger alder --dir", machine.toString()))
+            .contains("not this machine's");
+        assertThat(machine.resolve("nodes/alder-1/node.log")).doesNotExist();
+      } finally {
+        here.stop();
+        replicas().getFirst().start();
+      }
+    }
   }
 
   @Test
