@@ -9,6 +9,7 @@ import java.util.Set;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.tape.PageLostException;
 import org.tidewater.ledger.view.Events;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Host;
@@ -36,7 +37,7 @@ final class EventFollower implements SimulatedMachine.Watcher {
   public void turned(SimulatedMachine machine, Host host) {
     try {
       followAll(machine, host);
-    } catch (UncheckedIOException e) {
+    } catch (UncheckedIOException | PageLostException e) {
       // Events are read from the disk, and a process may be doomed to die at any such call.
       if (machine.isUp()) {
         throw e;
