@@ -31,6 +31,11 @@ public final class LimitsCommand extends LedgerCommand {
   private Map<String, Integer> raises = new LinkedHashMap<>();
 
   @Override
+  protected void checkOptions() {
+    raises.forEach((limit, value) -> requireWithin(limit, value, 1, Integer.MAX_VALUE));
+  }
+
+  @Override
   protected boolean run(LedgerClient client) throws IOException {
     Integer memoryMib = raises.get(Json.name(Limit.MEMORY_MIB));
     if (memoryMib != null) {

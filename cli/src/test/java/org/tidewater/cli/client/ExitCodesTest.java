@@ -161,6 +161,7 @@ class ExitCodesTest {
         "follow --ledger alder --after -1",
         "statement --ledger alder --from yesterday",
         "open --ledger alder good bad!",
+        "limits --ledger alder --raise accounts=-1",
         "alias a//b"
       })
   void aWrongCallExitsWithTwo(String command) throws IOException {
