@@ -79,7 +79,7 @@ final class Applier {
       case Command.Deliver delivery -> deliver(delivery, inputs, first);
       case Command.LinkState state -> changeLink(state);
       case Command.Recovering finding -> parts.recovery.apply(finding);
-      case Command.Widen widen -> parts.parties.headroom().widenBy(widen.extraMillis());
+      case Command.Widen widen -> parts.parties.widen(widen);
       case Command.Tick _ -> {}
     }
     parts.context.runErrands();

@@ -152,7 +152,7 @@ public final class Ledger {
 
   /** How much longer than the ladder's descent its own parties allow for an outcome. */
   public long wideningMillis() {
-    return parts.parties.headroom().extraMillis();
+    return parts.context.headroom().extraMillis();
   }
 
   /** For reading, as is {@link #closures}. */

@@ -150,8 +150,12 @@ public sealed interface Command {
     }
   }
 
-  /** The leader has found that an outcome could take this much longer than the ladder allows. */
-  record Widen(long extraMillis) implements Command {}
+  /**
+   * The leader has found that an outcome could take this much longer than the ladder allows.
+   *
+   * @param leadMillis the part of that by which a fast clock may put a cut-off late
+   */
+  record Widen(long extraMillis, long leadMillis) implements Command {}
 
   /** Only lets time pass. */
   record Tick() implements Command {}

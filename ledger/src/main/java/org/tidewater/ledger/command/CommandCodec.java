@@ -56,7 +56,8 @@ public final class CommandCodec {
         out.writeByte(30).writeNullable(restrict.child(), LedgerName::write);
         restrict.revision().write(out.writeBoolean(restrict.closed()));
       }
-      case Command.Widen widen -> out.writeByte(40).writeLong(widen.extraMillis());
+      case Command.Widen widen ->
+          out.writeByte(40).writeLong(widen.extraMillis()).writeLong(widen.leadMillis());
       case Command.Excused excused -> excused.child().write(out.writeByte(34));
       case Command.Restored restored ->
           out.writeByte(31).writeList(restored.forgotten(), Newcomer::write);
@@ -104,7 +105,7 @@ public final class CommandCodec {
           new Command.Restrict(
               in.readNullable(LedgerName::read), in.readBoolean(), Revision.read(in));
       case 31 -> new Command.Restored(in.readList(Newcomer::read));
-      case 40 -> new Command.Widen(in.readLong());
+      case 40 -> new Command.Widen(in.readLong(), in.readLong());
       case 35 -> new Command.Unwitnessed(LedgerName.read(in));
       case 32 -> Command.Compared.read(in);
       case 34 -> new Command.Excused(LedgerName.read(in));

@@ -25,6 +25,7 @@ public final class Context {
   private final LedgerConfig config;
   private final LoggedLimits limits;
   private final Memory memory;
+  private final Headroom headroom;
   private final Map<Alarm, Long> alarms = new EnumMap<>(Alarm.class);
 
   private final Hasher hasher = new Hasher();
@@ -46,6 +47,7 @@ public final class Context {
     this.recentCredits = new RecentCredits(salt);
     this.config = config;
     this.limits = new LoggedLimits(config.limits());
+    this.headroom = new Headroom(config.ladder());
     this.memory = new Memory(limits, this::nowMillis);
   }
 
@@ -55,6 +57,10 @@ public final class Context {
 
   public Ladder ladder() {
     return config.ladder();
+  }
+
+  public Headroom headroom() {
+    return headroom;
   }
 
   /** An operator can raise them, so ask at each use. */

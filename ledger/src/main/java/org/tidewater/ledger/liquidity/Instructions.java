@@ -3,6 +3,7 @@ package org.tidewater.ledger.liquidity;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
 
 /**
  * What the waiting room may ask of an instruction, by its number. Nothing here decodes an order.
@@ -15,6 +16,8 @@ public interface Instructions {
   ResolvedLeg stake(long number);
 
   Deadline deadline(long number);
+
+  Scope scope(long number);
 
   int priority(long number);
 

@@ -88,7 +88,9 @@ public final class PauseDraw {
 
   /** The time until a margin before its expiry. */
   private long leftMillis(Waiter waiter, long marginMillis) {
-    long expiryMillis = context.ladder().expiryMillis(instructions.deadline(waiter.number()));
+    long number = waiter.number();
+    long expiryMillis =
+        context.headroom().expiryMillis(instructions.scope(number), instructions.deadline(number));
     return Math.max(0, expiryMillis - marginMillis - context.nowMillis());
   }
 

@@ -28,7 +28,8 @@ final class Backoff {
 
   /** A long rest must not use up the last chance. */
   static void rest(PartyRow row, long millis, Context context) {
-    long leftMillis = context.ladder().expiryMillis(row.deadline()) - context.nowMillis();
+    long leftMillis =
+        context.headroom().expiryMillis(row.scope(), row.deadline()) - context.nowMillis();
     long restMillis = Math.min(millis, Math.max(context.ladder().hopMillis(), leftMillis / 2));
     row.setBackoff(
         row.failures(), Math.max(row.restsUntilMillis(), context.nowMillis() + restMillis));

@@ -7,6 +7,7 @@ import org.tidewater.ledger.liquidity.Instructions;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
 
 /** Answers the waiting room from the parties' rows. */
 final class EnrolledParties implements Instructions {
@@ -30,6 +31,11 @@ final class EnrolledParties implements Instructions {
   @Override
   public Deadline deadline(long number) {
     return table.get(number).deadline();
+  }
+
+  @Override
+  public Scope scope(long number) {
+    return table.get(number).scope();
   }
 
   @Override

@@ -156,7 +156,7 @@ public final class Pacer {
   boolean hasRoom(Order.Settle sale, Ahead ahead, long nowMillis) {
     boolean lagging = nowMillis < queueUntilMillis;
     long waitMillis = Math.max(ahead.queuedMillis(), lagging ? lagMillis.getAsLong() : 0);
-    long leftMillis = context.ladder().expiryMillis(sale.deadline()) - nowMillis;
+    long leftMillis = context.headroom().expiryMillis(sale.scope(), sale.deadline()) - nowMillis;
     if (leftMillis <= 0) {
       // The ledger will say that it is too late, which a client that is in doubt needs to hear.
       return true;

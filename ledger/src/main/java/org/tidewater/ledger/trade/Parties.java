@@ -29,6 +29,7 @@ import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Rows;
+import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
@@ -56,7 +57,6 @@ public final class Parties {
   private final WaitingParties waits;
 
   private final Pacer pacer;
-  private final Headroom headroom;
 
   private final PartyTimers timers;
 
@@ -82,7 +82,6 @@ public final class Parties {
     this.relays = relays;
     this.table = new PartyTable(context.salt());
     this.timers = new PartyTimers(context, table);
-    this.headroom = new Headroom(context);
     this.dues = new Dues(table, book);
 
     this.waits =
@@ -249,8 +248,20 @@ public final class Parties {
     return book;
   }
 
-  public Headroom headroom() {
-    return headroom;
+  /** Those that sleep until an expiry that has now come forward are to wake for the new one. */
+  public void widen(Command.Widen widen) {
+    boolean grows = widen.extraMillis() > context.headroom().extraMillis();
+    context.headroom().widenBy(widen.extraMillis(), widen.leadMillis());
+    if (grows) {
+      table.rows().slots().mapToObj(table::at).forEach(this::wakeByExpiry);
+    }
+  }
+
+  private void wakeByExpiry(PartyRow row) {
+    long expiryMillis = context.headroom().expiryMillis(row.scope(), row.deadline());
+    if (row.timerMillis() != Timers.NEVER && row.timerMillis() > expiryMillis) {
+      timers.set(row, Math.max(expiryMillis, context.nowMillis()));
+    }
   }
 
   Pacer pacer() {
@@ -320,7 +331,7 @@ public final class Parties {
             },
             waits.freeze(
                 book, Frozen.inOrder(Frozen.copyOf(pacer::write), Frozen.copyOf(timers::write))),
-            Frozen.copyOf(headroom::write));
+            Frozen.copyOf(context.headroom()::write));
     return new Snapshot(state, numbers);
   }
 
@@ -339,7 +350,7 @@ public final class Parties {
           pacer.restore(in);
           timers.restore(in);
         });
-    headroom.restore(in);
+    context.headroom().restore(in);
     if (in.isBefore(3) && !room().hasKey()) {
       keyFromPrivateTerms();
     }

@@ -264,7 +264,7 @@ final class Party implements Holder.Owner {
         && row.has(OUT)
         && !parties.waits().waitIfCannotLock(row, stake(OUT))
         && context.ladder().admits(context.nowMillis(), cutoff, row.deadline())
-        && parties.headroom().allows(row.scope(), cutoff, row.deadline());
+        && context.headroom().allows(row.scope(), cutoff, row.deadline());
   }
 
   private void lock(Cutoff cutoff) {
@@ -382,7 +382,7 @@ final class Party implements Holder.Owner {
   }
 
   private long expiryMillis() {
-    return parties.headroom().expiryMillis(row.scope(), row.deadline());
+    return context.headroom().expiryMillis(row.scope(), row.deadline());
   }
 
   private void send(Message.Up message) {

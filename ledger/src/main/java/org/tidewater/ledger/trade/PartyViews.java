@@ -102,7 +102,7 @@ final class PartyViews {
         dueMillis(row),
         0,
         0,
-        row.timeline(parties.headroom().expiryMillis(row.scope(), row.deadline())),
+        row.timeline(context.headroom().expiryMillis(row.scope(), row.deadline())),
         standing);
   }
 

@@ -10,7 +10,6 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.table.Timers;
-import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -74,9 +73,9 @@ final class PayerLine {
   }
 
   /** Whether one that joined now would have time to settle. */
-  boolean admits(Deadline deadline) {
+  boolean admits(long expiryMillis) {
     long waitMillis = (waiting.size() + open.size()) * SECOND_MILLIS / Math.max(1, doneASecond);
-    long leftMillis = context.ladder().expiryMillis(deadline) - context.nowMillis();
+    long leftMillis = expiryMillis - context.nowMillis();
     return !measured || !hasQueue() || waitMillis + waitMillis / 3 <= leftMillis;
   }
 

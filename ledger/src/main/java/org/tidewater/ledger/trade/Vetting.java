@@ -118,7 +118,7 @@ final class Vetting {
   }
 
   private long expiryMillis(Order.Settle order) {
-    return parties.headroom().expiryMillis(order.scope(), order.deadline());
+    return context.headroom().expiryMillis(order.scope(), order.deadline());
   }
 
   private Optional<Refused> checkRoom(Order.Settle order) {

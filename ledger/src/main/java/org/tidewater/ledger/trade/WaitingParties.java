@@ -204,7 +204,8 @@ final class WaitingParties {
         || order.scope().isInternal()
         || order.held()
         || order.notBeforeMillis() > context.nowMillis()
-        || payers(routeOf(order)).admits(order.deadline());
+        || payers(routeOf(order))
+            .admits(context.headroom().expiryMillis(order.scope(), order.deadline()));
   }
 
   private static Route routeOf(Order.Settle order) {

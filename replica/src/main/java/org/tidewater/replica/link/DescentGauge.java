@@ -148,6 +148,10 @@ public final class DescentGauge {
     return descent == null ? loggedMillis > 0 : spreadMillis(descent) > ladder.skewMillis();
   }
 
+  private boolean countsSkew(Descent way) {
+    return spreadMillis(way) > ladder.skewMillis() + STEP_MILLIS;
+  }
+
   private static long spreadMillis(Descent way) {
     return (long) way.leadMillis() + way.trailMillis();
   }
@@ -162,8 +166,9 @@ public final class DescentGauge {
 
   /** Only if it {@link #needsEntry}. */
   public Command takeEntry() {
-    loggedMillis = wideningMillis(Objects.requireNonNull(descent));
-    return new Command.Widen(loggedMillis);
+    Descent way = Objects.requireNonNull(descent);
+    loggedMillis = wideningMillis(way);
+    return new Command.Widen(loggedMillis, countsSkew(way) ? way.leadMillis() : 0);
   }
 
   /**
@@ -171,9 +176,7 @@ public final class DescentGauge {
    * choose the cut-off, so it counts twice. A step is left for errors in measuring.
    */
   private long wideningMillis(Descent way) {
-    long spreadMillis = spreadMillis(way);
-    long skewMillis =
-        spreadMillis > ladder.skewMillis() + STEP_MILLIS ? spreadMillis + way.leadMillis() : 0;
+    long skewMillis = countsSkew(way) ? spreadMillis(way) + way.leadMillis() : 0;
     return Math.max(0, way.millis() - ladder.descentMillis()) + skewMillis;
   }
 }

@@ -1,6 +1,5 @@
-package org.tidewater.ledger.trade;
+package org.tidewater.ledger.context;
 
-import org.tidewater.ledger.context.Context;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Deadline;
@@ -13,27 +12,30 @@ import org.tidewater.protocol.wire.ByteWriter;
  * above are far apart or their clocks differ. This ledger's own parties stop that much sooner.
  */
 public final class Headroom {
-  private final Context context;
+  private final Ladder ladder;
   private long extraMillis;
 
-  Headroom(Context context) {
-    this.context = context;
+  /** The part of that by which a fast clock may put a cut-off late. */
+  private long leadMillis;
+
+  Headroom(Ladder ladder) {
+    this.ladder = ladder;
   }
 
   public long extraMillis() {
     return extraMillis;
   }
 
-  public void widenBy(long millis) {
+  public void widenBy(long millis, long leadMillis) {
     extraMillis = millis;
+    this.leadMillis = leadMillis;
   }
 
   /**
    * From this moment a party starts nothing. A root knows of no widening, and gives each attempt
    * its full length, so there must be time for that too.
    */
-  long expiryMillis(Scope scope, Deadline deadline) {
-    Ladder ladder = context.ladder();
+  public long expiryMillis(Scope scope, Deadline deadline) {
     long soonerMillis =
         applies(scope)
             ? extraMillis + ladder.longestAttemptMillis() - ladder.shortestAttemptMillis()
@@ -41,10 +43,13 @@ public final class Headroom {
     return ladder.expiryMillis(deadline) - soonerMillis;
   }
 
-  /** Whether a lock with this cut-off would be booked or refunded in time. */
-  boolean allows(Scope scope, Cutoff cutoff, Deadline deadline) {
+  /**
+   * Whether a lock with this cut-off would be booked or refunded in time. It has any lead in it
+   * already.
+   */
+  public boolean allows(Scope scope, Cutoff cutoff, Deadline deadline) {
     return !applies(scope)
-        || cutoff.epochMillis() + context.ladder().descentMillis() + extraMillis
+        || cutoff.epochMillis() + ladder.descentMillis() + extraMillis - leadMillis
             <= deadline.epochMillis();
   }
 
@@ -52,11 +57,14 @@ public final class Headroom {
     return extraMillis > 0 && !scope.isInternal();
   }
 
-  void write(ByteWriter out) {
-    out.writeLong(extraMillis);
+  public void write(ByteWriter out) {
+    out.writeLong(extraMillis).writeLong(leadMillis);
   }
 
-  void restore(ByteReader in) {
-    extraMillis = in.isBefore(3) ? 0 : in.readLong();
+  public void restore(ByteReader in) {
+    if (!in.isBefore(3)) {
+      extraMillis = in.readLong();
+      leadMillis = in.readLong();
+    }
   }
 }
