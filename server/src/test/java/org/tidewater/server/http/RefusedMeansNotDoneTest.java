@@ -34,6 +34,7 @@ import org.tidewater.files.iso.Aliases;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.replica.answer.Failure;
@@ -167,6 +168,24 @@ class RefusedMeansNotDoneTest extends WithClient {
         List.of(MoveRequest.of("1", "b", "c", SHARES, 1), MoveRequest.of("2", "a", "b", SHARES, 1));
 
     assertThat(client.move(moves).join().getFirst().ok()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "late-first-copy-runs-out-of-order",
+      withExceptions = AssertionError.class)
+  void soDoesOneWhoseFirstCopyComesLast() {
+    client.open("c").join();
+    client.issue(SupplyRequest.of("i", "a", SHARES, 1)).join();
+    ScriptedReplica first = rig.replicas.getFirst();
+    first.delaying = true;
+    client
+        .move(
+            List.of(
+                MoveRequest.of("1", "b", "c", SHARES, 1), MoveRequest.of("2", "a", "b", SHARES, 1)))
+        .join();
+
+    assertThat(first.deliverDelayed().getFirst()).isInstanceOf(Result.Refused.class);
   }
 
   @Test

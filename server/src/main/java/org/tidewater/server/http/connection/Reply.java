@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.Arrays;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +31,7 @@ import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Wire;
+import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.http.caller.Authenticator;
@@ -43,6 +45,7 @@ import org.tidewater.server.translate.Refusals;
  */
 public final class Reply {
   private static final Logger LOG = LoggerFactory.getLogger(Reply.class);
+  private static final long LEAST_CONFIRMING_MILLIS = 250;
 
   /** Of a client that may be holding its body back until it gets a 100. */
   private enum Expectation {
@@ -64,6 +67,11 @@ public final class Reply {
   private @Nullable HttpResponse response;
   private @Nullable OpenEndedBody stream;
   private boolean needsConfirmation;
+  private final long beganNanos;
+
+  /** How long it took to prove the books fresh, which their confirmation does not get again. */
+  private long provingMillis;
+
   private int weight = 1;
   private int heldBytes;
   private boolean released;
@@ -73,6 +81,7 @@ public final class Reply {
 
   Reply(HttpConnection connection, HttpRequest head) {
     this.connection = connection;
+    beganNanos = loop().ticker().nanoTime();
     method = head.method();
     modern = head.protocolVersion().equals(HttpVersion.HTTP_1_1);
     keepsAlive = modern && HttpUtil.isKeepAlive(head);
@@ -150,6 +159,12 @@ public final class Reply {
   /** It is made from the books, so it leaves only once a majority has had the same. */
   public void awaitConfirmation() {
     needsConfirmation |= response == null;
+    provingMillis = TimeUnit.NANOSECONDS.toMillis(loop().ticker().nanoTime() - beganNanos);
+  }
+
+  /** All that it is to be made from has been confirmed since. */
+  public void noteConfirmed() {
+    needsConfirmation &= response != null;
   }
 
   /** Whether the client says that an earlier copy of this write went unanswered. */
@@ -363,12 +378,19 @@ public final class Reply {
     needsConfirmation &= !headers.contains(HttpHeaderNames.RETRY_AFTER);
     if (needsConfirmation) {
       requireNonNull(caller).replica().whenConfirmed(this::confirmed);
+      if (needsConfirmation && provingMillis > LEAST_CONFIRMING_MILLIS) {
+        long leftMillis = Math.max(LEAST_CONFIRMING_MILLIS, Replica.TIMEOUT_MILLIS - provingMillis);
+        var _ = loop().schedule(() -> confirmed(false), leftMillis, TimeUnit.MILLISECONDS);
+      }
     } else {
       connection.sendFinished();
     }
   }
 
   private void confirmed(boolean sound) {
+    if (!needsConfirmation) {
+      return;
+    }
     if (sound) {
       needsConfirmation = false;
       connection.sendFinished();

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
@@ -45,6 +46,9 @@ public final class LookUps {
   private final Reply reply;
   private final long beganNanos = System.nanoTime();
 
+  /** What the first read found, once a majority has had those books. */
+  private @Nullable Instruction confirmed;
+
   public LookUps(Request request, Reply reply) {
     this.caller = request.caller();
     this.client = request.client();
@@ -74,6 +78,7 @@ public final class LookUps {
 
   /** It has only the time that the first read left over. */
   private void freshen(Instruction own, Consumer<InstructionState> next) {
+    caller.replica().whenConfirmed(sound -> confirmed = sound ? own : null);
     if (own.isDecided()) {
       var _ = reply.loop().schedule(() -> answerInTurn(own, next), OTHER_LEG_MILLIS, MILLISECONDS);
     }
@@ -112,7 +117,13 @@ public final class LookUps {
   /** Many look-ups may have passed the first read before any of their answers was made. */
   private void answerInTurn(Instruction brief, Consumer<InstructionState> next) {
     if (!reply.isOver()) {
-      reply.setShort(brief.order().weight() == 1);
+      boolean isPlain = brief.order().weight() == 1;
+      reply.setShort(isPlain);
+      if (isPlain && brief.equals(confirmed)) {
+        reply.noteConfirmed();
+      } else {
+        reply.awaitConfirmation();
+      }
       ReadSteps.carryOn(caller, reply, () -> reply.begin(() -> answer(brief, next)));
     }
   }
