@@ -20,10 +20,10 @@ import org.tidewater.ledger.command.Rights;
 import org.tidewater.network.topology.TopologyFile;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.config.Credential;
 import org.tidewater.server.config.Heap;
 import org.tidewater.server.disk.Folders;
 import org.tidewater.server.disk.PrivateFiles;
-import org.tidewater.server.http.caller.Credential;
 import org.tidewater.server.pki.Authority;
 import org.tidewater.server.pki.Identity;
 

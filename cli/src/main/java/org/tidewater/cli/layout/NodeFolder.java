@@ -16,12 +16,12 @@ import org.tidewater.api.operator.Cards;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.config.Credential;
 import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.config.OperatorConfig;
 import org.tidewater.server.disk.PrivateFiles;
-import org.tidewater.server.http.caller.Credential;
 import org.tidewater.server.pki.Identity;
 import org.tidewater.server.trust.Known;
 

@@ -17,8 +17,8 @@ import org.tidewater.network.topology.Topology;
 import org.tidewater.network.topology.TopologyFile;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.config.Credential;
 import org.tidewater.server.config.Heap;
-import org.tidewater.server.http.caller.Credential;
 import org.tidewater.server.pki.Authority;
 
 /** Writes a new network's folder: keys, a configuration for each process, and client profiles. */

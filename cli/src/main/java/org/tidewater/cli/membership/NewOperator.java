@@ -38,11 +38,11 @@ import org.tidewater.replica.config.Tuning;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.config.Credential;
 import org.tidewater.server.config.Heap;
 import org.tidewater.server.config.LedgerEntry;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.config.OperatorConfig;
-import org.tidewater.server.http.caller.Credential;
 import org.tidewater.server.pki.Authority;
 import org.tidewater.server.trust.Operator;
 

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.server.http.caller.Credential;
 
 /** Who may call each of a process's ledgers. It holds hashes of tokens, never tokens. */
 public record CredentialList(int version, List<Credential> credentials) {

@@ -46,7 +46,7 @@ import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.Address;
-import org.tidewater.server.http.caller.Credential;
+import org.tidewater.server.config.Credential;
 import org.tidewater.server.http.control.KnownOperators;
 import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.loop.SystemClock;

@@ -46,9 +46,8 @@ class UnconfirmedBooksTest extends WithClient {
   void aReadThatWaitedLongForItsBarrierDoesNotWaitAsLongAgain() {
     EmbeddedChannel channel = rig.connect(replica, head("GET balances", ApiRig.OPERATOR));
     pass(channel, 3);
-    assertThat(aSecondOf(channel)).isEmpty();
 
-    assertThat(aSecondOf(channel) + aSecondOf(channel)).contains("not_fresh");
+    assertThat(aSecondOf(channel)).contains("not_fresh");
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
+import org.tidewater.server.config.Credential;
 import org.tidewater.server.translate.Refusals;
 
 /** Finds who bears a token, among the server's own credentials and those the ledger has issued. */

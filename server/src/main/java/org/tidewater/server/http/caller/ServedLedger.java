@@ -13,6 +13,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.ReplicaStatus;
+import org.tidewater.server.config.Credential;
 import org.tidewater.server.config.ProcessMemory;
 import org.tidewater.server.translate.Refusals;
 

@@ -1,4 +1,4 @@
-package org.tidewater.server.http.caller;
+package org.tidewater.server.config;
 
 import org.tidewater.api.text.Tokens;
 import org.tidewater.ledger.command.ClientId;
