@@ -1,9 +1,12 @@
 package org.tidewater.cli.client;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Instant;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -100,7 +103,18 @@ abstract class SettlingCommand extends InstructingCommand {
       if (offered.isEmpty() || error == null || error.code() != ErrorCode.REFERENCE_CONFLICT) {
         throw e;
       }
-      return report(client.instruct(withDeadline.apply(deadline(client).get())));
+      return report(sendStored(client, withDeadline));
+    }
+  }
+
+  /** The reference is in use, perhaps by this run, so no passing error may say that nothing is. */
+  private CompletableFuture<Receipt> sendStored(
+      LedgerClient client, Function<String, InstructionRequest> withDeadline) {
+    try {
+      return completedFuture(client.instruct(withDeadline.apply(deadline(client).get())).join());
+    } catch (CompletionException e) {
+      ApiError error = ApiException.errorOf(e);
+      return failedFuture(error == null ? e : new ApiException(error.afterDoubt()));
     }
   }
 

@@ -1,0 +1,103 @@
+package org.tidewater.cli.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.api.client.ClientProfile;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.Json;
+import org.tidewater.api.text.Tokens;
+import org.tidewater.cli.live.CommandRun;
+import org.tidewater.server.pki.Authority;
+import org.tidewater.server.pki.Identity;
+
+/** A try with a relative deadline can conflict with the unanswered one before it. */
+class OwnConflictTest {
+  private final Queue<ErrorCode> answers =
+      new ArrayDeque<>(
+          List.of(
+              ErrorCode.UNKNOWN_REFERENCE,
+              ErrorCode.UNKNOWN_OUTCOME,
+              ErrorCode.REFERENCE_CONFLICT));
+
+  @Test
+  void itIsInDoubtIfTheLedgerThenStopsAnswering(@TempDir Path folder) throws Exception {
+    Authority authority = new Authority("alder");
+    HttpsServer server =
+        HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.setHttpsConfigurator(new HttpsConfigurator(tls(authority.issue(List.of("127.0.0.1")))));
+    server.createContext("/v1/ledgers/", this::answer);
+    server.start();
+    try {
+      Path ca = Files.writeString(folder.resolve("ca.crt"), authority.identity().certificatePem());
+      Path profile = folder.resolve("alder.json");
+      new ClientProfile(
+              "alder", List.of("127.0.0.1:" + server.getAddress().getPort()), ca, Tokens.draw())
+          .write(profile);
+
+      CommandRun run =
+          CommandRun.of(
+              List.of(
+                  "instruct",
+                  "--side=sell",
+                  "--account=desk",
+                  "--isin=XS0000000017",
+                  "--quantity=1",
+                  "--amount=1",
+                  "--currency=USD",
+                  "--deadline=10m",
+                  "--timeout=10",
+                  "--profile=" + profile));
+
+      assertThat(answers).isEmpty();
+      assertThat(run.err()).contains("unknown_outcome", "under the reference instruct-");
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      exchange.getRequestBody().readAllBytes();
+      ErrorCode code = Objects.requireNonNullElse(answers.poll(), ErrorCode.UNAVAILABLE);
+      byte[] body =
+          Json.MAPPER
+              .writeValueAsString(new ApiError.Reply(ApiError.of(code, null, "no")))
+              .getBytes(UTF_8);
+      exchange.sendResponseHeaders(code.httpStatus(), body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  private static SSLContext tls(Identity identity) throws GeneralSecurityException, IOException {
+    KeyStore store = KeyStore.getInstance("PKCS12");
+    store.load(null, null);
+    store.setKeyEntry(
+        "own", identity.key(), new char[0], new Certificate[] {identity.certificate()});
+    KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
+    keys.init(store, new char[0]);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(keys.getKeyManagers(), null, null);
+    return context;
+  }
+}
