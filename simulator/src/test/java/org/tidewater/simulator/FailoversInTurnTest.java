@@ -173,6 +173,24 @@ class FailoversInTurnTest {
     assertThat(trade.isSettled()).isTrue();
   }
 
+  @Test
+  void aWideningEndsThoughTheParentChangedItsLeaderUnheard() {
+    Simulation sim = deepest(0);
+    List<Fault> skew = shiftClocks(sim, TopologyBuilder.CENTRAL_BANK, -4_000);
+    assertThat(sim.cluster().books(sim.ledger("fund")).wideningMillis()).isPositive();
+    Fault cut = sim.faults().cut(sim.ledger("alice"), sim.ledger("fund"));
+    Fault pause = sim.faults().pause(sim.leader("alice"));
+    sim.runFor(5_000);
+    pause.heal();
+    skew.forEach(Fault::heal);
+    sim.runFor(5_000);
+
+    cut.heal();
+    sim.runFor(3_000);
+
+    assertThat(sim.cluster().books(sim.ledger("fund")).wideningMillis()).isZero();
+  }
+
   /** The news comes down one ledger at each comparison of clocks. */
   private static List<Fault> shiftClocks(Simulation sim, String ledger, int errorMillis) {
     List<Fault> faults =

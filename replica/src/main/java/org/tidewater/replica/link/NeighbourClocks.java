@@ -42,6 +42,15 @@ public final class NeighbourClocks {
       this.end = end;
     }
 
+    /** On an idle link, only silence shows that the parent has a new leader. */
+    void ask(long nowMillis) {
+      if (answered) {
+        end.sendToLeader(query(nowMillis));
+      } else {
+        end.broadcast(query(nowMillis));
+      }
+    }
+
     LinkFrame query(long nowMillis) {
       askedMillis = nowMillis;
       nonce = nonces.nextLong();
@@ -93,7 +102,7 @@ public final class NeighbourClocks {
     int pauseMillis = pauseMillis();
     if (nowMillis - askedMillis >= pauseMillis) {
       askedMillis = nowMillis;
-      parents.forEach(parent -> parent.end.sendToLeader(parent.query(nowMillis)));
+      parents.forEach(parent -> parent.ask(nowMillis));
     }
     return askedMillis + pauseMillis;
   }
