@@ -2,7 +2,7 @@
 
 ## Found by
 
-The fixer of [unfundable pauses](unfundable-pause-blocks.md).
+Our own reading, while fixing [unfundable pauses](unfundable-pause-blocks.md).
 
 ## How it showed
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
@@ -138,6 +139,37 @@ class AbsenceTest {
     net.pass(15_000);
 
     assertThat(List.of(high.status(), low.status())).containsExactly(SETTLED, SHORT);
+  }
+
+  @Test
+  @ExpectedToFail(value = "absent-payments-starve-a-trade", withExceptions = AssertionError.class)
+  void manyPaymentsWithNoReceiverMakeWayToo() {
+    net.fund("alpha", EURO, 100);
+    for (int i = 0; i < 40; i++) {
+      Order.Settle receipt = Orders.receipt(split(EURO, 100), net.in(3_600_000));
+      pay("alpha", net.instruct("beta", receipt.deferred(0, true)), 5);
+    }
+    Handle present = pay("alpha", receipt(false), 0);
+
+    net.pass(TERM_MILLIS);
+
+    assertThat(present.status()).isEqualTo(SETTLED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "urgent-rival-hands-funds-to-another",
+      withExceptions = AssertionError.class)
+  void whatIsGivenUpForAnUrgentPaymentGoesToNoOther() {
+    net.fund("alpha", EURO, 100);
+    pay("alpha", receipt(true), 9);
+    Handle later = net.instruct("beta", Orders.receipt(split(EURO, 60), net.in(3_600_000)));
+    Handle idle = net.instruct("alpha", Orders.payment(split(EURO, 60), later, 0));
+    pay("alpha", net.instruct("beta", Orders.receipt(split(EURO, 100), net.in(15_000))), 0);
+
+    net.pass(10_000);
+
+    assertThat(idle.status()).isEqualTo(SHORT);
   }
 
   private void stallTheCashRoot(boolean stalled) {
