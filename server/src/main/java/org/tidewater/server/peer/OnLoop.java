@@ -1,6 +1,8 @@
 package org.tidewater.server.peer;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -46,12 +48,20 @@ final class OnLoop extends ChannelInboundHandlerAdapter {
               case ByteBuf buffer -> buffer.readableBytes();
               default -> 0;
             };
-    pass(context, () -> handler.channelRead(context, frame));
+    Object kept = frame instanceof ByteBuf buffer ? unpooled(buffer) : frame;
+    pass(context, () -> handler.channelRead(context, kept));
     Channel channel = context.channel();
     if (aheadBytes >= MOST_AHEAD_BYTES && channel.config().isAutoRead()) {
       channel.config().setAutoRead(false);
       loop.post(() -> channel.eventLoop().execute(() -> readOn(channel)));
     }
+  }
+
+  /** A loop that has closed drops what it is posted, and would never give a pooled buffer back. */
+  private static ByteBuf unpooled(ByteBuf buffer) {
+    ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(buffer));
+    buffer.release();
+    return copy;
   }
 
   private void readOn(Channel channel) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
@@ -16,6 +17,19 @@ import org.tidewater.server.loop.SystemClock;
 
 class OnLoopTest {
   private final List<String> heard = new CopyOnWriteArrayList<>();
+
+  @Test
+  void aFrameThatComesAfterTheLoopHasClosedIsGivenBack() {
+    EventLoop closed = EventLoop.withSocketThread("test", new SystemClock(), _ -> {});
+    closed.close();
+    EmbeddedChannel channel = new EmbeddedChannel();
+    channel.pipeline().addLast(OnLoop.of(closed, channel, new ChannelInboundHandlerAdapter()));
+    ByteBuf frame = Unpooled.wrappedBuffer(new byte[1]);
+
+    channel.writeInbound(frame);
+
+    assertThat(frame.refCnt()).isZero();
+  }
 
   @Test
   void aBusyLoopStopsTheReadingAndThenHearsEverythingInOrder() {
