@@ -172,6 +172,21 @@ class AbsenceTest {
     assertThat(idle.status()).isEqualTo(SHORT);
   }
 
+  @Test
+  @ExpectedToFail(value = "liens-add-up", withExceptions = AssertionError.class)
+  void severalSalesWithNoBuyerKeepTheSharesNoLongerThanOne() {
+    net.fund("alpha", SHARE, 100);
+    for (int priority = 9; priority > 6; priority--) {
+      Order.Settle sale = Orders.sale(split(SHARE, 100), net.in(TERM_MILLIS), priority);
+      net.instruct("alpha", sale.deferred(net.nowMillis + 1_000, false));
+    }
+    Handle low = datedTransfer("alpha");
+
+    net.pass(1_000 + 2_000);
+
+    assertThat(low.status()).isNotEqualTo(SHORT);
+  }
+
   private void stallTheCashRoot(boolean stalled) {
     net.apply("bank1", new Command.LinkState(new LedgerName("C"), stalled));
   }
