@@ -14,8 +14,10 @@ A paused leader held a batch of two moves. The resent copy booked the second, an
 
 ## Fix
 
-None. The original has the same bytes as a client's own new try of the whole batch, which 0.2.0 carries out and programs may rely on. With the rule on every batch, such a program would be refused for ever. The client is told `unknown_outcome` for that move, so no answer is untrue.
+A replica [drops a write whose caller has gone](refused-then-succeeds.md), and the Java client hangs up on a replica that it leaves. That mends the case that was found.
+
+An original that is held up in the network still runs. It has the same bytes as a client's own new try of the whole batch, which 0.2.0 carries out and programs may rely on. With the rule on every batch, such a program would be refused for ever. The client is told `unknown_outcome` for that move, so no answer is untrue.
 
 ## Test
 
-`RefusedMeansNotDoneTest.soDoesOneWhoseFirstCopyComesLast` is expected to fail.
+`RefusedMeansNotDoneTest.aCopyThatLayAtAPausedReplicaIsDroppedIfItsSenderHasGone`. `soDoesOneWhoseFirstCopyComesLast` is expected to fail.

@@ -14,8 +14,20 @@ A refusal does not use up a reference. A copy that was held up on its way has th
 
 ## Fix
 
-Only the sender knows, so any write now takes `Tidewater-Resent: true`, and a refusal that can lift is then `unknown_outcome`. For a client that does not send it, the bug stays open.
+Only the sender knows, so any write now takes `Tidewater-Resent: true`, and a refusal that can lift is then `unknown_outcome`.
+
+Most late copies lie at a replica that is paused, cut off or without a leader, and there a closed connection shows that the sender has given up.
+A replica now passes no write to a leader once its caller has hung up. With epoll, a hang-up is read in the same round as the bytes before it, so this holds for a paused process too.
+
+## Still open
+
+A copy may be held up in the network or a proxy, between two replicas, or on a connection that its sender leaves open. Then nothing but the header tells it from a new try.
 
 ## Test
 
-`RefusedMeansNotDoneTest.anyClientCanSayThatItsWriteIsACopy`. `aCopyThatComesAfterItsRefusalIsRefusedToo` is expected to fail.
+`RefusedMeansNotDoneTest.anyClientCanSayThatItsWriteIsACopy` and `aCopyThatLayAtAPausedReplicaIsDroppedIfItsSenderHasGone`, and `WriteTest.aBatchThatWasHeldUpIsDroppedOnceItsCallerHasGone`.
+`aCopyThatComesAfterItsRefusalIsRefusedToo` is expected to fail.
+
+## Cost
+
+A write whose sender hangs up at once, without waiting for the answer, may now not act.

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -51,19 +52,24 @@ final class ClientCalls {
     this.wake = wake;
   }
 
-  void submit(List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done) {
+  void submit(
+      List<? extends Command.Request> requests,
+      BooleanSupplier awaited,
+      Consumer<Answer<List<Result>>> done) {
     if (requests.isEmpty()) {
       throw new IllegalArgumentException("a batch has at least one request");
     }
-    forward(requests, done);
+    forward(requests, awaited, done);
   }
 
   void tick(Consumer<Answer<List<Result>>> done) {
-    forward(List.of(), done);
+    forward(List.of(), () -> true, done);
   }
 
   private void forward(
-      List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done) {
+      List<? extends Command.Request> requests,
+      BooleanSupplier awaited,
+      Consumer<Answer<List<Result>>> done) {
     wake.run();
     member.noteClient();
     lookInMillis = loop.nowMillis() + LOOK_IN_MILLIS;
@@ -76,7 +82,7 @@ final class ClientCalls {
       held.accept(new Answer.Failed<>(Failure.OVERLOADED));
     } else {
       overloadFilter.submit(
-          agreedMillis(), submissions.queuedMillis(loop.nowMillis()), requests, held);
+          agreedMillis(), submissions.queuedMillis(loop.nowMillis()), requests, awaited, held);
     }
   }
 
@@ -87,8 +93,12 @@ final class ClientCalls {
     }
 
     @Override
-    public void log(List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done) {
-      submissions.add(Requests.of(requests), loop.nowMillis(), Replica.TIMEOUT_MILLIS, done);
+    public void log(
+        List<? extends Command.Request> requests,
+        BooleanSupplier awaited,
+        Consumer<Answer<List<Result>>> done) {
+      submissions.add(
+          Requests.of(requests), loop.nowMillis(), Replica.TIMEOUT_MILLIS, awaited, done);
     }
 
     @Override

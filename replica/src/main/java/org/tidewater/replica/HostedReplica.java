@@ -3,6 +3,7 @@ package org.tidewater.replica;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -270,8 +271,10 @@ final class HostedReplica implements Replica {
 
   @Override
   public void submit(
-      List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done) {
-    clients.submit(requests, done);
+      List<? extends Command.Request> requests,
+      BooleanSupplier awaited,
+      Consumer<Answer<List<Result>>> done) {
+    clients.submit(requests, awaited, done);
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.tidewater.replica;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tidewater.ledger.Ledger;
@@ -33,7 +34,19 @@ public interface Replica {
    * Commits the requests in one log entry, at most once, and gives their results in order. There
    * must be at least one. Calls that succeed were committed in the order in which they were made.
    */
-  void submit(List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done);
+  default void submit(
+      List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done) {
+    submit(requests, () -> true, done);
+  }
+
+  /**
+   * The same, but they go to no leader once they are no longer awaited. A caller who has gone may
+   * have sent them elsewhere, and been refused.
+   */
+  void submit(
+      List<? extends Command.Request> requests,
+      BooleanSupplier awaited,
+      Consumer<Answer<List<Result>>> done);
 
   /**
    * Runs a query on books that reflect everything acknowledged before this call: at this ledger,

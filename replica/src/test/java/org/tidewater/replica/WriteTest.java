@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,29 @@ class WriteTest {
     forward.deliver();
     rig.run(5);
     assertThat(leader.status().lastIndex()).isEqualTo(index);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBatchThatWasHeldUpIsDroppedOnceItsCallerHasGone(boolean atTheLeader) {
+    Machine asked = atTheLeader ? leader : follower;
+    Machine other = rig.followers(Rig.CSD).getLast();
+    rig.commit(other, Orders.open("main"));
+    AtomicBoolean awaited = new AtomicBoolean(true);
+    List<Answer<List<Result>>> answers = new ArrayList<>();
+    rig.drop = frame -> frame.touches(asked);
+    asked.replica().submit(List.of(Orders.issue("gone", Orders.SHARE)), awaited::get, answers::add);
+    asked.replica().submit(List.of(Orders.open("stayed")), answers::add);
+    rig.run(1_500);
+    rig.commit(other, Orders.open("meanwhile"));
+    awaited.set(false);
+    rig.drop = _ -> false;
+    rig.runUntil(() -> answers.size() == 2);
+
+    assertThat(answers)
+        .containsExactly(
+            Rig.failed(Failure.UNKNOWN_OUTCOME), new Answer.Ok<>(List.of(Result.DONE)));
+    assertThat(Orders.has(asked.replica().inspect(), "gone")).isFalse();
   }
 
   @Test

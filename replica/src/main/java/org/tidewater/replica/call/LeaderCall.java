@@ -48,6 +48,11 @@ public abstract class LeaderCall<T> {
   /** What to send to the leader of a term, which is new to this call if it differs from its own. */
   protected abstract PeerMessage message(int leaderTerm, long appliedIndex);
 
+  /** If not, it is given up when it would next be sent. */
+  protected boolean isAwaited() {
+    return true;
+  }
+
   /** The answer if it was sent and time ran out. */
   protected abstract Failure silence();
 

@@ -68,6 +68,10 @@ public final class LeaderCalls<T, C extends LeaderCall<T>> {
     call.done.accept(answer);
   }
 
+  private void giveUp(C call) {
+    finish(call, new Answer.Failed<>(call.wasSent() ? call.silence() : Failure.UNAVAILABLE));
+  }
+
   private void unlink(C call) {
     if (call.before != null) {
       call.before.next = call.next;
@@ -82,8 +86,7 @@ public final class LeaderCalls<T, C extends LeaderCall<T>> {
   /** Expires and sends what is due, and returns when more will be. */
   public long step(GroupMember member, PeerSender peers, long nowMillis) {
     while (!open.isEmpty() && oldest().deadlineMillis <= nowMillis) {
-      C late = oldest();
-      finish(late, new Answer.Failed<>(late.wasSent() ? late.silence() : Failure.UNAVAILABLE));
+      giveUp(oldest());
     }
     int leader = member.readyLeader();
     int term = member.raft().term();
@@ -98,6 +101,10 @@ public final class LeaderCalls<T, C extends LeaderCall<T>> {
     for (C call : review ? all() : fresh) {
       if ((repeat || call.term != term || nowMillis - call.sentMillis >= RESEND_MILLIS)
           && open.containsKey(call.id)) {
+        if (!call.isAwaited()) {
+          giveUp(call);
+          continue;
+        }
         PeerMessage message = call.message(term, member.appliedIndex());
         call.term = term;
         call.sentMillis = nowMillis;

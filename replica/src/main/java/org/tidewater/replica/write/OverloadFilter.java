@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tidewater.ledger.Ledger;
@@ -26,7 +27,10 @@ public final class OverloadFilter {
   public interface Group {
     Ledger books();
 
-    void log(List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done);
+    void log(
+        List<? extends Command.Request> requests,
+        BooleanSupplier awaited,
+        Consumer<Answer<List<Result>>> done);
 
     /** Gives no results, and costs no entry. */
     void catchUp(Consumer<Answer<List<Result>>> done);
@@ -48,6 +52,7 @@ public final class OverloadFilter {
       long wallMillis,
       long queuedMillis,
       List<? extends Command.Request> requests,
+      BooleanSupplier awaited,
       Consumer<Answer<List<Result>>> done) {
     Pacer.Ahead ahead = new Pacer.Ahead(salesAhead, queuedMillis);
     split(
@@ -61,6 +66,7 @@ public final class OverloadFilter {
           salesAhead += sales;
           group.log(
               rest,
+              awaited,
               answer -> {
                 salesAhead -= sales;
                 answered.accept(answer);

@@ -1,6 +1,7 @@
 package org.tidewater.replica.write;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.replica.answer.Answer;
@@ -30,11 +31,15 @@ public final class Submissions implements GroupMember.Listener {
   }
 
   public void add(
-      Requests requests, long nowMillis, long timeoutMillis, Consumer<Answer<List<Result>>> done) {
+      Requests requests,
+      long nowMillis,
+      long timeoutMillis,
+      BooleanSupplier awaited,
+      Consumer<Answer<List<Result>>> done) {
     if (requests.bytes() > MAX_BATCH_BYTES) {
       done.accept(new Answer.Failed<>(Failure.TOO_LARGE));
     } else if (backlog.tryAdd(requests)) {
-      calls.add(new Submission(requests, nowMillis, timeoutMillis, done));
+      calls.add(new Submission(requests, nowMillis, timeoutMillis, awaited, done));
     } else {
       done.accept(new Answer.Failed<>(Failure.OVERLOADED));
     }
@@ -94,6 +99,7 @@ public final class Submissions implements GroupMember.Listener {
 
   private final class Submission extends LeaderCall<List<Result>> {
     private final Requests requests;
+    private final BooleanSupplier awaited;
     private final long addedMillis;
     private long since;
 
@@ -101,10 +107,17 @@ public final class Submissions implements GroupMember.Listener {
         Requests requests,
         long nowMillis,
         long timeoutMillis,
+        BooleanSupplier awaited,
         Consumer<Answer<List<Result>>> done) {
       super(calls.nextId(), nowMillis + timeoutMillis, done);
       this.addedMillis = nowMillis;
       this.requests = requests;
+      this.awaited = awaited;
+    }
+
+    @Override
+    protected boolean isAwaited() {
+      return awaited.getAsBoolean();
     }
 
     @Override

@@ -3,9 +3,11 @@ package org.tidewater.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.tidewater.server.http.ApiRig.OPERATOR;
 import static org.tidewater.server.http.ApiRig.code;
 
+import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -18,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
@@ -143,8 +147,34 @@ class RefusedMeansNotDoneTest extends WithClient {
     assertThat(resend("moves", MOVE.replace("\"b\"", "\"a\""))).contains(" 422 ", "same_account");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"moves", "moves/batch"})
+  void aCopyThatLayAtAPausedReplicaIsDroppedIfItsSenderHasGone(String path) throws Exception {
+    assumeTrue(Epoll.isAvailable(), "only epoll shows a hang-up with the bytes before it");
+    String body = path.equals("moves") ? MOVE : "{\"items\": [" + MOVE + "]}";
+    client.issue(SupplyRequest.of("i", "a", SHARES, 1)).join();
+    CompletableFuture<Void> paused = new CompletableFuture<>();
+    CompletableFuture<Void> resumed = new CompletableFuture<>();
+    try (SSLSocket socket = rig.open("")) {
+      socket.startHandshake();
+      rig.loops
+          .getFirst()
+          .post(() -> {
+            paused.complete(null);
+            resumed.join();
+          });
+      paused.join();
+      socket.getOutputStream().write(request(path, "", body).getBytes(UTF_8));
+    } finally {
+      resumed.complete(null);
+    }
+
+    assertThat(rig.send(OPERATOR, "GET", "instructions/m", "").statusCode()).isEqualTo(404);
+    assertThat(rig.send(OPERATOR, "POST", "moves", MOVE).statusCode()).isEqualTo(201);
+  }
+
   @Test
-  @ExpectedToFail("unless told, a ledger cannot tell a late copy from a new try after the refusal")
+  @ExpectedToFail(value = "refused-then-succeeds", withExceptions = AssertionError.class)
   void aCopyThatComesAfterItsRefusalIsRefusedToo() throws Exception {
     ScriptedReplica first = rig.replicas.getFirst();
     first.delaying = true;
@@ -287,19 +317,20 @@ class RefusedMeansNotDoneTest extends WithClient {
   }
 
   private String resend(String path, String body) throws IOException {
-    String request =
-        """
-        POST /v1/ledgers/csd/%s HTTP/1.1\r
-        Authorization: Bearer %s\r
-        Tidewater-Resent: true\r
-        Connection: close\r
-        Content-Length: %d\r
-        \r
-        %s\
-        """
-            .formatted(path, OPERATOR, body.length(), body);
-    try (SSLSocket socket = rig.open(request)) {
+    try (SSLSocket socket = rig.open(request(path, "Tidewater-Resent: true\r\n", body))) {
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
+  }
+
+  private static String request(String path, String headers, String body) {
+    return """
+    POST /v1/ledgers/csd/%s HTTP/1.1\r
+    Authorization: Bearer %s\r
+    %sConnection: close\r
+    Content-Length: %d\r
+    \r
+    %s\
+    """
+        .formatted(path, OPERATOR, headers, body.length(), body);
   }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tidewater.ledger.Ledger;
@@ -122,7 +123,9 @@ final class ScriptedReplica implements Replica {
 
   @Override
   public void submit(
-      List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done) {
+      List<? extends Command.Request> requests,
+      BooleanSupplier awaited,
+      Consumer<Answer<List<Result>>> done) {
     submissions.incrementAndGet();
     if (delaying) {
       delayed.addAll(requests);
@@ -130,12 +133,19 @@ final class ScriptedReplica implements Replica {
       return;
     }
     call(
-        books -> books.applyAll(System.currentTimeMillis(), List.copyOf(requests)),
+        books ->
+            awaited.getAsBoolean()
+                ? books.applyAll(System.currentTimeMillis(), List.copyOf(requests))
+                : List.<Result>of(),
         answer -> {
           while (!afterNextWrite.isEmpty()) {
             missed.add(afterNextWrite.remove());
           }
-          done.accept(losingResults ? new Answer.Ok<>(List.of()) : answer);
+          if (!awaited.getAsBoolean()) {
+            done.accept(new Answer.Failed<>(Failure.UNKNOWN_OUTCOME));
+          } else {
+            done.accept(losingResults ? new Answer.Ok<>(List.of()) : answer);
+          }
         });
   }
 

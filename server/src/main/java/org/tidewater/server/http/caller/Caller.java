@@ -1,6 +1,7 @@
 package org.tidewater.server.http.caller;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +42,10 @@ public record Caller(
    * Every write goes this way, so that the ledger checks the credential at its place in the log.
    */
   public void submit(
-      List<? extends Command.Request> requests, Consumer<Answer<List<Result>>> done) {
-    replica().submit(signed(requests), done);
+      List<? extends Command.Request> requests,
+      BooleanSupplier awaited,
+      Consumer<Answer<List<Result>>> done) {
+    replica().submit(signed(requests), awaited, done);
   }
 
   public List<? extends Command.Request> signed(List<? extends Command.Request> requests) {

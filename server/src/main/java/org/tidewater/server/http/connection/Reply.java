@@ -282,6 +282,11 @@ public final class Reply {
     }
   }
 
+  /** False from the moment that the client is seen to have hung up, on any thread. */
+  public boolean canBeSent() {
+    return channel().isActive();
+  }
+
   /** Whether nobody is waiting for it any more. */
   public boolean isReleased() {
     return released;

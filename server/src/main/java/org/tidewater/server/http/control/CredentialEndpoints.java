@@ -105,6 +105,7 @@ public final class CredentialEndpoints {
       Caller caller, Access command, CredentialName name, @Nullable String token, Reply reply) {
     caller.submit(
         List.of(command),
+        reply::canBeSent,
         reply.onAnswer(results -> {
           if (results.getFirst() instanceof Result.Refused refused) {
             throw new ApiException(reply.verdict(Refusals.of(refused)));

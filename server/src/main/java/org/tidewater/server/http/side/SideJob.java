@@ -48,11 +48,13 @@ public final class SideJob {
   public void write(Supplier<Runnable> work) {
     long lateNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(LONGEST_WAIT_MILLIS);
     Supplier<Runnable> ifWanted =
-        () ->
-            reply.channel().isActive() && System.nanoTime() - lateNanos < 0
-                ? work.get()
-                : reply::putOff;
+        () -> isAwaited() && System.nanoTime() - lateNanos < 0 ? work.get() : reply::putOff;
     var _ = finish(caller.quota().inOrder(ifWanted, SideWork.THREADS, reply.loop()));
+  }
+
+  /** Whether the client is still there. */
+  public boolean isAwaited() {
+    return reply.canBeSent();
   }
 
   private CompletableFuture<Void> finish(CompletableFuture<Runnable> finish) {

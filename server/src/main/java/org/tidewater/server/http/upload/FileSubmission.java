@@ -159,6 +159,7 @@ final class FileSubmission {
   private void submit(List<Command.Request> requests, Consumer<Answer<List<Result>>> done) {
     caller.submit(
         requests,
+        sideJob::isAwaited,
         answer -> {
           noteTime();
           done.accept(answer);

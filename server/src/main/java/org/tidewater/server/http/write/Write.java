@@ -77,6 +77,7 @@ public final class Write<T> {
   public static void submit(Caller caller, Command.Request command, Reply reply) {
     caller.submit(
         List.of(command),
+        reply::canBeSent,
         reply.onAnswer(results -> {
           Result result = results.getFirst();
           if (!(command instanceof Control control
@@ -167,6 +168,7 @@ public final class Write<T> {
             .replica()
             .submit(
                 encoded,
+                reply::canBeSent,
                 reply.onAnswer(results -> answer.accept(results.subList(first, results.size()))));
   }
 
