@@ -236,9 +236,13 @@ class BadRequestTest {
 
     // All are admitted before any is answered.
     String lookUp = "GET /v1/ledgers/csd/instructions/large" + HEAD;
+    String body = "{\"account\": \"last\"}";
+    String write =
+        "POST /v1/ledgers/csd/accounts%sConnection: close\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(HEAD, body.length(), body);
+    int writesBefore = rig.replicas.getFirst().submissions.get();
     rig.replicas.getFirst().slow = true;
-    try (SSLSocket socket =
-        rig.open((lookUp + "\r\n").repeat(400) + lookUp + "Connection: close\r\n\r\n")) {
+    try (SSLSocket socket = rig.open((lookUp + "\r\n").repeat(401) + write)) {
       while (rig.loops
               .getFirst()
               .executor()
@@ -248,6 +252,10 @@ class BadRequestTest {
         Thread.onSpinWait();
       }
       rig.replicas.getFirst().slow = false;
+      // A client that takes its replies holds none. The write starts once all are made.
+      while (rig.replicas.getFirst().submissions.get() == writesBefore) {
+        Thread.sleep(10);
+      }
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8).contains("HTTP/1.1 429"))
           .isTrue();
     }
