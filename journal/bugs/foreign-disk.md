@@ -19,11 +19,18 @@ The manifest names the operator's first authority, and a start refuses another's
 Data and backups of earlier releases name none, and are stamped at their first start. So `upgrade` compares the replicas' histories, and refuses two that no one group could have. Those differ in an entry at the same position, or in the term of a committed one.
 The second outlasts the log, because a snapshot records where each term ended.
 
+That left a foreign snapshot past the real log's end, at a ledger that had only ever had one leader. But a majority held whatever a snapshot holds, so `upgrade` also refuses one that half of the sound logs fall short of.
+Comparing the books' histories would have needed a replay of each replica, for the same verdicts.
+
 ## Test
 
-`StartErrorsTest.aDiskOfAnotherNetwork`, `GatheredUpgradeTest.anotherNetworksFolderOnAMachineIsRefused` and `ShutOutTest.anotherNetworksBackupIsRefused`. `SurveyTest` also checks that no two disks of one group are told apart, through cuts, elections and wiped disks.
+`StartErrorsTest.aDiskOfAnotherNetwork`, `GatheredUpgradeTest.anotherNetworksFolderOnAMachineIsRefused` and the two after it, and `ShutOutTest.anotherNetworksBackupIsRefused`. `SurveyTest` also checks that no two disks of one group are told apart, through cuts, elections and wiped disks.
+
+## Cost
+
+With one machine gone and another far behind, `upgrade` refuses until the old release has let that one catch up.
 
 ## Still open
 
-Old data passes if its log does not overlap the real one, and its terms fit. That takes a real ledger that has never had a second leader, as any restart of it gives, and a foreign snapshot past its last entry. It then looks like a replica that is far ahead.
-Comparing the history in the books would tell, but each release's books open only after a replay, which yields just the furthest. `SurveyTest.andEvenIfThisGroupHasHadOnlyOneLeader` is expected to fail. `upgrade` keeps every old folder.
+A backup of 0.1.0 or 0.2.0 names no owner, and neither does anything else in it. Two networks that were set up alike could write the same bytes, so `restore` cannot refuse one and take the other.
+The neighbours refuse it unless its links are at their positions. `UpgradeTest.anotherNetworksBackupOfAnEarlierReleaseIsRefused` is expected to fail.

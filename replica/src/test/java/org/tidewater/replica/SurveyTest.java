@@ -8,7 +8,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.replica.store.DiskSurvey;
@@ -50,14 +49,15 @@ class SurveyTest {
   }
 
   @Test
-  @ExpectedToFail(value = "foreign-disk", withExceptions = AssertionError.class)
-  void andEvenIfThisGroupHasHadOnlyOneLeader() throws IOException {
+  void ifThisGroupHasHadOnlyOneLeaderItIsSeenToBeOutOfReach() throws IOException {
     Rig real = Rig.alone(3);
     write(real, "real", 20, null);
     Rig test = Rig.alone(3);
     write(test, "test", 1_000, null);
 
-    assertThat(survey(real.leader(Rig.CSD)).contradicts(survey(test.leader(Rig.CSD)), Rig.CSD))
+    assertThat(
+            survey(real.leader(Rig.CSD))
+                .endsBeforeSnapshotOf(survey(test.leader(Rig.CSD)), Rig.CSD))
         .isTrue();
   }
 

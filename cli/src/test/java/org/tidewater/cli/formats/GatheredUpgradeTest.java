@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
@@ -240,6 +242,40 @@ class GatheredUpgradeTest {
     Folders.deleteIfExists(data(machines, behind, ""));
     assertThat(Upgrade.run(machines, THIS_RELEASE)).isTrue();
     assertAllStartWithTheLastWrite();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneWhoseSnapshotIsPastEveryLogHere(boolean aMachineIsGone) throws Exception {
+    List<Path> others = BusyNetwork.layOut(scratch.resolve("others"));
+    Upgrade.run(others, FIRST_RELEASE);
+    BusyNetwork.age(others);
+    try (BusyNetwork network = new BusyNetwork(others, STOPPED_MILLIS)) {
+      network.run(4_000);
+      for (int account = 0; account < 100; account++) {
+        network.submit("alder", new Command.Open(new AccountPath("test/" + account)));
+      }
+    }
+    Upgrade.run(others, THIS_RELEASE);
+    BusyNetwork.age(others);
+    gather(0, 1, 2);
+    Folders.deleteIfExists(data(gathered, behind, ""));
+    Files.move(data(others, behind, ""), data(gathered, behind, ""));
+    if (aMachineIsGone) {
+      Folders.deleteIfExists(data(gathered, holder, ""));
+    }
+
+    assertThatThrownBy(() -> Upgrade.run(gathered, THIS_RELEASE))
+        .hasMessageContaining("all-" + behind + " is too far ahead");
+  }
+
+  @Test
+  void butOneReplicaMayBeFarBehind() throws Exception {
+    Upgrade.run(machines, THIS_RELEASE);
+    BusyNetwork.age(machines);
+    gather(leader, holder);
+
+    assertThat(Upgrade.run(gathered, THIS_RELEASE)).isTrue();
   }
 
   private void assertAllStartWithTheLastWrite() throws IOException {

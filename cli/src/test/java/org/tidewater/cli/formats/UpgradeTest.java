@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.live.CommandRun;
 import org.tidewater.ledger.Ledger;
@@ -119,6 +120,19 @@ class UpgradeTest {
 
   @Test
   void norDoesARestoreOfTheFirstReleasesBackup() throws Exception {
+    Ledger ledger = restoreUnderANewAuthority();
+
+    assertThat(ledger.limits().memoryMib()).isEqualTo(132);
+    assertThat(ledger.recovery().stage()).isEqualTo(Recovery.Stage.FROM_BACKUP);
+  }
+
+  @Test
+  @ExpectedToFail(value = "foreign-disk", withExceptions = AssertionError.class)
+  void anotherNetworksBackupOfAnEarlierReleaseIsRefused() {
+    assertThatThrownBy(this::restoreUnderANewAuthority).hasMessageContaining("another network's");
+  }
+
+  private Ledger restoreUnderANewAuthority() throws Exception {
     Path config = layOutAlder().get(1);
     NetworkFolder.deleteTree(config.resolveSibling("data"));
     NodeConfig node = ConfigFiles.readNode(config);
@@ -132,10 +146,7 @@ class UpgradeTest {
     try (InputStream in = Files.newInputStream(Samples.file("alder/backup.twb"))) {
       Restore.into(config, new BackupReader(in));
     }
-
-    Ledger ledger = Samples.recover(config.getParent());
-    assertThat(ledger.limits().memoryMib()).isEqualTo(132);
-    assertThat(ledger.recovery().stage()).isEqualTo(Recovery.Stage.FROM_BACKUP);
+    return Samples.recover(config.getParent());
   }
 
   @Test

@@ -94,6 +94,13 @@ public final class DiskSurvey {
     return pedigree(ledger).contradicts(other.pedigree(ledger));
   }
 
+  /**
+   * Whether its log ends before the other's snapshot, so that no entry of theirs can be compared.
+   */
+  public boolean endsBeforeSnapshotOf(DiskSurvey other, LedgerName ledger) {
+    return furthest(ledger).index() < other.pedigree(ledger).snapshot().index();
+  }
+
   /** Whether it has a log or a snapshot. */
   public boolean isUsed() {
     return used;

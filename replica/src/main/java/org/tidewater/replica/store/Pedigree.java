@@ -31,6 +31,10 @@ final class Pedigree {
     termEnds = lineage.termEnds();
   }
 
+  Position snapshot() {
+    return snapshot;
+  }
+
   void add(EntryRun run, long nowCommitted) {
     Position previous = run.previous();
     if (holds(previous.index()) && termAt(previous.index()) == previous.term()) {

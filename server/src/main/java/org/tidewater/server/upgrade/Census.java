@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.port.HostId;
@@ -60,7 +61,24 @@ final class Census {
               "the data of %s has another history of %s than that of %s, so one is another network's, or is from before a restore; gather the right data, or leave the wrong data out"
                   .formatted(host.config().id(), replica.name(), rivals));
         }
+        requireBacking(host.config().id(), replica);
       }
+    }
+  }
+
+  /**
+   * A majority held what any snapshot does. One that most logs here fall short of is a stranger.
+   */
+  private void requireBacking(HostId host, ReplicaConfig replica) throws IOException {
+    DiskSurvey survey = requireNonNull(surveys.get(host));
+    Predicate<HostId> fallsShort =
+        id -> requireNonNull(surveys.get(id)).endsBeforeSnapshotOf(survey, replica.name());
+    List<HostId> against =
+        replica.members().stream().filter(fallsShort.and(id -> counts(id, replica))).toList();
+    if (against.size() >= replica.members().stream().filter(fallsShort.negate()).count()) {
+      throw new IOException(
+          "the data of %s is too far ahead of that of %s to be compared, so it may be another network's; see \"too far ahead\" in docs/runbooks/upgrade.md"
+              .formatted(host, against));
     }
   }
 
