@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -29,7 +30,11 @@ public final class Certificates {
   /** A process's certificate has the card's edition at its issue, as this unit of its subject. */
   public static final String EDITION_UNIT = "edition ";
 
+  /** And the edition that gave its machine its place, which is 0 for the place's first. */
+  public static final String PLACE_UNIT = "placed ";
+
   private static final Pattern EDITION = Pattern.compile("OU=" + EDITION_UNIT + "(\\d{1,9})");
+  private static final Pattern PLACE = Pattern.compile("OU=" + PLACE_UNIT + "(\\d{1,9})");
 
   private Certificates() {}
 
@@ -72,8 +77,17 @@ public final class Certificates {
   }
 
   public static int edition(X509Certificate certificate) {
-    Matcher unit = EDITION.matcher(certificate.getSubjectX500Principal().getName());
-    return unit.find() ? Integer.parseInt(unit.group(1)) : 0;
+    return unit(EDITION, certificate).orElse(0);
+  }
+
+  /** A certificate that does not say is taken to know of every move up to its edition. */
+  static int placed(X509Certificate certificate) {
+    return unit(PLACE, certificate).orElse(edition(certificate));
+  }
+
+  private static OptionalInt unit(Pattern pattern, X509Certificate certificate) {
+    Matcher unit = pattern.matcher(certificate.getSubjectX500Principal().getName());
+    return unit.find() ? OptionalInt.of(Integer.parseInt(unit.group(1))) : OptionalInt.empty();
   }
 
   /** Names prove nothing here, since any authority can put any name in a certificate. */

@@ -26,9 +26,14 @@ public record Edition(
   /**
    * A host that another machine has taken over.
    *
-   * @param edition a certificate issued before this edition no longer speaks for the host
+   * @param edition the one that moved it
    */
-  public record Move(String host, String address, int edition) {}
+  public record Move(String host, String address, int edition) {
+    /** Whether it was issued before this move, or from a folder that had missed it. */
+    public boolean shutsOut(X509Certificate certificate) {
+      return edition > Certificates.placed(certificate);
+    }
+  }
 
   public Edition {
     authorities = List.copyOf(authorities);

@@ -131,10 +131,12 @@ final class Keyring {
 
   /** Whether a {@code replace} was cut short after it had given this process's place away. */
   boolean isReplaced(ProcessPlan process) throws IOException {
-    int issuedAt = Certificates.edition(current(process));
-    return process.loops().stream()
-        .flatMap(loop -> edition().moveOf(loop.host().value()).stream())
-        .anyMatch(move -> move.edition() > issuedAt);
+    X509Certificate certificate = current(process);
+    return movesOf(process).anyMatch(move -> move.shutsOut(certificate));
+  }
+
+  private Stream<Edition.Move> movesOf(ProcessPlan process) {
+    return process.loops().stream().flatMap(loop -> edition().moveOf(loop.host().value()).stream());
   }
 
   /** Gives a process a new key and certificate, and keeps a copy of the one that it had. */
@@ -148,7 +150,8 @@ final class Keyring {
       WholeFile.save(shelf.resolve(Certificates.serial(old) + ".crt"), Identity.pem(List.of(old)));
       Sync.tree(file(".superseded"));
     }
-    Identity identity = authority.issue(List.of(process.machine()), card.number(), life);
+    int placed = movesOf(process).mapToInt(Edition.Move::edition).max().orElse(0);
+    Identity identity = authority.issue(List.of(process.machine()), card.number(), placed, life);
     List<X509Certificate> chain = new ArrayList<>(links());
     chain.addFirst(identity.certificate());
     hand(process);

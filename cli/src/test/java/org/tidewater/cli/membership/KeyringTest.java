@@ -25,7 +25,9 @@ import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.live.CommandRun;
 import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.replica.port.HostId;
 import org.tidewater.server.pki.Authority;
+import org.tidewater.server.trust.Operator;
 import org.tidewater.server.trust.PemFiles;
 
 /** An operator's folder, with no process running. */
@@ -94,6 +96,22 @@ class KeyringTest {
 
     assertThat(certificate("renew")).contains("cut short");
     assertThat(keyring.current(process)).isEqualTo(old);
+  }
+
+  @Test
+  void norDoesOneCountThatAFolderWhichMissedTheReplacementHasRenewed() throws IOException {
+    Keyring stale = new Keyring(folder, "alder");
+    keyring.move(process, List.of());
+    X509Certificate successor = keyring.issue(process, Authority.PROCESS_LIFE);
+    Operator known = Operator.founded("alder", keyring.authority()).updated(keyring.card());
+    stale.revoke(List.of("a"));
+    stale.revoke(List.of("b"));
+
+    X509Certificate renewed = stale.issue(process, Authority.PROCESS_LIFE);
+
+    HostId host = process.loops().getFirst().host();
+    assertThat(known.updated(stale.card()).hasReplaced(host, renewed)).isTrue();
+    assertThat(known.updated(stale.card()).hasReplaced(host, successor)).isFalse();
   }
 
   /** What a command that must fail says. */

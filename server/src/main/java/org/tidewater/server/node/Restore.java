@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.stream.Stream;
 import org.tidewater.api.operator.Card;
@@ -67,11 +68,11 @@ public final class Restore {
 
   /** Its process would never start, and the others would start as a new ledger. */
   private static void checkNotReplaced(Place place, List<Card> cards) throws IOException {
-    int issuedAt = Certificates.edition(PemFiles.read(place.certificate()).getFirst());
+    X509Certificate own = PemFiles.read(place.certificate()).getFirst();
     if (cards.stream()
         .filter(card -> card.operator().equals(place.operator()))
         .flatMap(card -> card.moveOf(place.host().value()).stream())
-        .anyMatch(move -> move.edition() > issuedAt)) {
+        .anyMatch(move -> move.shutsOut(own))) {
       throw new IOException(
           "another machine has replaced " + place.host() + "; restore into its successor's folder");
     }

@@ -133,6 +133,11 @@ public final class Authority {
 
   /** The same, for an operator whose card is at that edition. */
   public Identity issue(Collection<String> hostNames, int edition, Duration life) {
+    return issue(hostNames, edition, edition, life);
+  }
+
+  /** {@code placed} is the edition that last moved its hosts. */
+  public Identity issue(Collection<String> hostNames, int edition, int placed, Duration life) {
     KeyPair subject = newKeys();
     GeneralNames names =
         new GeneralNames(hostNames.stream().map(Authority::name).toArray(GeneralName[]::new));
@@ -144,6 +149,7 @@ public final class Authority {
         sign(
             distinguishedName("node")
                 .addRDN(BCStyle.OU, Certificates.EDITION_UNIT + edition)
+                .addRDN(BCStyle.OU, Certificates.PLACE_UNIT + placed)
                 .build(),
             subject.getPublic(),
             life,

@@ -67,9 +67,7 @@ public record Operator(X509Certificate founding, Card card, List<X509Certificate
 
   /** Whether the host has gone to another machine since this certificate was issued. */
   public boolean hasReplaced(HostId host, X509Certificate certificate) {
-    return moveOf(host)
-        .filter(move -> move.edition() > Certificates.edition(certificate))
-        .isPresent();
+    return moveOf(host).filter(move -> move.shutsOut(certificate)).isPresent();
   }
 
   /**
