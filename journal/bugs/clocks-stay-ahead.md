@@ -26,4 +26,4 @@ and the first must run its timers and pass on claims. The same holds if the pare
 
 ## Cost
 
-After a start, a first entry waits one round trip to a parent, or 1 s if none answers. A ledger whose only parent's clocks are behind by over a minute, and by less than its own outage, waits for them to be put right.
+After a start, a first entry waits one round trip to a parent, or 1 s if none answers. A ledger whose only parent's clocks are behind by over a minute, and by less than its own outage, waits for them to be put right, or for [its operator's word](parents-clock-stops-ledger.md).

@@ -337,6 +337,11 @@ final class HostedReplica implements Replica {
   }
 
   @Override
+  public boolean isOpen() {
+    return member.raft().isOpen();
+  }
+
+  @Override
   public boolean isCopying() {
     return member.isCopying();
   }
@@ -383,6 +388,13 @@ final class HostedReplica implements Replica {
       leading.vouch();
     }
     return true;
+  }
+
+  @Override
+  public boolean vouchForClocks() {
+    wake();
+    Leadership leading = leadership();
+    return leading != null && leading.vouchForClocks();
   }
 
   @Override

@@ -78,7 +78,8 @@ final class Leadership {
     this.pace = new Pace(place(ledger, loop), depth(ledger.config()), raft::distanceMillis);
     this.descent = new DescentGauge(ledger, loop.nowMillis());
     this.neighbourClocks =
-        new NeighbourClocks(ledger, raft, links, uplink, descent, loop.nowMillis());
+        new NeighbourClocks(
+            ledger, raft, links, uplink, descent, loop.ports().observer(), loop.nowMillis());
     this.handover = new Handover(raft);
     this.guard = new RollbackGuard(ledger, raft, loop.config().firstStart(), loop.nowMillis());
     uplink.carriers().keySet().forEach(this::watch);
@@ -126,6 +127,10 @@ final class Leadership {
 
   void vouch() {
     guard.vouch();
+  }
+
+  boolean vouchForClocks() {
+    return neighbourClocks.overrule();
   }
 
   void excuse(LedgerName child) {
@@ -191,6 +196,7 @@ final class Leadership {
     if (ledger.recovery().isServing()) {
       due = Math.min(due, neighbourClocks.step(nowMillis));
     }
+    raft.setOpen(guard.isOpen() && !ledger.recovery().awaitsParent() && raft.clock().hasTime());
     if (!guard.isOpen()) {
       return due;
     }

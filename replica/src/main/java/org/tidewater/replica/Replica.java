@@ -96,6 +96,11 @@ public interface Replica {
 
   ReplicaStatus status();
 
+  /**
+   * Whether its leader, when last heard, was waiting for no parent's word on its books or its time.
+   */
+  boolean isOpen();
+
   /** Whether it is fetching or opening a peer's copy, which it holds beside its own ledger. */
   boolean isCopying();
 
@@ -114,6 +119,13 @@ public interface Replica {
    * @return false, with nothing changed, if its start found damage that only a peer can make up for
    */
   boolean vouchForDisk();
+
+  /**
+   * An operator's word that the group's clocks are right, though a parent's are far behind them.
+   *
+   * @return false unless this replica leads, and its log now goes by those clocks
+   */
+  boolean vouchForClocks();
 
   /**
    * If this replica leads a restored ledger, it tries once to log that the ledger need not wait for

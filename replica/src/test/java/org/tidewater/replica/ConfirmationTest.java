@@ -136,6 +136,73 @@ class ConfirmationTest {
         .noneMatch(path -> path.value().equals("unlogged"));
   }
 
+  @Test
+  void aPeerThatIsOnlySlowHasItsSayBeforeBooksAreCopied() {
+    Rig rig = Rig.alone(3);
+    Machine odd = rig.leader(Rig.CSD);
+    Machine sound = rig.followers(Rig.CSD).getFirst();
+    Machine taker = leftBehind(rig, rig.followers(Rig.CSD).getLast());
+    openUnlogged(odd, "unlogged");
+    applyUnconfirmed(rig, odd, sound);
+    rig.run(2_000);
+    sound.paused = false;
+    rig.run(10_000);
+
+    assertThat(sound.status().phase()).isNotEqualTo(Phase.DIVERGED);
+    assertThat(taker.replica().inspect().accounts(null, null, 9))
+        .noneMatch(path -> path.value().equals("unlogged"));
+  }
+
+  @Test
+  void booksThatChangedOutsideTheLogAreNotCopiedThoughNobodyDisputesThem() {
+    Rig rig = Rig.alone(3);
+    Machine odd = rig.leader(Rig.CSD);
+    Machine taker = leftBehind(rig, rig.followers(Rig.CSD).getLast());
+    rig.followers(Rig.CSD).getFirst().paused = true;
+    openUnlogged(odd, "unlogged");
+    rig.drop = _ -> false;
+    rig.run(30_000);
+
+    assertThat(taker.notices).anyMatch(text -> text.contains("copying"));
+    assertThat(taker.replica().inspect().accounts(null, null, 9))
+        .noneMatch(path -> path.value().equals("unlogged"));
+  }
+
+  @Test
+  void twoOfThreeGoOnThoughTheOnlyPeerThatCouldConfirmACopyIsGone() {
+    Rig rig = Rig.alone(3);
+    Machine leader = rig.leader(Rig.CSD);
+    Machine gone = rig.followers(Rig.CSD).getFirst();
+    Machine taker = leftBehind(rig, rig.followers(Rig.CSD).getLast());
+    applyUnconfirmed(rig, leader, gone);
+
+    assertThat(rig.runUntil(() -> taker.status().appliedIndex() >= leader.status().appliedIndex()))
+        .isLessThan(4_000);
+    rig.commit(leader, Orders.open("later"));
+    assertThat(leader.warnings).anyMatch(text -> text.contains("no peer is there to confirm"));
+  }
+
+  /** It stays cut off, and will need a copy. */
+  private static Machine leftBehind(Rig rig, Machine follower) {
+    rig.drop = frame -> frame.touches(follower);
+    rig.run(25_000);
+    Orders.write(rig, rig.leader(Rig.CSD), "before", 100);
+    return follower;
+  }
+
+  /** The follower is paused between its acknowledgement and its digest, and all cuts end. */
+  private static void applyUnconfirmed(Rig rig, Machine leader, Machine follower) {
+    long index = leader.status().lastIndex();
+    rig.drop =
+        rig.drop.or(
+            frame -> frame.is(PeerMessage.Check.class) || frame.is(PeerMessage.Digest.class));
+    leader.replica().submit(List.of(Orders.open("a")), _ -> {});
+    rig.runUntil(() -> leader.status().appliedIndex() > index);
+    follower.paused = true;
+    rig.drop = _ -> false;
+    leader.replica().submit(List.of(Orders.open("waiting")), _ -> {});
+  }
+
   private static void openUnlogged(Machine machine, String account) {
     Ledger books = machine.replica().inspect();
     books.apply(books.nowMillis(), Orders.open(account));

@@ -155,6 +155,33 @@ class LogTimeTest {
   }
 
   @Test
+  void aLedgerThatAParentsClocksHoldUpSaysWhyAndGoesOnAtItsOperatorsWord() {
+    Rig network = Orders.funded(Rig.network(1));
+    List<Machine> group = network.group(Rig.RESERVE);
+    network.group(Rig.CSD).forEach(Machine::cutPower);
+    group.forEach(Machine::cutPower);
+    network.nowMillis += 2 * HOUR;
+    restart(network.group(Rig.CSD), -HOUR);
+    restart(group, 0);
+    network.run(5_000);
+    Machine at = network.leader(Rig.RESERVE);
+    assertThat(group).noneMatch(machine -> machine.replica().isOpen());
+    assertThat(at.warnings)
+        .singleElement()
+        .asString()
+        .matches(".*logs nothing.* (3599|3600) s ahead of those of csd.*");
+
+    assertThat(network.followers(Rig.RESERVE).getFirst().replica().vouchForClocks()).isFalse();
+    assertThat(at.replica().vouchForClocks()).isTrue();
+    network.commit(at, Orders.open("a"));
+    assertThat(network.wallMillis() - logMillis(at)).isBetween(0L, 10L);
+    assertThat(group).allMatch(machine -> machine.replica().isOpen());
+
+    at.kill();
+    network.commit(network.leader(Rig.RESERVE), Orders.open("b"));
+  }
+
+  @Test
   void aParentWhoseTimeTheLogHasPassedHoldsNothingUp() {
     Rig network = Orders.funded(Rig.network(1));
     network.group(Rig.RESERVE).forEach(Machine::cutPower);

@@ -41,6 +41,21 @@ class UnheardParentTest {
   }
 
   @Test
+  void noReplicaLooksOpenAtAnyMomentBeforeTheParentAnswers() {
+    List<Machine> group = rig.group(Rig.SELLER);
+    cutOff(Rig.CSD);
+    restartWith(disks());
+    for (int millis = 0; millis < 5_000; millis++) {
+      assertThat(group).noneMatch(machine -> machine.replica().isOpen());
+      rig.run(1);
+    }
+
+    cutOff();
+    assertThat(rig.runUntil(() -> group.stream().allMatch(machine -> machine.replica().isOpen())))
+        .isLessThan(500);
+  }
+
+  @Test
   void aLeaderThatDiesWhileItWaitsLeavesTheWaitToTheNext() {
     cutOff(Rig.CSD);
     restartWith(disks());

@@ -208,6 +208,14 @@ public final class LedgerClient implements AutoCloseable {
     return post("vouch", Map.of(), DONE);
   }
 
+  /**
+   * An operator's word that the ledger's clocks are right, although a parent's are far behind. If
+   * they are ahead, the log's time cannot come back.
+   */
+  public CompletableFuture<Done> vouchForClocks() {
+    return post("clocks/vouch", Map.of(), DONE);
+  }
+
   public MembershipClient membership() {
     return new MembershipClient(session);
   }

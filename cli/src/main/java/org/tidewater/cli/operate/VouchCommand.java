@@ -9,7 +9,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "vouch",
     description = {
-      "Lets a restarted replica go on, although a peer or a parent that it waits for is gone.",
+      "Lets a restarted replica go on, although a peer or a parent that it waits for is gone,",
+      "or a parent's clocks are wrong.",
       "Needs an operator's credential."
     })
 public final class VouchCommand extends LedgerCommand {
@@ -18,8 +19,18 @@ public final class VouchCommand extends LedgerCommand {
       description = "Your word that this is the very disk that the replica last wrote to.")
   private boolean confirmed;
 
+  @Option(
+      names = "--clocks-are-right",
+      description = "Your word that this ledger's clocks are right, and a parent's are behind.")
+  private boolean clocks;
+
   @Override
   protected boolean run(LedgerClient client) {
+    if (clocks) {
+      require(!confirmed, "vouch for the disk and for the clocks one at a time");
+      print(client.vouchForClocks().join(), "the ledger goes by its own clocks");
+      return true;
+    }
     require(isGiven("--replica"), "name the replica with --replica");
     LedgerStatus status = client.status(false).join();
     String replica = "replica " + status.replica() + " of " + status.ledger();

@@ -123,6 +123,11 @@ public final class LogClock {
     return OptionalLong.of(estimateMillis());
   }
 
+  /** Whether it has had an agreed time since this machine started or woke. */
+  public boolean hasTime() {
+    return isUsable(carried);
+  }
+
   /** What a majority's clocks have reached, if that is far past the time carried, or none is. */
   public OptionalLong leapMillis() {
     OptionalLong reached = reachedMillis();

@@ -43,6 +43,7 @@ public final class RaftGroup {
   private long polled;
   private long leaderCommitted;
   private long clientUntilMillis;
+  private boolean leaderIsOpen;
 
   /** Holds a log whose entries up to {@code applied} are applied. It is idle until started. */
   public RaftGroup(RaftContext context, EntryRun entries, long applied) {
@@ -121,6 +122,7 @@ public final class RaftGroup {
     leaderCommitted = Math.max(leaderCommitted, append.committed());
     retention.leaderDropped(append.droppedThrough());
     logClock.follow(append.briefing());
+    leaderIsOpen = append.briefing().open();
     if (!take(run)) {
       refuse(leader, run, append.echo());
       return;
@@ -517,6 +519,16 @@ public final class RaftGroup {
   public void assure() {
     currency.assure();
     Objects.requireNonNull(leading).assure();
+  }
+
+  /** Hears whether this leader still waits for a parent's word on its books or its time. */
+  public void setOpen(boolean open) {
+    Objects.requireNonNull(leading).setOpen(open);
+  }
+
+  /** What this leader was last told of that, or this follower by its leader. */
+  public boolean isOpen() {
+    return leading != null ? leading.isOpen() : leaderIsOpen;
   }
 
   private long now() {

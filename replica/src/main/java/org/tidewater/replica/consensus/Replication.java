@@ -78,6 +78,7 @@ final class Replication {
   private long round;
   private boolean watchful = true;
   private boolean assured;
+  private boolean open;
 
   /** Since when an entry or a confirmation has waited with no progress. */
   private long waitingSinceMillis = NEVER;
@@ -137,6 +138,18 @@ final class Replication {
       assured = true;
       followers.forEach(follower -> follower.dueMillis = 0);
     }
+  }
+
+  /** Tells the followers of a change at once, since their readiness goes by it. */
+  void setOpen(boolean now) {
+    if (open != now) {
+      open = now;
+      followers.forEach(follower -> follower.dueMillis = 0);
+    }
+  }
+
+  boolean isOpen() {
+    return open;
   }
 
   /** For a while this follower gets everything at once. */
@@ -401,6 +414,7 @@ final class Replication {
                     follower.earliestMillis(nowMillis),
                     clock.neighbourMillis(),
                     assured,
+                    open,
                     !follower.toldOutOfTouch),
                 wantsReply,
                 trimmed && mayCopy(follower, nowMillis)));

@@ -6,6 +6,7 @@ import java.util.random.RandomGenerator;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.replica.consensus.LogClock;
 import org.tidewater.replica.consensus.RaftGroup;
+import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.wire.LinkFrame;
 
 /**
@@ -63,11 +64,14 @@ public final class NeighbourClocks {
   private final RaftGroup raft;
   private final LogClock clock;
   private final DescentGauge gauge;
+  private final Observer observer;
   private final List<Parent> parents;
   private long askedMillis;
 
   /** Since when the group's own clocks have not sufficed to tell the time. */
   private long unsureSinceMillis = NEVER;
+
+  private boolean warned;
 
   public NeighbourClocks(
       Ledger ledger,
@@ -75,10 +79,12 @@ public final class NeighbourClocks {
       LinkEnds links,
       Uplink uplink,
       DescentGauge gauge,
+      Observer observer,
       long nowMillis) {
     this.ledger = ledger;
     this.raft = raft;
     this.gauge = gauge;
+    this.observer = observer;
     this.clock = raft.clock();
     this.parents =
         ledger.config().neighbours().stream()
@@ -94,9 +100,11 @@ public final class NeighbourClocks {
     if (leap.isPresent() && isBorneOut(leap.getAsLong(), nowMillis)) {
       clock.accept(leap.getAsLong());
     } else if (leap.isPresent() || clock.isSplit()) {
+      leap.ifPresent(leapMillis -> warnOfVeto(leapMillis, nowMillis));
       return enquire(nowMillis);
     }
     unsureSinceMillis = NEVER;
+    warned = false;
     parents.forEach(parent -> parent.offsetMillis = NEVER);
     gauge.noteGroup(raft.lastTripMillis(), nowMillis);
     int pauseMillis = pauseMillis();
@@ -136,6 +144,36 @@ public final class NeighbourClocks {
     }
     return ledger.nowMillis() >= leastMillis
         || (!contradicted && unsureSinceMillis <= nowMillis - SILENCE_MILLIS);
+  }
+
+  /** Not before each parent has had its time to bear the leap out. */
+  private void warnOfVeto(long leapMillis, long nowMillis) {
+    if (warned || unsureSinceMillis > nowMillis - SILENCE_MILLIS) {
+      return;
+    }
+    warned = true;
+    for (Parent parent : parents) {
+      if (parent.offsetMillis != NEVER) {
+        observer.warn(
+            "%s: %s, since its clocks are %d s ahead of those of %s; see docs/runbooks/vouch.md"
+                .formatted(
+                    ledger.config().name(),
+                    clock.hasTime() ? "goes on from its earlier time" : "logs nothing",
+                    (leapMillis - nowMillis - parent.offsetMillis) / 1_000,
+                    parent.end.link().neighbour()));
+      }
+    }
+  }
+
+  /** Follows the group's clocks on an operator's word. Returns false if they show no one time. */
+  public boolean overrule() {
+    clock
+        .leapMillis()
+        .ifPresent(leapMillis -> {
+          observer.warn(ledger.config().name() + ": an operator has vouched for its clocks");
+          clock.accept(leapMillis);
+        });
+    return raft.agreedMillis().isPresent();
   }
 
   private long enquire(long nowMillis) {

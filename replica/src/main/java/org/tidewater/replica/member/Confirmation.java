@@ -118,7 +118,10 @@ public final class Confirmation {
   void receive(int from, PeerMessage.Check check) {
     long index = check.applied().index();
     Peer peer = peers.get(from);
-    log.raft().learnCommitted(check.applied());
+    // A later term's commit may be news to a leader that this replica would still follow.
+    if (check.term() <= log.raft().term()) {
+      log.raft().learnCommitted(check.applied());
+    }
     if (index > log.applied().index()) {
       log.applyCommitted();
     }
@@ -129,7 +132,7 @@ public final class Confirmation {
     if (!crossCheck.remembers(index)) {
       return;
     }
-    if (!crossCheck.check(check.kind(), index).equals(check)) {
+    if (!crossCheck.check(check.kind(), check.term(), index).equals(check)) {
       crossCheck.receive(from, new PeerMessage.Digest(check.applied(), check.digest(), false));
     } else if (check.kind() == KEPT) {
       peer.kept = Math.max(peer.kept, index);
@@ -264,6 +267,6 @@ public final class Confirmation {
   }
 
   private void send(int peer, PeerMessage.Check.Kind kind, long index) {
-    context.peers().send(peer, crossCheck.check(kind, index));
+    context.peers().send(peer, crossCheck.check(kind, log.raft().term(), index));
   }
 }

@@ -15,8 +15,8 @@ import org.tidewater.replica.wire.PeerMessage;
 
 /** A replica's trade in copies and pages of history: those that it gives, and those it fetches. */
 final class Copies {
-  /** If nobody confirms or disputes the books in this time, their taker is all that is left to. */
-  private static final int CONFIRM_MILLIS = 500;
+  /** Peers that neither confirm nor dispute the books in this time are gone, and not just slow. */
+  private static final int CONFIRM_MILLIS = 3_000;
 
   private static final int REST_MILLIS = 2_000;
 
@@ -130,8 +130,19 @@ final class Copies {
 
     @Override
     public void clear(Consumer<Boolean> done) {
+      long deadlineMillis = now() + CONFIRM_MILLIS;
       confirmation.await(
-          now() + CONFIRM_MILLIS, confirmed -> done.accept(confirmed || !crossCheck.isDisputed()));
+          deadlineMillis, confirmed -> done.accept(confirmed || areTheOnlyOnes(deadlineMillis)));
+    }
+
+    /** Without such a copy, two sound replicas of three would wait for the third for ever. */
+    private boolean areTheOnlyOnes(long deadlineMillis) {
+      boolean only = now() >= deadlineMillis && !crossCheck.isDisputed() && log.isUntouched();
+      if (only) {
+        observer.warn(
+            context.ledger() + ": gives a copy whose newest entries no peer is there to confirm");
+      }
+      return only;
     }
   }
 }

@@ -93,9 +93,9 @@ public final class CrossCheck {
   }
 
   /** Only at an index that it {@link #remembers}. */
-  PeerMessage.Check check(PeerMessage.Check.Kind kind, long index) {
+  PeerMessage.Check check(PeerMessage.Check.Kind kind, int term, long index) {
     int slot = (int) (index % REMEMBERED);
-    return new PeerMessage.Check(kind, new Position(terms[slot], index), digests[slot]);
+    return new PeerMessage.Check(kind, term, new Position(terms[slot], index), digests[slot]);
   }
 
   void reportSoon() {

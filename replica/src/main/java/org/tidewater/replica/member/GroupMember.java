@@ -344,6 +344,7 @@ public final class GroupMember {
     }
     log.applyIncludedIn(image);
     stage = Stage.INSTALLING;
+    raft().recount(); // Or a sync that is under way could end in a commit.
     confirmation.reset();
     if (image.position().index() <= applied().index()) {
       resume(log.books(), copy);

@@ -40,7 +40,7 @@ final class PeerCodec {
         out.writeLong(m.value()).writeBoolean(m.disputed());
       }
       case PeerMessage.Check m -> {
-        m.applied().write(out.writeByte(41).writeEnum(m.kind()));
+        m.applied().write(out.writeByte(41).writeEnum(m.kind()).writeInt(m.term()));
         out.writeLong(m.digest());
       }
       case PeerMessage.OnDisk m -> m.entry().write(out.writeByte(42));
@@ -132,12 +132,19 @@ final class PeerCodec {
     write(briefing.agreedMillis(), out);
     write(briefing.earliestMillis(), out);
     write(briefing.neighbourMillis(), out);
-    out.writeBoolean(briefing.assured()).writeBoolean(briefing.inTouch());
+    out.writeBoolean(briefing.assured())
+        .writeBoolean(briefing.open())
+        .writeBoolean(briefing.inTouch());
   }
 
   private static PeerMessage.Briefing readBriefing(ByteReader in) {
     return new PeerMessage.Briefing(
-        readTime(in), readTime(in), readTime(in), in.readBoolean(), in.readBoolean());
+        readTime(in),
+        readTime(in),
+        readTime(in),
+        in.readBoolean(),
+        in.readBoolean(),
+        in.readBoolean());
   }
 
   private static void write(OptionalLong millis, ByteWriter out) {
@@ -203,7 +210,10 @@ final class PeerCodec {
       case 40 -> new PeerMessage.Digest(Position.read(in), in.readLong(), in.readBoolean());
       case 41 ->
           new PeerMessage.Check(
-              in.readEnum(PeerMessage.Check.Kind.values()), Position.read(in), in.readLong());
+              in.readEnum(PeerMessage.Check.Kind.values()),
+              in.readInt(),
+              Position.read(in),
+              in.readLong());
       case 42 -> new PeerMessage.OnDisk(Position.read(in));
       default -> throw new MalformedException("no such peer message: " + tag);
     };

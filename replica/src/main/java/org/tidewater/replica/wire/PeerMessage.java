@@ -51,6 +51,7 @@ public sealed interface PeerMessage {
    * @param earliestMillis this was written no sooner, on the receiver's own monotonic clock
    * @param neighbourMillis a parent's or the other root's, if it has heard one lately
    * @param assured its log is known not to be one that the whole group has gone back to
+   * @param open it waits for no parent's word on its books or its time
    * @param inTouch it hears this follower, and has the entries that it lacks
    */
   record Briefing(
@@ -58,10 +59,11 @@ public sealed interface PeerMessage {
       OptionalLong earliestMillis,
       OptionalLong neighbourMillis,
       boolean assured,
+      boolean open,
       boolean inTouch) {
     public static final Briefing NONE =
         new Briefing(
-            OptionalLong.empty(), OptionalLong.empty(), OptionalLong.empty(), false, false);
+            OptionalLong.empty(), OptionalLong.empty(), OptionalLong.empty(), false, false, false);
   }
 
   /**
@@ -169,8 +171,12 @@ public sealed interface PeerMessage {
    */
   record Digest(Position applied, long value, boolean disputed) implements PeerMessage {}
 
-  /** The sender's running digest at a committed entry, on which somebody's answer may wait. */
-  record Check(Kind kind, Position applied, long digest) implements PeerMessage {
+  /**
+   * The sender's running digest at a committed entry, on which somebody's answer may wait.
+   *
+   * @param term the sender's, by which that entry was committed
+   */
+  record Check(Kind kind, int term, Position applied, long digest) implements PeerMessage {
     public enum Kind {
       /** Asks for one of the other two, for that entry. */
       ASK,

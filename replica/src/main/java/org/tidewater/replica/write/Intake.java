@@ -46,7 +46,9 @@ public final class Intake {
     }
     // Neither a batch that is too old nor any before it will be taken, so the next need not wait.
     // It makes no entry, so a horizon at the applied index would make every later batch too old.
-    seen.put(batch.id(), new Seen(tooOld ? horizon : appliedIndex, nowMillis));
+    // Its sender may have applied more than this leader has.
+    long forgottenAt = tooOld ? horizon : Math.max(appliedIndex, batch.since());
+    seen.put(batch.id(), new Seen(forgottenAt, nowMillis));
     if (tooOld) {
       return null;
     }

@@ -193,6 +193,7 @@ public final class HttpApi {
       case PREPARE_RAISE -> LimitEndpoints.prepare(caller, body, reply);
       case EXCUSE -> ProcedureEndpoints.excuse(caller, body, reply);
       case VOUCH -> ProcedureEndpoints.vouch(caller, reply);
+      case VOUCH_FOR_CLOCKS -> ProcedureEndpoints.vouchForClocks(caller, reply);
     }
   }
 

@@ -40,6 +40,7 @@ class MisleadingAnswersTest extends WithClient {
         "drain?drain_revision=0",
         "alarms/clear?alarm_revision=0",
         "vouch",
+        "clocks/vouch",
         "instructions/in/cancel",
         "instructions/in/hold?hold_revision=0",
         "instructions/in/release?hold_revision=0"
@@ -52,6 +53,16 @@ class MisleadingAnswersTest extends WithClient {
     assertThat(List.of("", "{}"))
         .allSatisfy(
             body -> assertThat(rig.send(OPERATOR, "POST", path, body).statusCode()).isEqualTo(200));
+  }
+
+  @Test
+  void aLedgerThatWaitsForItsParentsTimeIsNotReadyUntilItsClocksAreVouchedFor() throws Exception {
+    rig.replicas.forEach(replica -> replica.open = false);
+    assertThat(rig.send(OPERATOR, "GET", "health", "").body())
+        .contains("unavailable", "its books or its time");
+
+    assertThat(rig.send(OPERATOR, "POST", "clocks/vouch", "").statusCode()).isEqualTo(200);
+    assertThat(rig.send(OPERATOR, "GET", "health", "").statusCode()).isEqualTo(200);
   }
 
   @Test

@@ -218,7 +218,8 @@ class OpenApiTest {
     call(Endpoint.HAND_OVER, "hand-over", new Procedure.HandOver(0));
     call(Endpoint.STATUS, "status?hash=true", null);
     call(Endpoint.CLEAR_ALARMS, "alarms/clear?alarm_revision=0", null);
-    for (Endpoint endpoint : List.of(Endpoint.EVENTS, Endpoint.HEALTH, Endpoint.VOUCH)) {
+    for (Endpoint endpoint :
+        List.of(Endpoint.EVENTS, Endpoint.HEALTH, Endpoint.VOUCH, Endpoint.VOUCH_FOR_CLOCKS)) {
       call(endpoint, endpoint.path(), null);
     }
     call(Endpoint.INTRODUCTION, "introduction", null);

@@ -49,6 +49,9 @@ final class ScriptedReplica implements Replica {
   /** While false, it answers nothing and shows no events, like a replica that is cut off. */
   volatile boolean connected = true;
 
+  /** While false, its leader waits for a parent's word. */
+  volatile boolean open = true;
+
   /** While true, it has a leader but holds its answers back. */
   volatile boolean slow;
 
@@ -240,6 +243,17 @@ final class ScriptedReplica implements Replica {
   public boolean vouchForDisk() {
     connected = true;
     return true;
+  }
+
+  @Override
+  public boolean vouchForClocks() {
+    open = true;
+    return true;
+  }
+
+  @Override
+  public boolean isOpen() {
+    return open;
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.ClientId;
@@ -19,6 +20,12 @@ import org.tidewater.server.translate.Refusals;
 
 /** One replica behind the API, with those who may call it and those who follow it. */
 public final class ServedLedger {
+  private static final ApiError STARTING =
+      ApiError.of(
+          ErrorCode.UNAVAILABLE,
+          null,
+          "the ledger waits for its parents to confirm its books or its time; if that lasts, its"
+              + " leader's log says why");
 
   private final Replica replica;
   private final ReadTurns turns;
@@ -77,14 +84,14 @@ public final class ServedLedger {
     return status.isCaughtUp() && status.leader().isPresent();
   }
 
-  /** Null if it has caught up, knows a leader and is not frozen. */
+  /** Null if it has caught up, knows a leader that waits for no parent, and is not frozen. */
   public @Nullable ApiError whyNotReady() {
     if (!hasLeader()) {
       return Refusals.of(Failure.UNAVAILABLE);
     }
     Ledger books = replica.inspect();
     if (!books.isFrozen()) {
-      return null;
+      return replica.isOpen() ? null : STARTING;
     }
     if (books.recovery().isServing() && books.recovery().awaitsParent()) {
       return Refusals.of(Failure.PARENT_UNHEARD);

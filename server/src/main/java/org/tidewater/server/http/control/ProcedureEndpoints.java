@@ -62,6 +62,16 @@ public final class ProcedureEndpoints {
     reply.ok(new Done(true));
   }
 
+  public static void vouchForClocks(Caller caller, Reply reply) {
+    if (!caller.replica().vouchForClocks()) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE,
+          null,
+          "this replica does not lead, or its group's clocks disagree with each other");
+    }
+    reply.ok(new Done(true));
+  }
+
   /** An issued credential will not do: the restored books may have forgotten its revocation. */
   public static void excuse(Caller caller, ByteBuf body, Reply reply) {
     if (caller.issued() != null) {

@@ -60,7 +60,8 @@ public enum Endpoint {
   PREPARE_RAISE("POST", "limits/prepare"),
   CLEAR_ALARMS("POST", "alarms/clear"),
   EXCUSE("POST", "excuse"),
-  VOUCH("POST", "vouch");
+  VOUCH("POST", "vouch"),
+  VOUCH_FOR_CLOCKS("POST", "clocks/vouch");
 
   private static final Endpoint[] ALL = values();
   private static final String BY_REFERENCE = "instructions/";
@@ -127,7 +128,8 @@ public enum Endpoint {
       case PROCESS, AUDIT, RAISE_LIMIT, PREPARE_RAISE -> true;
       case CREDENTIALS, ISSUE_CREDENTIAL, REVOKE_CREDENTIAL -> true;
       case CONDITION, BACKUP, HAND_OVER, SUSPEND, DRAIN, RESUME, EXCUSE -> true;
-      case ISSUE, ISSUE_BATCH, REDEEM, REDEEM_BATCH, METRICS, CLEAR_ALARMS, VOUCH -> true;
+      case ISSUE, ISSUE_BATCH, REDEEM, REDEEM_BATCH, METRICS, CLEAR_ALARMS -> true;
+      case VOUCH, VOUCH_FOR_CLOCKS -> true;
       default -> false;
     };
   }
@@ -135,7 +137,8 @@ public enum Endpoint {
   /** A file takes many entries of the log, and the procedures named here take none. */
   public RequestOrder.Kind kind() {
     return switch (this) {
-      case UPLOAD, HAND_OVER, VOUCH, EXCUSE, PUBLISH_CARD -> RequestOrder.Kind.ALONE;
+      case UPLOAD, HAND_OVER, VOUCH, VOUCH_FOR_CLOCKS, EXCUSE, PUBLISH_CARD ->
+          RequestOrder.Kind.ALONE;
       default -> method.equals("GET") ? RequestOrder.Kind.READ : RequestOrder.Kind.WRITE;
     };
   }
@@ -143,7 +146,7 @@ public enum Endpoint {
   /** Whether it is a POST whose path and query say everything. */
   public boolean takesNoFields() {
     return switch (this) {
-      case CANCEL, HOLD, RELEASE, DRAIN, CLEAR_ALARMS, VOUCH -> true;
+      case CANCEL, HOLD, RELEASE, DRAIN, CLEAR_ALARMS, VOUCH, VOUCH_FOR_CLOCKS -> true;
       default -> false;
     };
   }
