@@ -9,7 +9,9 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -28,6 +30,10 @@ final class Call<T> implements Exchange {
   private final String path;
   private byte @Nullable [] body;
   private @Nullable Supplier<byte[]> rewrite;
+
+  /** What it said in tries that may have taken effect, if it has been rewritten since. */
+  private final Queue<byte[]> earlierBodies = new ArrayDeque<>();
+
   private final Function<byte[], T> reader;
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private @Nullable ScheduledFuture<?> timer;
@@ -169,6 +175,9 @@ final class Call<T> implements Exchange {
       return;
     }
     if (rewrite != null && lastError != null) {
+      if (inDoubt) {
+        earlierBodies.add(requireNonNull(body));
+      }
       body = rewrite.get();
     }
     replica = session.current();
@@ -183,7 +192,12 @@ final class Call<T> implements Exchange {
 
   private void refused(ApiError error, long retryAfterMillis) {
     inDoubt |= error.code() == ErrorCode.UNKNOWN_OUTCOME;
-    if (error.code() == ErrorCode.OVERLOADED && !waitsOutOverload && !inDoubt) {
+    if (error.code() == ErrorCode.REFERENCE_CONFLICT && !earlierBodies.isEmpty()) {
+      // The reference is taken, so this can only show whether that was by an earlier try.
+      rewrite = null;
+      body = earlierBodies.remove();
+      session.later(this::send, 0);
+    } else if (error.code() == ErrorCode.OVERLOADED && !waitsOutOverload && !inDoubt) {
       fail(error);
     } else if (error.code() == ErrorCode.OVERLOADED) {
       // Room for reads and files is each replica's own, and the others may be idle.

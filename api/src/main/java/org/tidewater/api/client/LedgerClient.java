@@ -82,7 +82,7 @@ public final class LedgerClient implements AutoCloseable {
 
   /**
    * For a deadline that counts from now: each try asks for its instruction afresh, and must not
-   * block. If an unanswered try took effect, the next can get {@code reference_conflict}.
+   * block. If an unanswered try took effect, that one's receipt is given.
    */
   public CompletableFuture<Receipt> instructAfresh(Supplier<InstructionRequest> instruction) {
     Supplier<byte[]> body = () -> Json.MAPPER.writeValueAsBytes(instruction.get());

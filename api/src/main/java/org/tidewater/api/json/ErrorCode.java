@@ -94,7 +94,6 @@ public enum ErrorCode {
           SAME_ACCOUNT,
           ASSET_NOT_HELD_HERE,
           NOT_A_ROOT,
-          DEADLINE_TOO_NEAR,
           TICKET_REQUIRED,
           TICKET_UNEXPECTED,
           TICKET_MISMATCH,
@@ -103,8 +102,7 @@ public enum ErrorCode {
           LADDER_DIFFERS,
           TOO_DEEP,
           WRONG_PARENT,
-          NOT_INTERNAL,
-          CREDENTIAL_CONFLICT ->
+          NOT_INTERNAL ->
           true;
       default -> false;
     };

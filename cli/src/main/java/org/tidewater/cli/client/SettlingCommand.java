@@ -5,10 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Instant;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -77,8 +75,7 @@ abstract class SettlingCommand extends InstructingCommand {
       description = "Waits for the outcome, and fails unless it is settled.")
   private boolean waits;
 
-  /** The deadlines that this run has counted from now. */
-  private final Set<Instant> offered = ConcurrentHashMap.newKeySet();
+  private boolean countsFromNow;
 
   /** Sends the instruction that has the given deadline. */
   final boolean settle(LedgerClient client, Function<String, InstructionRequest> withDeadline) {
@@ -93,21 +90,23 @@ abstract class SettlingCommand extends InstructingCommand {
     return state.status() == InstructionStatus.SETTLED;
   }
 
-  /** The conflict may be with this run's own copy, or with one that came just after the look-up. */
+  /** The conflict may be with an earlier run's copy, which came just after the look-up. */
   private Receipt send(LedgerClient client, Function<String, InstructionRequest> withDeadline) {
     Supplier<String> first = deadline(client);
     try {
       return report(client.instructAfresh(() -> withDeadline.apply(first.get())));
     } catch (CompletionException e) {
       ApiError error = ApiException.errorOf(e);
-      if (offered.isEmpty() || error == null || error.code() != ErrorCode.REFERENCE_CONFLICT) {
+      if (!countsFromNow || error == null || error.code() != ErrorCode.REFERENCE_CONFLICT) {
         throw e;
       }
       return report(sendStored(client, withDeadline));
     }
   }
 
-  /** The reference is in use, perhaps by this run, so no passing error may say that nothing is. */
+  /**
+   * The reference is in use, perhaps by this command, so no passing error may say that nothing is.
+   */
   private CompletableFuture<Receipt> sendStored(
       LedgerClient client, Function<String, InstructionRequest> withDeadline) {
     try {
@@ -144,8 +143,7 @@ abstract class SettlingCommand extends InstructingCommand {
     InstructionState earlier = earlier(client);
     if (earlier != null && earlier.instruction() != null && earlier.timeline() != null) {
       String first = requireNonNull(earlier.instruction().deadline());
-      if (offered.contains(Instant.parse(first))
-          || term.gave(Instant.parse(first), earlier.timeline().instructedAt(), timeout())) {
+      if (term.gave(Instant.parse(first), earlier.timeline().instructedAt(), timeout())) {
         return first::toString;
       }
       throw new ApiException(
@@ -154,11 +152,8 @@ abstract class SettlingCommand extends InstructingCommand {
           "this reference was first sent with another term; to send it unchanged, give --deadline "
               + first);
     }
-    return () -> {
-      Instant fresh = term.from(Instant.now());
-      offered.add(fresh);
-      return fresh.toString();
-    };
+    countsFromNow = true;
+    return () -> term.from(Instant.now()).toString();
   }
 
   private @Nullable InstructionState earlier(LedgerClient client) {

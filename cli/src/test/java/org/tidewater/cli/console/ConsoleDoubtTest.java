@@ -109,6 +109,18 @@ class ConsoleDoubtTest extends ConsoleFixture {
   }
 
   @Test
+  void aPressThatTheBrowserSentTwiceIsNotCalledARepeat() {
+    desk("reset");
+    startInstruction("Sell", "pressed-once", "reset/main");
+    intercept("/instructions$", "send().then(send)");
+
+    browser.click("#instruct", "Instruct");
+
+    browser.sees("#detail", "pressed-once", "Pending");
+    assertThat(browser.find("#instruct").isDisplayed()).isFalse();
+  }
+
+  @Test
   void aPointBeforeThreeDigitsIsNotGuessedAt() {
     desk("points");
     startInstruction("Sell", "pointed", "points/main");

@@ -1,6 +1,6 @@
 // The form for one side of a trade or a transfer. The ledger judges the values, and its error names the field.
 
-import { ApiError } from './api.js';
+import { ApiError, instructionPath } from './api.js';
 import { byId, clearProblem, el, onSubmit, quoted, say } from './dom.js';
 import { Doubts } from './doubts.js';
 import { day, UNSETTLED } from './format.js';
@@ -37,9 +37,11 @@ export function offerInstructForm(session) {
     const terms = request(typed);
     const { reference } = terms;
     const resent = doubts.has(reference);
+    // A browser sends a request again by itself if its connection is reset, so a repeat may be of this very press.
+    const ours = resent || await isUnused(session.ledger, reference);
     const { created, status } = await doubts.during(reference, () => session.ledger.post('instructions', {}, terms, resent));
     doubts.set(reference, false);
-    const isNew = created || (resent && !UNSETTLED.includes(status));
+    const isNew = created || (ours && !UNSETTLED.includes(status));
     if (isNew) dialog.close();
     session.showInstruction(session.me.client, reference);
     session.changed();
@@ -49,6 +51,9 @@ export function offerInstructForm(session) {
     startAfresh();
   });
 }
+
+const isUnused = (ledger, reference) => ledger.get(instructionPath(reference), { consistency: 'as_it_stands' })
+  .then(() => false, ({ code }) => code === 'unknown_reference');
 
 function fitTo(form) {
   const action = ACTIONS[form.elements.action.value];

@@ -17,6 +17,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
@@ -28,12 +30,14 @@ import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.FileClient;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.CredentialRole;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.FileReport;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.SupplyRequest;
+import org.tidewater.api.text.Tokens;
 import org.tidewater.files.iso.Aliases;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Control;
@@ -137,6 +141,48 @@ class RefusedMeansNotDoneTest extends WithClient {
             new Control.Hold(new ClientId("operator"), new Reference("in"), true, new Revision(2)));
 
     assertThat(code(client.desk().release("in", 1))).isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
+  }
+
+  @Test
+  void anInstructionThatIsBuiltAfreshDoesNotConflictWithItsOwnLostTry() {
+    rig.replicas.getFirst().failures.add(Failure.UNKNOWN_OUTCOME);
+    AtomicInteger tries = new AtomicInteger();
+    Supplier<InstructionRequest> afresh =
+        () ->
+            InstructionRequest.receive("in", deadline.plusSeconds(tries.incrementAndGet()))
+                .leg(SHARES, 1, "a")
+                .build();
+
+    assertThat(client.instructAfresh(afresh).join().ticket()).isNotNull();
+
+    rig.replicas.forEach(replica -> replica.failures.add(Failure.UNKNOWN_OUTCOME));
+    assertThat(code(client.instructAfresh(afresh))).isEqualTo(ErrorCode.REFERENCE_CONFLICT);
+  }
+
+  @Test
+  void aNameThatIsTakenMayBeFreeWhenAnEarlierCopyComes() {
+    client.credentials().issue("desk", null, CredentialRole.READER, null, Tokens.draw()).join();
+    rig.replicas.getFirst().delaying = true;
+
+    assertThat(
+            code(
+                client
+                    .credentials()
+                    .issue("desk", null, CredentialRole.READER, null, Tokens.draw())))
+        .isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
+  }
+
+  /** A ledger's widening can shrink. */
+  @Test
+  void aDeadlineThatIsTooNearMayNotBeWhenAnEarlierCopyComes() {
+    rig.replicas.getFirst().delaying = true;
+    Instant near = Instant.now().plusSeconds(5);
+
+    assertThat(
+            code(
+                client.instruct(
+                    InstructionRequest.receive("in", near).leg(SHARES, 1, "a").build())))
+        .isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
   }
 
   @Test

@@ -1,0 +1,25 @@
+# The console called its own new instruction a repeat
+
+## Found by
+
+The tester of clients and the console.
+
+## How it showed
+
+A connection was reset after one press of Instruct. The form said that nothing new was instructed, and to give a new reference. Doing so opened the sale twice.
+
+## Cause
+
+Chromium sends a POST again by itself when a kept connection dies, and the page sees only the second answer.
+
+## Fix
+
+The form looks the reference up before it sends. If it was unused then, a repeat is of this press.
+
+## Test
+
+`ConsoleDoubtTest.aPressThatTheBrowserSentTwiceIsNotCalledARepeat`.
+
+## Cost
+
+One more read for each instruction from the console.
