@@ -14,8 +14,12 @@ A lien [now lasts](lien-lapses-before-reply.md) 1.75 s, and each takes its own i
 
 ## Fix
 
-None yet.
+Trades with priorities now ask for their counterparties together, so their liens run together. One that a stream of such liens holds back gets a [pass](../liens-and-passes.md). A failed bid's 250 ms count towards the lien, and `ReservationTest` waits 2 s again.
 
 ## Test
 
-`AbsenceTest.severalSalesWithNoBuyerKeepTheSharesNoLongerThanOne` is expected to fail.
+`AbsenceTest.severalSalesWithNoBuyerKeepTheSharesNoLongerThanOne`, `ReservationTest.anotherInstructionsLapsedLockProlongsNoLien`, and the contests of `NaiveWaitingTest`.
+
+## Cost
+
+A trade that asks ahead and finds its counterparty must withdraw, and ask again when the higher lien has gone. A buyer that asks ahead does not bid.

@@ -14,8 +14,12 @@ A lien [is given up](absent-party-holds-funds.md) for one that would expire, but
 
 ## Fix
 
-None yet.
+The lien stays, and the urgent one alone is given a [pass](../liens-and-passes.md).
 
 ## Test
 
-`AbsenceTest.whatIsGivenUpForAnUrgentPaymentGoesToNoOther` is expected to fail.
+`AbsenceTest.whatIsGivenUpForAnUrgentPaymentGoesToNoOther`, and the contests of `NaiveWaitingTest`.
+
+## Cost
+
+If the third payment outranks the urgent one, it is tried first and may take the funds. The ledger cannot know that its receiver is there without trying it, and to pass it would be the worse inversion.

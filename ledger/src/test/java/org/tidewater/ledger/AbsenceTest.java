@@ -8,16 +8,18 @@ import static org.tidewater.ledger.command.Status.PENDING;
 import static org.tidewater.ledger.command.Status.SETTLED;
 import static org.tidewater.ledger.command.Status.SHORT;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
@@ -142,7 +144,6 @@ class AbsenceTest {
   }
 
   @Test
-  @ExpectedToFail(value = "absent-payments-starve-a-trade", withExceptions = AssertionError.class)
   void manyPaymentsWithNoReceiverMakeWayToo() {
     net.fund("alpha", EURO, 100);
     for (int i = 0; i < 40; i++) {
@@ -157,9 +158,6 @@ class AbsenceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "urgent-rival-hands-funds-to-another",
-      withExceptions = AssertionError.class)
   void whatIsGivenUpForAnUrgentPaymentGoesToNoOther() {
     net.fund("alpha", EURO, 100);
     pay("alpha", receipt(true), 9);
@@ -173,7 +171,6 @@ class AbsenceTest {
   }
 
   @Test
-  @ExpectedToFail(value = "liens-add-up", withExceptions = AssertionError.class)
   void severalSalesWithNoBuyerKeepTheSharesNoLongerThanOne() {
     net.fund("alpha", SHARE, 100);
     for (int priority = 9; priority > 6; priority--) {
@@ -185,6 +182,34 @@ class AbsenceTest {
     net.pass(1_000 + 2_000);
 
     assertThat(low.status()).isNotEqualTo(SHORT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alpha", "fund"})
+  void pingsDoNotShowWhetherASaleSharesItsAccountWithOneThatIsShort(String seller) {
+    assertThat(sentInAStall(seller, true)).isEqualTo(sentInAStall(seller, false));
+  }
+
+  private static List<String> sentInAStall(String seller, boolean sharesAccount) {
+    AbsenceTest test = new AbsenceTest();
+    TestNetwork net = test.net;
+    List<AccountPath> other = Orders.open(net, seller, "other/%d", 1);
+    net.fund(seller, SHARE, 100);
+    Split tooMany = sharesAccount ? split(SHARE, 500) : Orders.spread(SHARE, other, 500);
+    net.instruct(seller, Orders.sale(tooMany, net.in(TERM_MILLIS), 0));
+    net.pass(7);
+    net.instruct(seller, Orders.sale(split(SHARE, 100), net.in(TERM_MILLIS), 5));
+    net.run();
+    test.stallTheCashRoot(true);
+    List<String> sent = new ArrayList<>();
+    for (int millis = 0; millis < 12_000; millis++) {
+      net.hops.clear();
+      net.pass(1);
+      for (TestNetwork.Hop hop : net.hops) {
+        sent.add(millis + " " + hop + " " + hop.message());
+      }
+    }
+    return sent;
   }
 
   private void stallTheCashRoot(boolean stalled) {

@@ -14,7 +14,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
@@ -33,7 +35,8 @@ import org.tidewater.protocol.value.Scope;
 
 /**
  * Seeded purchases, payments, blocks, dates, debits and stalls on three thin accounts. The model
- * has no lines and no liens: after each step it adds up what look-ups and balances say.
+ * has no lines and no liens: after each step it adds up what look-ups and balances say. A {@link
+ * Contest} is judged by its outcomes instead.
  */
 class NaiveWaitingTest {
   private static final long TERM_MILLIS = 40_000;
@@ -77,6 +80,20 @@ class NaiveWaitingTest {
         .filteredOn(payer -> payer.isAwaited() && payer.handle().status() != SETTLED)
         .noneMatch(this::isCovered);
     net.assertEverythingEnds();
+  }
+
+  /** Set {@code contests} to the last seed for a longer search. */
+  static LongStream contests() {
+    return LongStream.rangeClosed(1, Long.getLong("contests", 150));
+  }
+
+  @ParameterizedTest
+  @MethodSource("contests")
+  void absenteesCostNoReadyInstructionItsDeadlineOrItsRank(long seed) {
+    Contest contest = new Contest(seed);
+    ContestRules rules = new ContestRules(contest.play());
+
+    assertThat(rules.breaches()).as("seed %d: %s", seed, contest).isEmpty();
   }
 
   /** Adds what it credits to {@code balances}. */

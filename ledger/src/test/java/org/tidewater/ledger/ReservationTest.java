@@ -141,7 +141,7 @@ class ReservationTest {
     Handle low = pay(100);
     assertThat(low.status()).isEqualTo(SHORT);
 
-    net.pass(2_500);
+    net.pass(2_000);
 
     assertThat(low.status()).isNotEqualTo(SHORT);
   }

@@ -4,7 +4,7 @@ import static org.tidewater.ledger.liquidity.Seniority.plus;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
+import java.util.NavigableSet;
 import java.util.function.BooleanSupplier;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.protocol.wire.ByteReader;
@@ -107,7 +107,7 @@ final class Earmarks {
     return needs;
   }
 
-  Set<Waiter> waiters() {
+  NavigableSet<Waiter> waiters() {
     return woken.waiters();
   }
 

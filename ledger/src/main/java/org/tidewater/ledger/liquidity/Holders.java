@@ -2,6 +2,7 @@ package org.tidewater.ledger.liquidity;
 
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Those who have a lien on one asset in one account. Most accounts have one, and need no tree. */
@@ -17,6 +18,9 @@ sealed interface Holders {
 
   /** The first whose need is more than this. */
   @Nullable Waiter firstAbove(long balance);
+
+  /** In the order of a line. */
+  Stream<Waiter> stream();
 
   record One(Waiter only) implements Holders {
     @Override
@@ -37,6 +41,11 @@ sealed interface Holders {
     @Override
     public @Nullable Waiter firstAbove(long balance) {
       return only.need() > balance ? only : null;
+    }
+
+    @Override
+    public Stream<Waiter> stream() {
+      return Stream.of(only);
     }
   }
 
@@ -63,6 +72,11 @@ sealed interface Holders {
     @Override
     public @Nullable Waiter firstAbove(long balance) {
       return Waiter.firstAbove(balance, all);
+    }
+
+    @Override
+    public Stream<Waiter> stream() {
+      return all.stream();
     }
   }
 }

@@ -17,6 +17,9 @@ public interface Instructions {
 
   Deadline deadline(long number);
 
+  /** When it was instructed, or its date if that is later. */
+  long dueMillis(long number);
+
   Scope scope(long number);
 
   int priority(long number);
@@ -27,8 +30,14 @@ public interface Instructions {
   /** Its lien is due to lapse. Returns how much longer it keeps it, to wait out a stall, or 0. */
   long renewLien(long number);
 
-  /** Whether it keeps a lien that is due, as long as that costs nobody a deadline. */
-  boolean isPatient(long number);
+  /** The weakest lien that holds it back now. */
+  Strength heeds(long number);
+
+  /** Lets it disregard soft liens for a while. */
+  void givePass(long number, long untilMillis);
+
+  /** Whether it is a transfer's payer that has been refused for a few seconds. */
+  boolean seemsAbsent(long number);
 
   /** Tells it that it has something to do. */
   void wake(long number);

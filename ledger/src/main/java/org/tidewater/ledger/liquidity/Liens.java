@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,8 @@ import org.tidewater.protocol.wire.ByteWriter;
  * refund, and holds back no equal: a trade that keeps failing must not starve its peers.
  */
 final class Liens {
-  record Lien(int slot, long number, int priority, ResolvedLeg stake, long lapseMillis)
+  record Lien(
+      int slot, long number, int priority, ResolvedLeg stake, Strength strength, long lapseMillis)
       implements WaitingFacts.Fact {
     @Override
     public long line() {
@@ -32,37 +34,48 @@ final class Liens {
     }
 
     void write(ByteWriter out) {
-      out.writeLong(number).writeLong(lapseMillis);
+      out.writeLong(number).writeEnum(strength).writeLong(lapseMillis);
     }
   }
 
   static final Comparator<Lien> BY_LAPSE =
       comparingLong(Lien::lapseMillis).thenComparingLong(Lien::number);
 
+  private static final Strength[] STRENGTHS = Strength.values();
+
   private final WaitingFacts register;
   private final PairMap<Lien> byNumber;
-  private final PairMap<Holders> byAccount;
+
+  // By account and asset.
+  private final PairMap<Holders> soft;
+  private final PairMap<Holders> asking;
+  private final PairMap<Holders> firm;
+
   private final NavigableSet<Lien> byLapse = new TreeSet<>(BY_LAPSE);
 
   Liens(WaitingFacts register, Salt salt) {
     this.register = register;
     this.byNumber = new PairMap<>(salt);
-    this.byAccount = new PairMap<>(salt);
+    this.soft = new PairMap<>(salt);
+    this.asking = new PairMap<>(salt);
+    this.firm = new PairMap<>(salt);
   }
 
-  /** It lasts until it is limited or dropped. To take it again touches no account. */
-  void take(long number, int priority, ResolvedLeg stake) {
-    if (has(number)) {
+  /** It lasts until it is limited or dropped. To take the same again touches no account. */
+  void take(long number, int priority, ResolvedLeg stake, Strength strength) {
+    if (strengthOf(number) == strength) {
       limit(number, Agenda.NEVER);
       return;
     }
-    Lien lien = note(number, priority, stake, Agenda.NEVER);
+    drop(number);
+    Lien lien = note(number, priority, stake, strength, Agenda.NEVER);
+    PairMap<Holders> byAccount = holders(strength);
     for (int share = 0; share < stake.shares(); share++) {
       Waiter holder = lien.on(share);
       byAccount.change(
           stake.account(share).id(),
           stake.asset().packed(),
-          holders -> holders == null ? new Holders.One(holder) : holders.with(holder));
+          others -> others == null ? new Holders.One(holder) : others.with(holder));
     }
   }
 
@@ -70,7 +83,7 @@ final class Liens {
   void limit(long number, long lapseMillis) {
     Lien lien = forget(number);
     if (lien != null) {
-      note(number, lien.priority(), lien.stake(), lapseMillis);
+      note(number, lien.priority(), lien.stake(), lien.strength(), lapseMillis);
     }
   }
 
@@ -81,18 +94,21 @@ final class Liens {
       return null;
     }
     ResolvedLeg stake = lien.stake();
+    PairMap<Holders> byAccount = holders(lien.strength());
     for (int share = 0; share < stake.shares(); share++) {
       Waiter holder = lien.on(share);
       byAccount.change(
           stake.account(share).id(),
           stake.asset().packed(),
-          holders -> requireNonNull(holders).without(holder));
+          all -> requireNonNull(all).without(holder));
     }
     return stake;
   }
 
-  private Lien note(long number, int priority, ResolvedLeg stake, long lapseMillis) {
-    Lien lien = register.add(slot -> new Lien(slot, number, priority, stake, lapseMillis));
+  private Lien note(
+      long number, int priority, ResolvedLeg stake, Strength strength, long lapseMillis) {
+    Lien lien =
+        register.add(slot -> new Lien(slot, number, priority, stake, strength, lapseMillis));
     byNumber.add(number, 0, lien);
     byLapse.add(lien);
     return lien;
@@ -111,23 +127,59 @@ final class Liens {
     return byNumber.get(number, 0) != null;
   }
 
-  boolean areOn(Account account, Asset asset) {
-    return find(account, asset) != null;
+  @Nullable Strength strengthOf(long number) {
+    Lien lien = byNumber.get(number, 0);
+    return lien == null ? null : lien.strength();
   }
 
-  long above(int priority, Account account, Asset asset) {
-    Holders holders = find(account, asset);
-    return holders == null ? 0 : holders.above(priority);
+  boolean areOn(Account account, Asset asset) {
+    return find(Strength.FIRM, account, asset) != null || areWeakOn(account, asset);
+  }
+
+  /** Whether some holder there waits only for its counterparty. */
+  boolean areWeakOn(Account account, Asset asset) {
+    return find(Strength.SOFT, account, asset) != null
+        || find(Strength.ASKING, account, asset) != null;
+  }
+
+  /** What those of at least this strength keep from a priority. */
+  long above(int priority, Strength least, Account account, Asset asset) {
+    long kept = 0;
+    for (Strength strength : STRENGTHS) {
+      Holders found = strength.compareTo(least) < 0 ? null : find(strength, account, asset);
+      kept = found == null ? kept : Seniority.plus(kept, 1, found.above(priority));
+    }
+    return kept;
+  }
+
+  /** The first few with firm liens. The rest are reached as those go. */
+  List<Waiter> firstFirm(Account account, Asset asset) {
+    Holders found = find(Strength.FIRM, account, asset);
+    return found == null ? List.of() : found.stream().limit(Seniority.RIVALS).toList();
   }
 
   /** The first holder whose need the balance no longer covers. */
   @Nullable Waiter uncovered(Account account, Asset asset) {
-    Holders holders = find(account, asset);
-    return holders == null ? null : holders.firstAbove(account.balance(asset));
+    Waiter first = null;
+    for (Strength strength : STRENGTHS) {
+      Holders found = find(strength, account, asset);
+      if (found != null) {
+        first = WaitingLine.higher(first, found.firstAbove(account.balance(asset)));
+      }
+    }
+    return first;
   }
 
-  private @Nullable Holders find(Account account, Asset asset) {
-    return byAccount.get(account.id(), asset.packed());
+  private @Nullable Holders find(Strength strength, Account account, Asset asset) {
+    return holders(strength).get(account.id(), asset.packed());
+  }
+
+  private PairMap<Holders> holders(Strength strength) {
+    return switch (strength) {
+      case SOFT -> soft;
+      case ASKING -> asking;
+      case FIRM -> firm;
+    };
   }
 
   long nextLapseMillis() {

@@ -1,6 +1,7 @@
 package org.tidewater.ledger.liquidity;
 
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.SequencedSet;
 import java.util.TreeMap;
@@ -73,14 +74,33 @@ final class Lines {
       WaitingLine line = find(account, asset);
       Waiter waiter = new Waiter(priority, stake.units(share), number);
       if (line == null
-          ? account.available(asset) - room.liens().above(priority, account, asset) < waiter.need()
+          ? account.available(asset) - room.keptFrom(waiter, account, asset) < waiter.need()
           : !lets.test(line, waiter)) {
-        leave(number);
-        join(line != null ? line : open(account, asset), waiter);
+        move(waiter, account, asset);
         return true;
       }
     }
     return false;
+  }
+
+  /** Moves it to the line of a share that would be short even if every lock came back. */
+  boolean joinIfUncovered(long number, int priority, ResolvedLeg stake) {
+    Asset asset = stake.asset();
+    for (int share = 0; share < stake.shares(); share++) {
+      Account account = stake.account(share);
+      Waiter waiter = new Waiter(priority, stake.units(share), number);
+      if (account.balance(asset) - room.keptFrom(waiter, account, asset) < waiter.need()) {
+        move(waiter, account, asset);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void move(Waiter waiter, Account account, Asset asset) {
+    WaitingLine line = find(account, asset);
+    leave(waiter.number());
+    join(line != null ? line : open(account, asset), waiter);
   }
 
   private WaitingLine open(Account account, Asset asset) {
@@ -223,7 +243,8 @@ final class Lines {
       if (next.need() > line.account.balance(line.asset)) {
         unfund(next.number());
       } else {
-        fund(line, next);
+        line.fund(next);
+        secure(next);
       }
     }
     return true;
@@ -233,14 +254,13 @@ final class Lines {
    * A block looks at its other accounts before its pause, lest it hold this one in vain. It ignores
    * earmarks there, or blocks could chase each other round.
    */
-  private void fund(WaitingLine line, Waiter waiter) {
-    line.fund(waiter);
+  private void secure(Waiter waiter) {
     ResolvedLeg stake = room.instructions().stake(waiter.number());
     if (joinIfBlocked(waiter.number(), waiter.priority(), stake, WaitingLine::letsLock)) {
       return;
     }
     if (waiter.priority() > 0) {
-      room.liens().take(waiter.number(), waiter.priority(), stake);
+      room.liens().take(waiter.number(), waiter.priority(), stake, Strength.FIRM);
     } else {
       watchIfBlock(waiter);
     }
@@ -273,11 +293,35 @@ final class Lines {
   private void finish(WaitingLine line) {
     Waiter urgent = line.hurryForRivals();
     if (urgent != null) {
-      fund(line, urgent);
+      line.fund(urgent);
+      secure(urgent);
       mark(line);
     }
+    Waiter overdue = line.nextToPass();
+    if (overdue != null) {
+      long endMillis = line.fund(overdue);
+      if (room.instructions().heeds(overdue.number()) != Strength.FIRM) {
+        room.instructions()
+            .givePass(overdue.number(), endMillis + room.context().ladder().allowanceMillis());
+      }
+      secure(overdue);
+      mark(line);
+    }
+    hurryHolders(line);
     endPauses(line);
     file(line);
+  }
+
+  /** A block pauses in the line of one account, and its lien holds back those of the others. */
+  private void hurryHolders(WaitingLine line) {
+    List<Waiter> holders = room.liens().firstFirm(line.account, line.asset);
+    long mostMillis = holders.isEmpty() ? Agenda.NEVER : line.passes.patienceBehindLiensMillis();
+    for (Waiter holder : mostMillis == Agenda.NEVER ? List.<Waiter>of() : holders) {
+      Place place = placeOf(holder.number());
+      if (place != null && place.line().hurry(place.waiter(), mostMillis)) {
+        mark(place.line());
+      }
+    }
   }
 
   private void file(WaitingLine line) {
@@ -306,15 +350,17 @@ final class Lines {
       long number = liens.nextToLapse();
       long renewalMillis = room.instructions().renewLien(number);
       if (renewalMillis > 0) {
-        room.pace().step(nowMillis);
+        Instructions instructions = room.instructions();
+        room.pace()
+            .step(
+                nowMillis,
+                liens.strengthOf(number) == Strength.FIRM ? 1 : instructions.weight(number));
+        liens.take(
+            number, instructions.priority(number), instructions.stake(number), Strength.FIRM);
         liens.limit(number, nowMillis + renewalMillis);
       } else {
         room.pace().step(nowMillis, room.instructions().weight(number));
-        if (room.instructions().isPatient(number) && !holdsBackTheUrgent(number)) {
-          liens.limit(number, nowMillis + Turn.stepMillis(room.context().ladder()));
-        } else {
-          dropLien(number);
-        }
+        dropLien(number);
       }
     }
     timers.fire(nowMillis, () -> room.pace().allowsStep(nowMillis), this::runTimers);
@@ -322,18 +368,6 @@ final class Lines {
         || (blocks.hasSuspect() && checkingPace.allowsStep(nowMillis))) {
       reviewLater();
     }
-  }
-
-  private boolean holdsBackTheUrgent(long number) {
-    ResolvedLeg stake = room.instructions().stake(number);
-    int priority = room.instructions().priority(number);
-    for (int share = 0; share < stake.shares(); share++) {
-      WaitingLine line = find(stake.account(share), stake.asset());
-      if (line != null && line.hasUrgentUpTo(priority - 1)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void runTimers(WaitingLine line) {
@@ -376,7 +410,12 @@ final class Lines {
       Instructions instructions = room.instructions();
       for (int left = in.readCount(); left > 0; left--) {
         long number = in.readLong();
-        room.liens().take(number, instructions.priority(number), instructions.stake(number));
+        room.liens()
+            .take(
+                number,
+                instructions.priority(number),
+                instructions.stake(number),
+                in.readEnum(Strength.values()));
         room.liens().limit(number, in.readLong());
       }
       tickets = in.readLong();

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.liquidity;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.NavigableMap;
@@ -62,6 +64,10 @@ final class Members<M extends Members.Member> {
 
   boolean contains(Waiter waiter) {
     return byWaiter.containsKey(waiter);
+  }
+
+  M get(Waiter waiter) {
+    return requireNonNull(byWaiter.get(waiter));
   }
 
   NavigableSet<Waiter> waiters() {

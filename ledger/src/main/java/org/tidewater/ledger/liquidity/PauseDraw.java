@@ -2,6 +2,7 @@ package org.tidewater.ledger.liquidity;
 
 import java.util.function.BooleanSupplier;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -86,12 +87,27 @@ public final class PauseDraw {
     return leftMillis(waiter, context.ladder().shortestAttemptMillis()) / MOST_PARTS;
   }
 
+  /** The same for those of higher priorities, after which it must wait out their liens. */
+  long patienceBehindLiensMillis(Waiter waiter) {
+    return leftMillis(waiter, context.ladder().allowanceMillis()) / MOST_PARTS;
+  }
+
+  /** From when it has too little time left to wait for what may never come. */
+  long urgentMillis(Waiter waiter) {
+    Ladder ladder = context.ladder();
+    return expiryMillis(waiter) - ladder.allowanceMillis() - ladder.shortestAttemptMillis();
+  }
+
   /** The time until a margin before its expiry. */
   private long leftMillis(Waiter waiter, long marginMillis) {
+    return Math.max(0, expiryMillis(waiter) - marginMillis - context.nowMillis());
+  }
+
+  private long expiryMillis(Waiter waiter) {
     long number = waiter.number();
-    long expiryMillis =
-        context.headroom().expiryMillis(instructions.scope(number), instructions.deadline(number));
-    return Math.max(0, expiryMillis - marginMillis - context.nowMillis());
+    return context
+        .headroom()
+        .expiryMillis(instructions.scope(number), instructions.deadline(number));
   }
 
   /** From 0 to the window's end, evenly. */

@@ -31,7 +31,7 @@ final class Seniority {
   private static final long MOST_PATIENCE_MILLIS = 86_400_000;
 
   /** How many, in each of two orders, are looked at for a deadline that a wait would cost them. */
-  private static final int RIVALS = 64;
+  static final int RIVALS = 64;
 
   record Standing(
       long line, int slot, Waiter waiter, long sinceMillis, long sinceFlow, long dueFlow)
@@ -108,6 +108,21 @@ final class Seniority {
   /** In the order of the line. */
   NavigableSet<Waiter> sleepers() {
     return sleepers.waiters();
+  }
+
+  /** Whether a balance could pay any one of them. */
+  boolean coversAny(long balance) {
+    Waiter next = sleepers.isEmpty() ? null : sleepers().first();
+    while (next != null && next.need() > balance) {
+      next = sleepers().higher(next.endOfPriority());
+    }
+    return next != null;
+  }
+
+  /** The one who is next to be considered for a turn. */
+  @Nullable Waiter senior() {
+    Standing first = sleepers.first();
+    return first == null ? null : first.waiter();
   }
 
   void passedBy(long units) {

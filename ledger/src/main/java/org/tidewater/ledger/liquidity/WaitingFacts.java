@@ -116,6 +116,7 @@ final class WaitingFacts {
     out.writeList(standings, Seniority.Standing::write);
     out.writeList(sorted(facts, Pause.class, Pause.BY_END), Pause::write);
     out.writeLong(head.resumeMillis()).writeNullable(head.backlog(), Backlog::write);
+    out.writeNullable(head.doubt(), Doubt::write);
   }
 
   private static <F> List<F> sorted(List<Fact> facts, Class<F> kind, Comparator<? super F> order) {

@@ -28,7 +28,8 @@ final class WaitingLine implements Comparable<WaitingLine> {
       long flow,
       long nextTurnFlow,
       long resumeMillis,
-      @Nullable Backlog backlog)
+      @Nullable Backlog backlog,
+      @Nullable Doubt doubt)
       implements WaitingFacts.Fact {}
 
   final Account account;
@@ -37,6 +38,8 @@ final class WaitingLine implements Comparable<WaitingLine> {
 
   /** {@link Lines} keeps it. */
   @Nullable Backlog backlog;
+
+  final Passes passes;
 
   private final Surroundings room;
   private final long serial;
@@ -58,6 +61,7 @@ final class WaitingLine implements Comparable<WaitingLine> {
     this.pauses = new Members<>(room.register(), Pause.BY_END);
     this.earmarks = new Earmarks(room.register(), serial);
     this.seniority = new Seniority(room.register(), serial, room.instructions());
+    this.passes = new Passes(this, room, seniority, earmarks);
   }
 
   void join(Waiter waiter) {
@@ -86,8 +90,11 @@ final class WaitingLine implements Comparable<WaitingLine> {
         && waiter.need() <= usableBy(waiter, false) - earmarks.needs().at(waiter.priority());
   }
 
-  private boolean canFund(Waiter waiter) {
-    long usable = usableBy(waiter, false);
+  boolean canFund(Waiter waiter) {
+    return fits(waiter, usableBy(waiter, false));
+  }
+
+  private boolean fits(Waiter waiter, long usable) {
     return waiter.need() <= usable && earmarks.fits(waiter, usable);
   }
 
@@ -106,9 +113,15 @@ final class WaitingLine implements Comparable<WaitingLine> {
 
   /** So much has gone to another, ahead of all who still wait. */
   void paid(long units) {
+    passes.paid();
+    passedBy(units);
+  }
+
+  private void passedBy(long units) {
     seniority.passedBy(units);
+    Waiter senior = seniority.senior();
     Turn due =
-        turn != null
+        turn != null || senior == null || passes.isAllThatHelps(senior)
             ? null
             : seniority.nextTurn(units, free(), room.nowMillis(), room.context().ladder());
     if (due != null) {
@@ -117,16 +130,17 @@ final class WaitingLine implements Comparable<WaitingLine> {
     }
   }
 
+  private void abandon(Turn ended) {
+    seniority.abandoned(ended);
+    turn = null;
+    join(ended.waiter());
+  }
+
   /** A refunded lock took nothing, so it has passed only those that the balance could have paid. */
   void refunded(long units) {
-    NavigableSet<Waiter> asleep = seniority.sleepers();
-    Waiter next = asleep.isEmpty() ? null : asleep.first();
-    while (next != null && next.need() > account.balance(asset)) {
-      next = asleep.higher(next.endOfPriority());
-    }
-    if (next != null) {
+    if (seniority.coversAny(account.balance(asset))) {
       earmarks.wasted(units);
-      paid(units);
+      passedBy(units);
     }
   }
 
@@ -156,15 +170,17 @@ final class WaitingLine implements Comparable<WaitingLine> {
         : first;
   }
 
-  /** Starts a waiter's pause. */
-  void fund(Waiter waiter) {
+  /** Starts a waiter's pause, and returns its end. */
+  long fund(Waiter waiter) {
     if (turn != null && hasTurn(waiter)) {
       turn = turn.until(Agenda.NEVER, 0);
     } else {
       leave(waiter);
       earmarks.reserve(waiter);
     }
-    pause(waiter, room.nowMillis() + room.pauseDraw().pauseMillis(waiter));
+    long endMillis = room.nowMillis() + room.pauseDraw().pauseMillis(waiter);
+    pause(waiter, endMillis);
+    return endMillis;
   }
 
   private void pause(Waiter waiter, long endMillis) {
@@ -195,7 +211,7 @@ final class WaitingLine implements Comparable<WaitingLine> {
     }
     long leastMillis = Agenda.NEVER;
     // Only absentees give a reason to pass a long line.
-    List<Waiter> mayPass = seniority.rivals(available(), earmarks.slack() > 0);
+    List<Waiter> mayPass = seniority.rivals(available(), hasSeenAbsentees());
     for (Waiter rival : seniority.rivals(available(), true)) {
       long millis = room.pauseDraw().patienceMillis(rival);
       if (millis >= room.context().ladder().hopMillis()) {
@@ -208,10 +224,37 @@ final class WaitingLine implements Comparable<WaitingLine> {
       }
     }
     while (pauses.inOrder().last().endMillis() - room.nowMillis() > leastMillis && step(1)) {
-      pause(
-          pauses.inOrder().last().waiter(), room.nowMillis() + room.pauseDraw().draw(leastMillis));
+      hurry(pauses.inOrder().last().waiter(), leastMillis);
     }
     return null;
+  }
+
+  /** Draws a pause again if it would last longer than this. Returns whether it was too long. */
+  boolean hurry(Waiter waiter, long mostMillis) {
+    if (!isPaused(waiter) || pauses.get(waiter).endMillis() - room.nowMillis() <= mostMillis) {
+      return false;
+    }
+    pause(waiter, room.nowMillis() + room.pauseDraw().draw(mostMillis));
+    return true;
+  }
+
+  /** Whether a need fits in so much, beside what some liens and the line's own earmarks keep. */
+  boolean fitsBeside(long keptByLiens, Waiter waiter, long funds) {
+    long kept = Math.max(keptByLiens, earmarks.needs().above(waiter.priority()));
+    return fits(waiter, besideTurn(waiter, false, Math.max(0, funds - kept)));
+  }
+
+  /** See {@link Passes#next}. */
+  @Nullable Waiter nextToPass() {
+    if (turn != null && !turn.isWoken() && passes.isAllThatHelps(turn.waiter())) {
+      abandon(turn);
+    }
+    Waiter next = passes.next();
+    return next != null && stepFor(next) ? next : null;
+  }
+
+  boolean hasSeenAbsentees() {
+    return earmarks.slack() > 0;
   }
 
   /** Wakes those whose pause is over, and returns them. */
@@ -253,20 +296,18 @@ final class WaitingLine implements Comparable<WaitingLine> {
       } else if (turn.mayGoOn(nowMillis) && !hasUrgentUpTo(waiter.priority())) {
         turn = turn.drawnOut(nowMillis, room.context().ladder());
       } else {
-        seniority.abandoned(turn);
-        turn = null;
-        join(waiter);
+        abandon(turn);
       }
     }
     return lapsed;
   }
 
   /** Whether one that the balance could pay has only a few seconds left. */
-  boolean hasUrgentUpTo(int priority) {
-    long stepMillis = Turn.stepMillis(room.context().ladder());
+  private boolean hasUrgentUpTo(int priority) {
     return seniority.rivals(available(), true).stream()
         .anyMatch(rival ->
-            rival.priority() <= priority && room.pauseDraw().patienceMillis(rival) < stepMillis);
+            rival.priority() <= priority
+                && room.pauseDraw().urgentMillis(rival) < room.nowMillis());
   }
 
   long nextTimerMillis() {
@@ -276,14 +317,14 @@ final class WaitingLine implements Comparable<WaitingLine> {
     Pause first = pauses.first();
     return Math.min(
         Math.min(first == null ? Agenda.NEVER : first.endMillis(), earmarks.nextLapseMillis()),
-        turn == null ? Agenda.NEVER : turn.checkMillis());
+        Math.min(turn == null ? Agenda.NEVER : turn.checkMillis(), passes.nextTimerMillis()));
   }
 
   private long available() {
     return account.available(asset);
   }
 
-  private long free() {
+  long free() {
     return Math.max(0, available() - earmarks.needs().total());
   }
 
@@ -291,25 +332,42 @@ final class WaitingLine implements Comparable<WaitingLine> {
     return Math.max(0, leftFor(waiter) - earmarks.needs().at(waiter.priority()));
   }
 
-  /** What higher priorities leave. Most that have an earmark have a lien for the same need. */
+  long above(Waiter waiter, Strength least) {
+    return room.liens().above(waiter.priority(), least, account, asset);
+  }
+
+  /**
+   * What higher priorities leave. Most that have an earmark have a lien for the same need. Once an
+   * absentee has been seen, one that is only to ask passes their earmarks too.
+   */
   private long leftFor(Waiter waiter) {
-    long kept =
-        Math.max(
-            room.liens().above(waiter.priority(), account, asset),
-            earmarks.needs().above(waiter.priority()));
-    return Math.max(0, available() - kept);
+    long earmarked = earmarks.needs().above(waiter.priority());
+    Strength heeded = Strength.SOFT;
+    if (room.liens().areWeakOn(account, asset)) {
+      heeded = room.instructions().heeds(waiter.number());
+      if (heeded == Strength.FIRM && hasSeenAbsentees()) {
+        earmarked = 0;
+      } else if (heeded == Strength.ASKING && passes.untriedAbove(waiter) != null) {
+        heeded = Strength.SOFT;
+      }
+    }
+    return Math.max(0, available() - Math.max(above(waiter, heeded), earmarked));
+  }
+
+  private long usableBy(Waiter waiter, boolean isFunded) {
+    return besideTurn(waiter, isFunded, leftFor(waiter));
   }
 
   /** What is left beside a turn, which holds back no higher priority, and no funded equal. */
-  private long usableBy(Waiter waiter, boolean isFunded) {
+  private long besideTurn(Waiter waiter, boolean isFunded, long left) {
     if (turn == null || waiter.priority() > turn.waiter().priority()) {
-      return leftFor(waiter);
+      return left;
     }
     boolean isClear =
         waiter.priority() == turn.waiter().priority()
             ? isFunded
             : room.liens().has(turn.waiter().number());
-    return Math.max(0, leftFor(waiter) - (isClear ? 0 : turn.waiter().need()));
+    return Math.max(0, left - (isClear ? 0 : turn.waiter().need()));
   }
 
   private boolean hasTurn(Waiter waiter) {
@@ -364,7 +422,8 @@ final class WaitingLine implements Comparable<WaitingLine> {
         seniority.flow(),
         seniority.nextTurnFlow(),
         resumeMillis,
-        backlog);
+        backlog,
+        passes.doubt());
   }
 
   /** Reads what the {@link WaitingFacts} wrote after the line's account and asset. */
@@ -389,6 +448,7 @@ final class WaitingLine implements Comparable<WaitingLine> {
     } else {
       resumeMillis = in.readLong();
       backlog = in.readNullable(Backlog::read);
+      passes.restore(in);
     }
   }
 
@@ -398,7 +458,8 @@ final class WaitingLine implements Comparable<WaitingLine> {
       long lapseMillis = in.readLong();
       Waiter holder = Waiter.read(in);
       long number = holder.number();
-      room.liens().take(number, holder.priority(), room.instructions().stake(number));
+      room.liens()
+          .take(number, holder.priority(), room.instructions().stake(number), Strength.FIRM);
       room.liens().limit(number, lapseMillis);
     }
     if (in.readBoolean()) {

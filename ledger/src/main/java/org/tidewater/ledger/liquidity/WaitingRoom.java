@@ -2,6 +2,7 @@ package org.tidewater.ledger.liquidity;
 
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
@@ -80,9 +81,44 @@ public final class WaitingRoom implements WaitReasons {
     return false;
   }
 
+  /**
+   * A payer with a priority that has been refused joins no line for what others have locked or
+   * earmarked. Many such would keep the account for ever, each in its pause.
+   */
+  public boolean waitIfUncovered(long number, int priority, ResolvedLeg stake) {
+    return isWaiting(number) || lines.joinIfUncovered(number, priority, stake);
+  }
+
+  /**
+   * Whether a refused payer may try again, or a buyer with a priority may bid. Neither knows if its
+   * counterparty is there, and many such locks in turn would keep the account from everybody else.
+   */
+  public boolean isFreeFor(long number, int priority, ResolvedLeg stake, boolean isRetry) {
+    Asset asset = stake.asset();
+    for (int share = 0; share < stake.shares(); share++) {
+      Account account = stake.account(share);
+      Waiter waiter = new Waiter(priority, stake.units(share), number);
+      WaitingLine line = lines.find(account, asset);
+      if (account.available(asset) - room.keptFrom(waiter, account, asset) < waiter.need()
+          || (line != null
+              && (isRetry ? line.passes.wouldSpoil(waiter) : line.hasSeenAbsentees()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Keeps a stake from lower priorities, until its instruction leaves or the lien lapses. */
-  public void takeLien(long number, int priority, ResolvedLeg stake) {
-    room.liens().take(number, priority, stake);
+  public void takeLien(long number, int priority, ResolvedLeg stake, Strength strength) {
+    Strength before = room.liens().strengthOf(number);
+    room.liens().take(number, priority, stake, strength);
+    if (before != null && strength.compareTo(before) < 0) {
+      lines.forEachOf(stake, (_, _) -> {});
+    }
+  }
+
+  public @Nullable Strength strengthOfLien(long number) {
+    return room.liens().strengthOf(number);
   }
 
   /** Gives the counterparty this long, or an earmark's time, before any lien lapses. */

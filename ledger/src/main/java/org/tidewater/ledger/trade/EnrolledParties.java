@@ -3,7 +3,9 @@ package org.tidewater.ledger.trade;
 import java.util.function.LongConsumer;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.liquidity.Instructions;
+import org.tidewater.ledger.liquidity.Strength;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Leg;
@@ -11,12 +13,15 @@ import org.tidewater.protocol.value.Scope;
 
 /** Answers the waiting room from the parties' rows. */
 final class EnrolledParties implements Instructions {
+  private final Context context;
   private final PartyTable table;
   private final Book book;
   private final StallWatch stalls;
   private final LongConsumer advance;
 
-  EnrolledParties(PartyTable table, Book book, StallWatch stalls, LongConsumer advance) {
+  EnrolledParties(
+      Context context, PartyTable table, Book book, StallWatch stalls, LongConsumer advance) {
+    this.context = context;
     this.table = table;
     this.book = book;
     this.stalls = stalls;
@@ -31,6 +36,11 @@ final class EnrolledParties implements Instructions {
   @Override
   public Deadline deadline(long number) {
     return table.get(number).deadline();
+  }
+
+  @Override
+  public long dueMillis(long number) {
+    return table.get(number).dueMillis();
   }
 
   @Override
@@ -59,8 +69,30 @@ final class EnrolledParties implements Instructions {
   }
 
   @Override
-  public boolean isPatient(long number) {
-    return StallWatch.isPatientPayer(table.get(number));
+  public Strength heeds(long number) {
+    PartyRow row = table.get(number);
+    if (mayAskAhead(row)) {
+      return Strength.FIRM;
+    }
+    return context.nowMillis() < row.passMillis() ? Strength.ASKING : Strength.SOFT;
+  }
+
+  /** To ask locks nothing. If all who have liens ask at once, their waits do not add up. */
+  private static boolean mayAskAhead(PartyRow row) {
+    return row.priority() > 0
+        && row.has(Direction.IN)
+        && row.getting() == PartyRow.Getting.OPEN
+        && !row.isAwaited();
+  }
+
+  @Override
+  public void givePass(long number, long untilMillis) {
+    table.get(number).setPass(untilMillis);
+  }
+
+  @Override
+  public boolean seemsAbsent(long number) {
+    return StallWatch.seemsAbsent(table.get(number));
   }
 
   @Override

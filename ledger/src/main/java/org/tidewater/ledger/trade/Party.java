@@ -48,7 +48,7 @@ final class Party implements Holder.Owner {
     long expiryMillis = expiryMillis();
     if (row.hasLock()) {
       setTimer(Timers.NEVER);
-    } else if (!isOpen() || context.nowMillis() >= expiryMillis) {
+    } else if (!row.isOpen() || context.nowMillis() >= expiryMillis) {
       setTimer(Timers.NEVER);
       end();
     } else if (row.isHeld() || isEarly()) {
@@ -65,52 +65,34 @@ final class Party implements Holder.Owner {
 
   private void beginWhenAble(long expiryMillis) {
     boolean isStranded = parties.waits().waitIfStranded(row);
-    takeLienIfAtRisk();
+    lien().takeIfAtRisk();
+    setTimer(expiryMillis);
     if (isStranded) {
-      setTimer(expiryMillis);
-      takeLien();
+      lien().takeFirm();
     } else if (row.isShadowed()) {
-      setTimer(expiryMillis);
-      limitLien();
-    } else if (context.nowMillis() < row.restsUntilMillis()) {
+      lien().asks();
+    } else if (context.nowMillis() < row.restsUntilMillis() || skipsRetry()) {
       setTimer(Math.min(row.restsUntilMillis(), expiryMillis));
-      if (row.priority() > 0 && StallWatch.isDoubtfulPayer(row)) {
-        parties.room().lapseLien(row.number(), 0);
-      }
-    } else {
-      setTimer(expiryMillis);
-      if (parties.waits().takeTurn(row)) {
-        begin();
-      } else {
-        takeLien();
-      }
+      lien().rests();
+    } else if (parties.waits().takeTurn(row)) {
+      begin();
+    } else if (!row.isRefusedPayer()) {
+      lien().takeFirm();
     }
   }
 
-  /** The lowest priority has nobody to keep its funds from. */
-  private boolean mayTakeLien() {
-    return row.priority() > 0 && row.has(OUT) && row.giving() == Giving.OPEN && isWilling();
+  /** A refused payer has no place in line while others use its funds, and just tries later. */
+  private boolean skipsRetry() {
+    if (!row.isRefusedPayer() || parties.waits().isFreeFor(row, stake(OUT))) {
+      return false;
+    }
+    parties.room().leaveLine(row.number());
+    Backoff.failed(row, context);
+    return true;
   }
 
-  private void takeLien() {
-    if (mayTakeLien()) {
-      parties.waits().takeLien(row, stake(OUT));
-    }
-  }
-
-  /** One that starts as it arrives, on accounts where nobody waits, needs none until it fails. */
-  private void takeLienIfAtRisk() {
-    if (mayTakeLien()
-        && (row.failures() > 0 || row.startsLate() || parties.room().isContested(stake(OUT)))) {
-      takeLien();
-    }
-  }
-
-  /** Once a party waits only for its counterparty, it may not hold others up for long. */
-  private void limitLien() {
-    if (row.priority() > 0) {
-      parties.room().limitLien(row.number(), parties.waits().stalls().patienceMillis(row));
-    }
+  private PartyLien lien() {
+    return new PartyLien(parties, row);
   }
 
   private boolean isEarly() {
@@ -125,9 +107,15 @@ final class Party implements Holder.Owner {
   /** A buyer's first attempt is a bid. A transfer's payer expects nothing, so it only locks. */
   private void begin() {
     if (row.has(IN)) {
-      Tag tag = row.tag();
-      limitLien();
+      lien().asks();
       row.become(Getting.EXPECTING);
+      row.setAwaited(false);
+      if (row.tag().isPresent()
+          && row.priority() > 0
+          && !parties.waits().isFreeFor(row, stake(OUT))) {
+        row.dropTag();
+      }
+      Tag tag = row.tag();
       parties.waits().asks(row);
       send(new Message.Expect(row.hash(), row.terms(IN), tag));
       if (tag.isPresent()) {
@@ -176,7 +164,7 @@ final class Party implements Holder.Owner {
     parties.waits().answered(row);
     if (!row.has(OUT)) {
       noteAttempt(attempt.cutoff());
-      claimOrDecline(attempt, isWilling());
+      claimOrDecline(attempt, row.isWilling());
     } else if (row.holdsSecret()) {
       sell(attempt);
     } else if (row.giving() == Giving.OPEN) {
@@ -237,7 +225,7 @@ final class Party implements Holder.Owner {
       }
       row.become(Giving.OPEN);
       parties.waits().refunded(row);
-      takeLien();
+      lien().refunded();
       parties.room().refunded(stake(OUT));
       withdraw();
       // Rule 8: only now that its own lock is back may the party let the other leg go.
@@ -249,20 +237,13 @@ final class Party implements Holder.Owner {
     backOff();
   }
 
-  /** Whether its client still wants it, and neither leg has been booked. */
-  private boolean isOpen() {
-    return row.course() == Course.WANTED && !row.isBooked(OUT) && !row.isBooked(IN);
-  }
-
-  private boolean isWilling() {
-    return isOpen() && !row.isHeld();
-  }
-
   /** One that is short takes its place in line. */
   private boolean canLock(Cutoff cutoff) {
-    return isWilling()
-        && row.has(OUT)
-        && !parties.waits().waitIfCannotLock(row, stake(OUT))
+    if (!row.isWilling() || !row.has(OUT)) {
+      return false;
+    }
+    row.setAwaited(parties.waits().waitIfCannotLock(row, stake(OUT)));
+    return !row.isAwaited()
         && context.ladder().admits(context.nowMillis(), cutoff, row.deadline())
         && context.headroom().allows(row.scope(), cutoff, row.deadline());
   }
@@ -346,8 +327,8 @@ final class Party implements Holder.Owner {
       parties.room().prioritise(row.number(), next);
       parties.setPriority(row, next);
       if (row.getting() != Getting.OPEN && !parties.room().isShort(row.number())) {
-        takeLienIfAtRisk();
-        limitLien();
+        lien().takeIfAtRisk();
+        lien().asks();
       }
     }
     advance();

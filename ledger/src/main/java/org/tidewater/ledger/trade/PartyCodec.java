@@ -49,7 +49,7 @@ final class PartyCodec {
     row.timeline(ladder.expiryMillis(row.deadline()))
         .write(out.writeBoolean(row.isShadowed()).writeByte(row.priority()));
     row.priorityRevision().write(out);
-    out.writeLong(row.stalledMillis());
+    out.writeLong(row.stalledMillis()).writeLong(row.passMillis()).writeBoolean(row.isAwaited());
   }
 
   static PartyRow read(ByteReader in, Maker maker) {
@@ -80,7 +80,11 @@ final class PartyCodec {
     row.setPriority(in.readByte());
     row.setTimeline(Milestones.read(in));
     row.setPriorityRevision(Revision.read(in));
-    row.noteStall(in.isBefore(3) ? 0 : in.readLong());
+    if (!in.isBefore(3)) {
+      row.noteStall(in.readLong());
+      row.setPass(in.readLong());
+      row.setAwaited(in.readBoolean());
+    }
     return row;
   }
 }

@@ -52,11 +52,13 @@ final class PartyRow extends OrderRow {
   private static final Field SHADOWED = LAYOUT.flag();
   private static final Field COUNTED = LAYOUT.flag();
   private static final Field MAY_BE_WAITING = LAYOUT.flag();
+  private static final Field AWAITED = LAYOUT.flag();
   private static final Field GETTING_CUTOFF = LAYOUT.moment();
   private static final Field FAILURES = LAYOUT.bits(8);
   private static final Field TIMER = LAYOUT.word();
   private static final Field RESTS_UNTIL = LAYOUT.word();
   private static final Field STALLED = LAYOUT.word();
+  private static final Field PASS = LAYOUT.word();
   private static final Field PRIORITY_REVISION = LAYOUT.word();
   private static final Field INSTRUCTED = LAYOUT.word();
   private static final Field FUNDED = LAYOUT.word();
@@ -126,6 +128,15 @@ final class PartyRow extends OrderRow {
 
   boolean isBooked(Direction direction) {
     return direction == Direction.OUT ? is(GIVING, Giving.PAID) : is(GETTING, Getting.RECEIVED);
+  }
+
+  /** Whether its client still wants it, and neither leg has been booked. */
+  boolean isOpen() {
+    return course() == Course.WANTED && !isBooked(Direction.OUT) && !isBooked(Direction.IN);
+  }
+
+  boolean isWilling() {
+    return isOpen() && !isHeld();
   }
 
   boolean isFinished() {
@@ -236,10 +247,37 @@ final class PartyRow extends OrderRow {
     set(STALLED, Math.max(millis, get(STALLED)));
   }
 
+  /** Whether its counterparty was there when it last asked, but it could not lock. */
+  boolean isAwaited() {
+    return is(AWAITED);
+  }
+
+  void setAwaited(boolean awaited) {
+    set(AWAITED, awaited);
+  }
+
+  /** Until when it may pass soft liens. */
+  long passMillis() {
+    return get(PASS);
+  }
+
+  void setPass(long untilMillis) {
+    set(PASS, untilMillis);
+  }
+
+  /** A transfer's payer hears only refunds, whether its receiver is absent or late. */
+  boolean isRefusedPayer() {
+    return priority() > 0 && failures() > 0 && !has(Direction.IN);
+  }
+
   // Its milestones.
 
   long instructedMillis() {
     return get(INSTRUCTED);
+  }
+
+  long dueMillis() {
+    return Math.max(instructedMillis(), notBeforeMillis());
   }
 
   void noteInstructed(long nowMillis) {

@@ -1,9 +1,10 @@
 package org.tidewater.ledger.trade;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Lag;
@@ -25,23 +26,27 @@ final class StallWatch {
 
   private static final long MARGINS_A_RENEWAL = 8;
 
-  /**
-   * A payer hears only refunds, whether its receiver is absent or late. With this many it has tried
-   * for 2 s, and lets nobody expire for its sake.
-   */
+  /** With this many a payer has tried for 2 s. The first may only have outrun its receiver. */
   private static final int REFUNDS_OF_DOUBT = 10;
 
   /** With this many it has tried for 20 s, twice as long as a stall can keep an attempt. */
   private static final int REFUNDS_OF_PATIENCE = 15;
 
-  private record Asker(long number, long dueMillis) {}
+  /** Askers are looked at in runs, so that a flow of them does not cost a commit for each. */
+  private static final long RUNS_A_MARGIN = 10;
+
+  private record Asker(long number, long askedMillis, long dueMillis) {}
 
   private final Context context;
   private final Lag lag;
   private final PartyTable table;
 
   /** Most are answered within a margin, and then nothing shows that they had a priority. */
-  private final Deque<Asker> askers = new ArrayDeque<>();
+  private final NavigableSet<Asker> askers =
+      new TreeSet<>(
+          comparingLong(Asker::dueMillis)
+              .thenComparingLong(Asker::number)
+              .thenComparingLong(Asker::askedMillis));
 
   private long nextProbeMillis = Timers.NEVER;
   private long lastProbeMillis;
@@ -62,46 +67,72 @@ final class StallWatch {
       probeFor(newsMillis(row));
     }
     if (row.has(Direction.IN)) {
-      askers.add(new Asker(table.enrol(row), context.nowMillis() + marginMillis()));
+      watch(table.enrol(row), context.nowMillis(), marginMillis());
     }
+  }
+
+  private void watch(long number, long askedMillis, long afterMillis) {
+    long runMillis = Math.ceilDiv(marginMillis(), RUNS_A_MARGIN);
+    long dueMillis = Math.ceilDiv(context.nowMillis() + afterMillis, runMillis) * runMillis;
+    askers.add(new Asker(number, askedMillis, dueMillis));
   }
 
   /** How long one that now waits only for its counterparty keeps its lien, if all is well. */
   long patienceMillis(PartyRow row) {
-    long restMillis = Backoff.counterpartyMillis(row);
-    return restMillis + (row.scope().stepsUp() == 0 ? 1 : MARGINS_OF_PATIENCE) * marginMillis();
+    if (row.scope().stepsUp() == 0) {
+      return Backoff.counterpartyMillis(row) + marginMillis();
+    }
+    // A bid has waited a margin for its seller already.
+    long margins = MARGINS_OF_PATIENCE - (row.failures() == 1 && !row.holdsSecret() ? 1 : 0);
+    return Backoff.counterpartyMillis(row) + margins * marginMillis();
   }
 
-  /** Whether it is a transfer's payer whose receiver may well be absent. */
-  static boolean isDoubtfulPayer(PartyRow row) {
-    return !row.has(Direction.IN) && row.failures() >= REFUNDS_OF_DOUBT;
+  static boolean seemsAbsent(PartyRow row) {
+    return row.isRefusedPayer() && row.failures() >= REFUNDS_OF_DOUBT;
   }
 
-  static boolean isPatientPayer(PartyRow row) {
-    return isDoubtfulPayer(row) && row.failures() < REFUNDS_OF_PATIENCE;
+  /** Whether it has been due for so long that those behind it may have used up their patience. */
+  boolean asksLate(PartyRow row) {
+    return context.nowMillis() - row.dueMillis() > 2 * marginMillis();
   }
 
-  /** How much longer a lien that is due is to last, since its route is slow or has stalled. */
+  /** Whether it is a transfer's payer that has been refused for too long to keep a lien. */
+  static boolean hasLostPatience(PartyRow row) {
+    return row.isRefusedPayer() && row.failures() >= REFUNDS_OF_PATIENCE;
+  }
+
+  /** Whether a stall may be why it has no answer. */
+  boolean isExcused(PartyRow row) {
+    if (isWatched(row)) {
+      row.noteStall(lag.stalledMillis(row.route()));
+    }
+    return isWatched(row) && excusedMillis(row) > context.nowMillis();
+  }
+
+  private long excusedMillis(PartyRow row) {
+    // A counterparty may rest that long after a stall, and a payer as long again before it looks.
+    long restsMillis = (row.has(Direction.IN) ? 1 : 2) * Backoff.LONGEST_MILLIS;
+    return Math.max(row.stalledMillis(), lag.stalledMillis(row.route()))
+        + restsMillis
+        + 2 * marginMillis();
+  }
+
+  /**
+   * How much longer a lien that is due is to last, since its route is slow or has stalled. This
+   * changes nothing and sends nothing, since who has a lien depends on which accounts are shared.
+   */
   long renewalMillis(PartyRow row) {
     if (!isWatched(row)) {
       return 0;
     }
-    // A counterparty may rest that long after a stall, and a payer as long again before it looks.
-    long restsMillis = (row.has(Direction.IN) ? 1 : 2) * Backoff.LONGEST_MILLIS;
-    row.noteStall(lag.stalledMillis(row.route()));
-    long untilMillis = row.stalledMillis() + restsMillis + 2 * marginMillis();
+    long untilMillis = excusedMillis(row);
     long lagMillis = lag.millis(row.route());
     if (row.has(Direction.IN) && 2 * lagMillis >= marginMillis()) {
       long askedMillis = row.restsUntilMillis();
       untilMillis =
           Math.max(untilMillis, askedMillis + patienceMillis(row) + LAGS_OF_PATIENCE * lagMillis);
     }
-    long millis =
-        Math.clamp(untilMillis - context.nowMillis(), 0, MARGINS_A_RENEWAL * marginMillis());
-    if (millis > 0) {
-      probeFor(millis);
-    }
-    return millis;
+    return Math.clamp(untilMillis - context.nowMillis(), 0, MARGINS_A_RENEWAL * marginMillis());
   }
 
   /** News of a stall comes one level down for each PING, from just below the root. */
@@ -119,13 +150,28 @@ final class StallWatch {
 
   void runTimers() {
     while (!askers.isEmpty() && askers.getFirst().dueMillis() <= context.nowMillis()) {
-      PartyRow row = table.find(askers.removeFirst().number());
-      if (row != null && row.getting() == PartyRow.Getting.EXPECTING) {
-        probeFor(patienceMillis(row) - marginMillis());
-      }
+      follow(askers.removeFirst());
     }
     if (context.nowMillis() >= nextProbeMillis) {
       probe();
+    }
+  }
+
+  /** Pings for one that is unanswered, for as long as it would keep a lien if it had one. */
+  private void follow(Asker asker) {
+    PartyRow row = table.find(asker.number());
+    if (row == null
+        || !isWatched(row)
+        || row.getting() != PartyRow.Getting.EXPECTING
+        || row.restsUntilMillis() != asker.askedMillis()) {
+      return;
+    }
+    row.noteStall(lag.stalledMillis(row.route()));
+    long patienceMillis = asker.askedMillis() + patienceMillis(row) - context.nowMillis();
+    long millis = patienceMillis > 0 ? patienceMillis : renewalMillis(row);
+    if (millis > 0) {
+      probeFor(millis);
+      watch(asker.number(), asker.askedMillis(), millis);
     }
   }
 
@@ -135,11 +181,10 @@ final class StallWatch {
     nextProbeMillis = nextMillis <= lastProbeMillis ? nextMillis : Timers.NEVER;
   }
 
-  /** Askers are looked at in runs, so that a flow of them does not cost a commit for each. */
   long nextTimerMillis() {
     return askers.isEmpty()
         ? nextProbeMillis
-        : Math.min(nextProbeMillis, askers.getFirst().dueMillis() + marginMillis() / 10);
+        : Math.min(nextProbeMillis, askers.getFirst().dueMillis());
   }
 
   private long marginMillis() {
@@ -148,13 +193,17 @@ final class StallWatch {
 
   void write(ByteWriter out) {
     out.writeLong(nextProbeMillis).writeLong(lastProbeMillis);
-    out.writeList(askers, (one, to) -> to.writeLong(one.number()).writeLong(one.dueMillis()));
+    out.writeList(
+        askers,
+        (one, to) ->
+            to.writeLong(one.number()).writeLong(one.askedMillis()).writeLong(one.dueMillis()));
   }
 
   void restore(ByteReader in) {
     nextProbeMillis = in.readLong();
     lastProbeMillis = in.readLong();
-    askers.addAll(in.readList(from -> new Asker(from.readLong(), from.readLong())));
+    askers.addAll(
+        in.readList(from -> new Asker(from.readLong(), from.readLong(), from.readLong())));
   }
 
   /** Nothing here depends on which accounts pay, or the PINGs would show it. */

@@ -20,6 +20,7 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Route;
+import org.tidewater.ledger.liquidity.Strength;
 import org.tidewater.ledger.liquidity.WaitingRoom;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.table.Frozen;
@@ -73,7 +74,8 @@ final class WaitingParties {
     this.withdraw = withdraw;
     this.stalls = new StallWatch(context, lag, table);
     this.room =
-        new WaitingRoom(context, new EnrolledParties(table, book, stalls, advance), hasDesks);
+        new WaitingRoom(
+            context, new EnrolledParties(context, table, book, stalls, advance), hasDesks);
     LongUnaryOperator expiryMillis =
         number -> context.ladder().expiryMillis(table.get(number).deadline());
     for (Route route : Route.values()) {
@@ -92,12 +94,19 @@ final class WaitingParties {
   /** See {@link WaitingRoom}, as for the next few. */
   boolean waitIfShort(PartyRow row, ResolvedLeg stake) {
     return mayHaveToWait(row, stake)
-        && room.waitIfShort(table.enrol(row), row.priority(), stake, row.failures() > 0);
+        && (row.isRefusedPayer()
+            ? room.waitIfUncovered(table.enrol(row), row.priority(), stake)
+            : room.waitIfShort(table.enrol(row), row.priority(), stake, row.failures() > 0));
   }
 
   boolean waitIfCannotLock(PartyRow row, ResolvedLeg stake) {
     return mayHaveToWait(row, stake)
         && room.waitIfCannotLock(table.enrol(row), row.priority(), stake);
+  }
+
+  boolean isFreeFor(PartyRow row, ResolvedLeg stake) {
+    return !mayHaveToWait(row, stake)
+        || room.isFreeFor(table.enrol(row), row.priority(), stake, row.isRefusedPayer());
   }
 
   private boolean mayHaveToWait(PartyRow row, ResolvedLeg stake) {
@@ -110,8 +119,8 @@ final class WaitingParties {
     }
   }
 
-  void takeLien(PartyRow row, ResolvedLeg stake) {
-    room.takeLien(table.enrol(row), row.priority(), stake);
+  void takeLien(PartyRow row, ResolvedLeg stake, Strength strength) {
+    room.takeLien(table.enrol(row), row.priority(), stake, strength);
   }
 
   /** Sets a party aside if either leg needs a parent that is taking no work. */

@@ -1,0 +1,41 @@
+# Liens and passes
+
+## The problem
+
+Two promises pull apart. A higher priority keeps its funds while its counterparty is late, and an absent counterparty costs nobody else a deadline. A ledger cannot tell late from absent.
+Each earlier fix bounded one lien, and each broke another case: [liens added up](bugs/liens-add-up.md), [many payments starved a trade](bugs/absent-payments-starve-a-trade.md),
+and [a lien given up for one went to another](bugs/urgent-rival-hands-funds-to-another.md).
+
+So the [rule](../docs/liquidity.md#priorities) became a model, `ContestRules`, which knows only who was ready when and who settled when. `Contest` draws up to 44 trades, payments and blocks on two thin accounts,
+with dates, pauses, stalls and hops of 2 to 20 ms. The code of `582e91e5` broke the rule on 214 seeds of 2,000.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Shorten each lien after the first | Not built. The second priority would lose to a distant site or a failover, as the first once did |
+| Let an urgent waiter pass every lien | Not built. It would pass a present priority 8 that stood behind an absent 9 |
+| Demote absentees to the end of the line | Not built. Each needs its rank back at the next credit, and a place in line means a new pause |
+| Bound the wait of the one held back | Chosen. It cannot add up, and the lien still binds everybody else |
+
+A lien has one of three strengths. A firm one binds all. One whose holder has waited and only just asked lets others ask. A soft one also yields to a pass.
+
+## What the model found in the new code
+
+| Mistake | Mend |
+|---|---|
+| A grace period for the whole line did not bind one that already had a pass | The middle strength |
+| Overlapping retries of small payers never left enough unlocked for a large waiter | They skip retries while one is overdue |
+| Their refunds earned the waiter a turn, in which nobody gave it a pass | No turn for one that only liens hold back |
+| A block that got its pass on one account passed an untried higher priority on another | A pass is checked in each line |
+| A payer that had outrun its receiver once counted as absent | It takes ten refunds |
+| [A paused block was not hurried from its other accounts](bugs/block-pause-ignores-other-accounts.md) | An old bug |
+
+The model was wrong too. It now allows that a small instruction takes what a larger, higher one could not use beside those ahead of it, that a block waits on each account in turn,
+and that ten or more ahead take 100 ms each to try.
+
+## What is left
+
+One seed of the first 12,000 still fails: 10376. Forty absent payments retry over hops of 20 ms. A purchase's attempt then takes longer than its earmark of 250 ms, and keeps meeting their locks.
+
+To search further: `mvn test -pl ledger -am -Dtest=NaiveWaitingTest -Dsurefire.failIfNoSpecifiedTests=false -Dcontests=20000`.

@@ -1,0 +1,80 @@
+package org.tidewater.ledger.trade;
+
+import static java.util.Objects.requireNonNullElse;
+import static org.tidewater.protocol.value.Direction.IN;
+import static org.tidewater.protocol.value.Direction.OUT;
+
+import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.liquidity.Strength;
+
+/**
+ * When a party keeps its stake from lower priorities. Its lien is firm while the delay is its own
+ * side's, and soft while it waits only for a counterparty that may never come.
+ */
+record PartyLien(Parties parties, PartyRow row) {
+  /** It is set aside, and will start as soon as it may. */
+  void takeFirm() {
+    if (mayTake()) {
+      take(Strength.FIRM);
+    }
+  }
+
+  /** One that starts as it arrives, on accounts where nobody waits, needs none until it fails. */
+  void takeIfAtRisk() {
+    if (mayTake()
+        && (row.failures() > 0 || row.startsLate() || parties.room().isContested(stake()))) {
+      take(requireNonNullElse(parties.room().strengthOfLien(row.number()), Strength.SOFT));
+    }
+  }
+
+  /** A transfer, or a bid, may have found nobody. Any other lock had a counterparty. */
+  void refunded() {
+    if (mayTake()) {
+      boolean wasBlind = !row.has(IN) || (!row.holdsSecret() && row.failures() == 0);
+      take(stalls().isExcused(row) || !wasBlind ? Strength.FIRM : Strength.SOFT);
+    }
+  }
+
+  void rests() {
+    if (row.isRefusedPayer()) {
+      weaken(Strength.SOFT);
+      if (StallWatch.hasLostPatience(row)) {
+        parties.room().lapseLien(row.number(), 0);
+      }
+    }
+  }
+
+  /** Once a party waits only for its counterparty, it may not hold others up for long. */
+  void asks() {
+    if (row.priority() > 0) {
+      weaken(stalls().asksLate(row) ? Strength.ASKING : Strength.SOFT);
+      parties.room().limitLien(row.number(), stalls().patienceMillis(row));
+    }
+  }
+
+  private void weaken(Strength strength) {
+    if (!stalls().isExcused(row) && parties.room().strengthOfLien(row.number()) == Strength.FIRM) {
+      take(strength);
+    }
+  }
+
+  /** The lowest priority has nobody to keep its funds from. */
+  private boolean mayTake() {
+    return row.priority() > 0
+        && row.has(OUT)
+        && row.giving() == PartyRow.Giving.OPEN
+        && row.isWilling();
+  }
+
+  private void take(Strength strength) {
+    parties.waits().takeLien(row, stake(), strength);
+  }
+
+  private ResolvedLeg stake() {
+    return row.stake(OUT, parties.book());
+  }
+
+  private StallWatch stalls() {
+    return parties.waits().stalls();
+  }
+}
