@@ -14,7 +14,7 @@ Nothing compared the index with that limit. After 100,000 outcomes, which count 
 
 ## Fix
 
-Past a MiB, a new table is at most about as large as all before it. While a process's indexes take over three eighths of its direct memory, [its ledgers are squeezed](uncounted-memory.md), with or without limits. The rest is for a copy's second index, for the outcomes of what is open, and for connections.
+Past a MiB, a new table is at most about as large as all before it. While indexes take over three eighths of the direct memory that [connections leave](little-direct-memory-halts.md), [the largest ledgers are squeezed](one-institution-stops-packed-network.md), with or without limits. The rest is for a copy's second index, and for the outcomes of what is open.
 
 ## Test
 

@@ -23,7 +23,7 @@ The limit added up only the main tables, and is optional. Each other room had it
 
 - Used attempts are kept by the second, and a venue's tables are counted.
 - `ProcessMemory` adds up the ledgers, frozen ledgers and files of a process. A file or a download that does not fit beside the others gets a 429. A copy breaks off the downloads that leave it no room.
-- While ledgers with no limit count more than their process's heap holds, `MemoryWatch` logs a `Squeeze` in each, which refuses new work for 3 s.
+- While ledgers with no limit count more than their process's heap holds, `MemoryWatch` logs a `Squeeze` in [those that take most](one-institution-stops-packed-network.md), which refuses new work for 3 s.
 
 Giving each packed ledger an equal limit would refuse a busy custodian while the heap was nearly empty. Refusing in the server would refuse repeats too, and would not stop a child's EXPECTs. Through the log, every replica refuses the same work.
 

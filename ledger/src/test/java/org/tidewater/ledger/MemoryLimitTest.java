@@ -20,6 +20,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Shortage;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
@@ -171,7 +172,7 @@ class MemoryLimitTest {
     net.fund("beta", EURO, 1);
     Handle seller = net.sell("alpha", 1, 1);
     net.run();
-    net.apply("alpha", new Command.Squeeze());
+    net.apply("alpha", new Command.Squeeze(Shortage.EXPECTS));
     net.restoreTwin("alpha");
 
     assertThat(net.apply("alpha", open(1))).isEqualTo(FULL);
@@ -185,6 +186,34 @@ class MemoryLimitTest {
 
     net.pass(3_000);
     assertThat(net.apply("alpha", open(1))).isEqualTo(Result.DONE);
+  }
+
+  @Test
+  void oneThatIsRefusedAccountsStillTrades() {
+    net.fund("alpha", SHARE, 1);
+    net.fund("beta", EURO, 1);
+    net.apply("alpha", new Command.Squeeze(Shortage.ACCOUNTS));
+    net.restoreTwin("alpha");
+
+    assertThat(net.apply("alpha", open(1))).isEqualTo(FULL);
+    Handle buyer = net.buy("beta", net.sell("alpha", 1, 1));
+    net.run();
+    assertThat(buyer.status()).isEqualTo(Status.SETTLED);
+  }
+
+  @Test
+  void aParentRefusesItsChildrensTradesOnlyInTheWorstShortage() {
+    net.fund("alpha", SHARE, 2);
+    net.fund("beta", EURO, 2);
+    net.apply("C", new Command.Squeeze(Shortage.INSTRUCTIONS));
+    Handle first = net.buy("beta", net.sell("alpha", 1, 1));
+    net.run();
+    assertThat(first.status()).isEqualTo(Status.SETTLED);
+
+    net.apply("C", new Command.Squeeze(Shortage.EXPECTS));
+    Handle second = net.buy("beta", net.sell("alpha", 1, 1));
+    net.run();
+    assertThat(second.status()).isNotEqualTo(Status.SETTLED);
   }
 
   /** Returns how many were taken. */

@@ -2,6 +2,7 @@ package org.tidewater.cli.operate;
 
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,6 +67,7 @@ class ShortOfMemoryTest {
 
     assertThat(taken).isGreaterThan(100);
     assertThat(isTaken(alder, block("b0", shares))).as("a repeat").isTrue();
+    assertAnotherLedgerTakesWork();
     IntStream.range(50, taken).forEach(n -> alder.cancel("b" + n).join());
     Polling.KEEN.await(
         () -> isTaken(alder, block("later", shares)) ? Optional.empty() : Optional.of("room"));
@@ -74,7 +76,7 @@ class ShortOfMemoryTest {
 
   @Test
   void soAreInstructionsBeforeTheirIndexFillsTheDirectMemory() throws Exception {
-    LedgerClient alder = start("-XX:MaxDirectMemorySize=10m");
+    LedgerClient alder = start("-XX:MaxDirectMemorySize=48m");
     alder.open("main").join();
 
     for (int batch = 0; ; batch++) {
@@ -91,7 +93,20 @@ class ShortOfMemoryTest {
       }
     }
 
+    assertAnotherLedgerTakesWork();
     network.checkNoneCrashed();
+  }
+
+  @Test
+  void aProcessWithTooLittleDirectMemoryForItsConnectionsRefusesToStart() {
+    assertThatThrownBy(() -> start("-XX:MaxDirectMemorySize=5m"))
+        .hasMessageContaining("this process has 5; put -XX:MaxDirectMemorySize=48m");
+  }
+
+  private void assertAnotherLedgerTakesWork() throws IOException {
+    LedgerClient birch = connector.client(network.profile(new LedgerName("birch")));
+    birch.open(List.of("own")).join().forEach(ItemResult::orThrow);
+    assertThat(isTaken(birch, block("own", Map.of("own", 1L)))).isTrue();
   }
 
   private LedgerClient start(String option) throws IOException, InterruptedException {

@@ -80,9 +80,9 @@ public sealed interface Command {
 
   /**
    * A replica's process is short of memory, which no limit of one ledger can see. For a few seconds
-   * the ledger refuses what a full one would. It is logged so that every replica refuses the same.
+   * the ledger refuses some new work. It is logged so that every replica refuses the same.
    */
-  record Squeeze() implements Request {}
+  record Squeeze(Shortage shortage) implements Request {}
 
   /** An operator clears the ledger's alarms, which also ends a freeze. */
   record ClearAlarms(Revision revision) implements Request {}

@@ -50,7 +50,7 @@ public final class CommandCodec {
       case Command.Admit admit -> admit.child().write(out.writeByte(20));
       case Command.RaiseLimit raise ->
           out.writeByte(25).writeEnum(raise.limit()).writeInt(raise.value());
-      case Command.Squeeze _ -> out.writeByte(26);
+      case Command.Squeeze squeeze -> out.writeByte(26).writeEnum(squeeze.shortage());
       case Command.Tick _ -> out.writeByte(7);
       case Command.Restrict restrict -> {
         out.writeByte(30).writeNullable(restrict.child(), LedgerName::write);
@@ -100,7 +100,7 @@ public final class CommandCodec {
       case 7 -> new Command.Tick();
       case 20 -> new Command.Admit(Newcomer.read(in));
       case 25 -> new Command.RaiseLimit(in.readEnum(Limit.values()), in.readInt());
-      case 26 -> new Command.Squeeze();
+      case 26 -> new Command.Squeeze(in.readEnum(Shortage.values()));
       case 30 ->
           new Command.Restrict(
               in.readNullable(LedgerName::read), in.readBoolean(), Revision.read(in));

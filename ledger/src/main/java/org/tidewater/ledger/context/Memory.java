@@ -1,6 +1,8 @@
 package org.tidewater.ledger.context;
 
+import java.util.Arrays;
 import java.util.function.LongSupplier;
+import org.tidewater.ledger.command.Shortage;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -18,8 +20,8 @@ public final class Memory {
   /** A replica that is still short of memory repeats its squeeze well within this. */
   public static final long SQUEEZE_MILLIS = 3_000;
 
-  private static final int ACCOUNTS_PERCENT = 85;
-  private static final int NEW_WORK_PERCENT = 95;
+  public static final int ACCOUNTS_PERCENT = 85;
+  public static final int NEW_WORK_PERCENT = 95;
 
   /** Children are told of their room, so it follows the size of the book only in such parts. */
   private static final int BOOK_PARTS = 32;
@@ -29,7 +31,8 @@ public final class Memory {
   private LongSupplier usedBytes = () -> 0;
   private LongSupplier bookBytes = () -> 0;
 
-  private long squeezedUntilMillis;
+  /** For each {@link Shortage}. */
+  private final long[] squeezedUntilMillis = new long[Shortage.values().length];
 
   Memory(LoggedLimits limits, LongSupplier nowMillis) {
     this.limits = limits;
@@ -54,12 +57,16 @@ public final class Memory {
 
   /** Accounts are never closed, so they must leave room to trade in. */
   public boolean hasRoomForAccount() {
-    return !isSqueezed() && isBelow(ACCOUNTS_PERCENT);
+    return !isSqueezed(Shortage.ACCOUNTS) && isBelow(ACCOUNTS_PERCENT);
   }
 
-  /** For an instruction, or a child's EXPECT. */
-  public boolean hasRoomForNewWork() {
-    return !isSqueezed() && isBelow(NEW_WORK_PERCENT);
+  public boolean hasRoomForInstruction() {
+    return !isSqueezed(Shortage.INSTRUCTIONS) && isBelow(NEW_WORK_PERCENT);
+  }
+
+  /** For a child's. */
+  public boolean hasRoomForExpect() {
+    return !isSqueezed(Shortage.EXPECTS) && isBelow(NEW_WORK_PERCENT);
   }
 
   public boolean hasRoomForLock() {
@@ -77,20 +84,21 @@ public final class Memory {
     return (int) Math.min(now.expectsPerChild(), Math.max(left, part) / 2 / RECORD_BYTES);
   }
 
-  public void squeeze() {
-    squeezedUntilMillis = nowMillis.getAsLong() + SQUEEZE_MILLIS;
+  public void squeeze(Shortage shortage) {
+    Arrays.fill(
+        squeezedUntilMillis, 0, shortage.ordinal() + 1, nowMillis.getAsLong() + SQUEEZE_MILLIS);
   }
 
-  private boolean isSqueezed() {
-    return nowMillis.getAsLong() < squeezedUntilMillis;
+  private boolean isSqueezed(Shortage shortage) {
+    return nowMillis.getAsLong() < squeezedUntilMillis[shortage.ordinal()];
   }
 
   void write(ByteWriter out) {
-    out.writeLong(squeezedUntilMillis);
+    Arrays.stream(squeezedUntilMillis).forEach(out::writeLong);
   }
 
   void restore(ByteReader in) {
-    squeezedUntilMillis = in.isBefore(3) ? 0 : in.readLong();
+    Arrays.setAll(squeezedUntilMillis, _ -> in.isBefore(3) ? 0 : in.readLong());
   }
 
   private boolean isBelow(int percent) {

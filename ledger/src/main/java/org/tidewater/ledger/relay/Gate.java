@@ -41,7 +41,7 @@ final class Gate {
 
   boolean admitsExpect(Holder holder, Terms terms) {
     return admitsWork(holder, terms)
-        && (isOwn(holder) || context.memory().hasRoomForNewWork())
+        && (isOwn(holder) || context.memory().hasRoomForExpect())
         && context.ladder().admits(context.nowMillis(), terms.deadline());
   }
 

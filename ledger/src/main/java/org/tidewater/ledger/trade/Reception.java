@@ -25,6 +25,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Shortage;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.operate.Restrictions;
@@ -89,15 +90,15 @@ public final class Reception {
       }
       case Command.Restrict restrict -> restrictions.change(restrict);
       case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
-      case Command.Squeeze _ -> squeeze();
+      case Command.Squeeze squeeze -> squeeze(squeeze.shortage());
       case Command.ClearAlarms clear -> context.clearAlarms(clear.revision());
     };
   }
 
-  private Result squeeze() {
+  private Result squeeze(Shortage shortage) {
     // An idle ledger's old outcomes would otherwise keep the room that its busy neighbours need.
     var _ = archive.trim();
-    context.memory().squeeze();
+    context.memory().squeeze(shortage);
     return Result.DONE;
   }
 
@@ -227,7 +228,7 @@ public final class Reception {
     if (archive.trim() + parties.weight() >= context.limits().keptInstructions()) {
       return new Result.Refused(Refusal.OVERLOADED, Field.NONE);
     }
-    if (!context.memory().hasRoomForNewWork()) {
+    if (!context.memory().hasRoomForInstruction()) {
       return new Result.Refused(Refusal.MEMORY_FULL, Field.NONE);
     }
     HashLock drawn = hashOfSecret(request);

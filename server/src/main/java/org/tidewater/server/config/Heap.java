@@ -45,6 +45,11 @@ public final class Heap {
     return FIXED_MIB + Math.ceilDiv(memoryMib * PERCENT_OF_LIMIT, 100);
   }
 
+  /** The most memory limit that such a heap holds. */
+  static long heldMib(long heapMib) {
+    return (heapMib - FIXED_MIB) * 100 / PERCENT_OF_LIMIT;
+  }
+
   /** The most heap that one copy of so many counted bytes takes, with requests beside it. */
   static long busyBytes(long countedBytes) {
     return (((long) FIXED_MIB << 20) + countedBytes * PERCENT_OF_LIMIT / 100) / 2;
@@ -56,8 +61,7 @@ public final class Heap {
    */
   public static int limitFitting(List<List<String>> replicasOptions) {
     long leastMib = replicasOptions.stream().mapToLong(Heap::mibIn).min().orElse(0);
-    return Math.clamp(
-        (leastMib - FIXED_MIB) * 100 / PERCENT_OF_LIMIT, Limits.NO_MEMORY_LIMIT, MOST_UNASKED_MIB);
+    return Math.clamp(heldMib(leastMib), Limits.NO_MEMORY_LIMIT, MOST_UNASKED_MIB);
   }
 
   /** For books that an earlier release filled, which knew no limit or counted less. */
@@ -106,13 +110,7 @@ public final class Heap {
     return option("MaxHeapSize") >> 20;
   }
 
-  /** The JVM's limit on memory outside the heap, which is the heap's unless one is set. */
-  static long ownDirectBytes() {
-    long bytes = option("MaxDirectMemorySize");
-    return bytes > 0 ? bytes : Runtime.getRuntime().maxMemory();
-  }
-
-  private static long option(String name) {
+  static long option(String name) {
     var vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     return Long.parseLong(vm.getVMOption(name).getValue());
   }

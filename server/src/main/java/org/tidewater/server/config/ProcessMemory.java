@@ -2,7 +2,10 @@ package org.tidewater.server.config;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Shortage;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.context.Memory;
 import org.tidewater.protocol.value.LedgerName;
 
 /**
@@ -10,10 +13,22 @@ import org.tidewater.protocol.value.LedgerName;
  * one heap, and ledgers may have no limit. Any thread may use it.
  */
 public final class ProcessMemory {
-  public static final ProcessMemory OWN = new ProcessMemory(Heap.ownMib(), Heap.ownDirectBytes());
+  public static final ProcessMemory OWN = new ProcessMemory(Heap.ownMib(), DirectMemory.ownBytes());
 
-  /** A copy builds a second index beside the first, and connections need the rest. */
+  /**
+   * Of what connections leave. A copy builds a second index beside the first, and what is open has
+   * its outcomes still to come.
+   */
   private static final int INDEX_EIGHTHS = 3;
+
+  /**
+   * How much of what the others take counts against a ledger. It is less than all, so the one that
+   * takes most is refused first, and the others go on in the heap's margin.
+   */
+  private static final int OTHERS_PERCENT = 80;
+
+  /** The same for indexes, which grow by whole tables, so that one may overshoot by much. */
+  private static final int OTHER_INDEXES_PERCENT = 50;
 
   /**
    * One ledger's part.
@@ -23,8 +38,9 @@ public final class ProcessMemory {
   public record Use(int limitMib, long usedBytes, long directBytes) {
     static final Use NONE = new Use(Limits.NO_MEMORY_LIMIT, 0, 0);
 
-    long claimedBytes() {
-      return limitMib == Limits.NO_MEMORY_LIMIT ? usedBytes : (long) limitMib << 20;
+    /** Its part of the heap that no limit has claimed. */
+    long sharedBytes() {
+      return limitMib == Limits.NO_MEMORY_LIMIT ? usedBytes : 0;
     }
   }
 
@@ -32,7 +48,8 @@ public final class ProcessMemory {
   private final long directLimitBytes;
   private final Map<LedgerName, Use> ledgers = new HashMap<>();
   private long usedBytes;
-  private long claimedBytes;
+  private long sharedBytes;
+  private long limitsMib;
   private long directBytes;
   private long frozenBytes;
   private long fileBytes;
@@ -42,16 +59,38 @@ public final class ProcessMemory {
     this.directLimitBytes = directLimitBytes;
   }
 
-  /** Notes a ledger's part, and returns whether it should take no new work. */
-  public synchronized boolean isShortWith(LedgerName ledger, Use use) {
+  /** Notes a ledger's part, and returns what it should refuse, if anything. */
+  public synchronized @Nullable Shortage shortageWith(LedgerName ledger, Use use) {
     Use before = ledgers.getOrDefault(ledger, Use.NONE);
     ledgers.put(ledger, use);
     usedBytes += use.usedBytes() - before.usedBytes();
-    claimedBytes += use.claimedBytes() - before.claimedBytes();
+    sharedBytes += use.sharedBytes() - before.sharedBytes();
+    limitsMib += use.limitMib() - before.limitMib();
     directBytes += use.directBytes() - before.directBytes();
-    return directBytes > directLimitBytes / 8 * INDEX_EIGHTHS
-        || (use.limitMib() == Limits.NO_MEMORY_LIMIT
-            && Heap.neededMib(claimedBytes >> 20) > heapMib);
+    long percent = use.limitMib() == Limits.NO_MEMORY_LIMIT ? percentFull(use) : 0;
+    if (percent >= 100) {
+      return Shortage.EXPECTS;
+    }
+    if (percent >= Memory.NEW_WORK_PERCENT || isIndexFull(use)) {
+      return Shortage.INSTRUCTIONS;
+    }
+    return percent >= Memory.ACCOUNTS_PERCENT ? Shortage.ACCOUNTS : null;
+  }
+
+  private long percentFull(Use use) {
+    long roomBytes = (Heap.heldMib(heapMib) - limitsMib) << 20;
+    return roomBytes <= 0
+        ? 100
+        : 100 * charge(use.sharedBytes(), sharedBytes, OTHERS_PERCENT) / roomBytes;
+  }
+
+  private boolean isIndexFull(Use use) {
+    return charge(use.directBytes(), directBytes, OTHER_INDEXES_PERCENT)
+        > (directLimitBytes - DirectMemory.CONNECTIONS_BYTES) / 8 * INDEX_EIGHTHS;
+  }
+
+  private static long charge(long ownBytes, long allBytes, int othersPercent) {
+    return ownBytes + (allBytes - ownBytes) * othersPercent / 100;
   }
 
   /** The heap is sized for the ledgers and either files or frozen ledgers, but not for both. */

@@ -7,6 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Shortage;
 import org.tidewater.ledger.context.Memory;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
@@ -19,12 +20,14 @@ final class MemoryWatch {
   private static final long PERIOD_MILLIS = 20;
   private static final long RENEWAL_MILLIS = Memory.SQUEEZE_MILLIS / 3;
 
+  /** What a ledger was last told to refuse, and when it is to be told again. */
+  private record Squeezed(Shortage shortage, long renewalMillis) {}
+
   private final List<Replica> replicas;
   private final Clock clock;
   private final ProcessMemory memory;
 
-  /** When each ledger that is short is to be squeezed again. */
-  private final Map<LedgerName, Long> renewals = new HashMap<>();
+  private final Map<LedgerName, Squeezed> squeezed = new HashMap<>();
 
   private long nextCheckMillis;
 
@@ -41,22 +44,37 @@ final class MemoryWatch {
       nextCheckMillis = nowMillis + PERIOD_MILLIS;
       replicas.forEach(replica -> check(replica, nowMillis));
     }
-    return renewals.isEmpty() ? Long.MAX_VALUE : nextCheckMillis;
+    return squeezed.isEmpty() ? Long.MAX_VALUE : nextCheckMillis;
   }
 
   private void check(Replica replica, long nowMillis) {
     Ledger books = replica.inspect();
     ProcessMemory.Use use =
         new ProcessMemory.Use(books.limits().memoryMib(), books.usedBytes(), books.directBytes());
-    if (!memory.isShortWith(replica.name(), use)) {
-      renewals.remove(replica.name());
-    } else if (nowMillis >= renewals.getOrDefault(replica.name(), nowMillis)) {
-      if (renewals.put(replica.name(), nowMillis + RENEWAL_MILLIS) == null) {
-        LOG.warn(
-            "{} takes no new work while this process is short of memory; raise -Xmx, and -XX:MaxDirectMemorySize if it is set",
-            replica.name());
-      }
-      replica.submit(List.of(new Command.Squeeze()), _ -> {});
+    Shortage shortage = memory.shortageWith(replica.name(), use);
+    Squeezed before = squeezed.get(replica.name());
+    if (shortage == null) {
+      squeezed.remove(replica.name());
+      return;
     }
+    boolean worse = before == null || shortage.compareTo(before.shortage()) > 0;
+    if (worse) {
+      LOG.warn(
+          "{} takes no new {} while this process is short of memory; raise -Xmx, and -XX:MaxDirectMemorySize if it is set",
+          replica.name(),
+          refusedIn(shortage));
+    }
+    if (before == null || worse || nowMillis >= before.renewalMillis()) {
+      squeezed.put(replica.name(), new Squeezed(shortage, nowMillis + RENEWAL_MILLIS));
+      replica.submit(List.of(new Command.Squeeze(shortage)), _ -> {});
+    }
+  }
+
+  private static String refusedIn(Shortage shortage) {
+    return switch (shortage) {
+      case ACCOUNTS -> "accounts";
+      case INSTRUCTIONS -> "accounts or instructions";
+      case EXPECTS -> "work of its own or its children's";
+    };
   }
 }

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.tidewater.server.config.ConfigException;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.CredentialList;
+import org.tidewater.server.config.DirectMemory;
 import org.tidewater.server.config.FixedSettings;
 import org.tidewater.server.config.Heap;
 import org.tidewater.server.config.ListenNames;
@@ -40,6 +41,7 @@ public final class Node implements AutoCloseable {
     NodeConfig config = ConfigFiles.readNode(configFile);
     NamedFiles.check(config, configFile);
     ListenNames.check(config, configFile);
+    DirectMemory.requireEnough(configFile);
     // Before recovery, which could run out of heap; and after it, since limits may have been
     // raised.
     long ledgers = config.loops().stream().mapToLong(loop -> loop.ledgers().size()).sum();

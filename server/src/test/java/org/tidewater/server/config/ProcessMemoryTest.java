@@ -3,21 +3,73 @@ package org.tidewater.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.config.Limits.NO_MEMORY_LIMIT;
 
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.tidewater.ledger.command.Shortage;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.ProcessMemory.Use;
 
 class ProcessMemoryTest {
-  @Test
-  @ExpectedToFail(
-      value = "one-institution-stops-packed-network",
-      withExceptions = AssertionError.class)
-  void theLedgerThatFillsAProcessIsRefusedBeforeOneThatHoldsLittle() {
-    ProcessMemory memory = new ProcessMemory(256, 256L << 20);
-    var _ = memory.isShortWith(new LedgerName("full"), new Use(NO_MEMORY_LIMIT, 77L << 20, 0));
+  /** Its heap holds 100 MiB of ledgers, and its direct memory 30 MiB of indexes. */
+  private final ProcessMemory memory = new ProcessMemory(314, 120L << 20);
 
-    assertThat(memory.isShortWith(new LedgerName("small"), new Use(NO_MEMORY_LIMIT, 1 << 20, 0)))
-        .isFalse();
+  @Test
+  void aLedgerAloneIsRefusedAccountsThenInstructionsThenExpects() {
+    assertThat(use("alder", 84)).isNull();
+    assertThat(use("alder", 85)).isEqualTo(Shortage.ACCOUNTS);
+    assertThat(use("alder", 94)).isEqualTo(Shortage.ACCOUNTS);
+    assertThat(use("alder", 95)).isEqualTo(Shortage.INSTRUCTIONS);
+    assertThat(use("alder", 100)).isEqualTo(Shortage.EXPECTS);
+    assertThat(use("alder", 84)).isNull();
+  }
+
+  @Test
+  void theLedgerThatFillsAProcessIsRefusedBeforeOneThatHoldsLittle() {
+    assertThat(use("full", 101)).isEqualTo(Shortage.EXPECTS);
+    assertThat(use("small", 1)).isNull();
+    assertThat(use("parent", 10)).isEqualTo(Shortage.ACCOUNTS);
+  }
+
+  @Test
+  void ledgersThatGrowAlikeStopWithinTheMarginAndKeepRoomToTradeIn() {
+    assertThat(fillFiftyUntil(Shortage.ACCOUNTS)).isBetween(100, 107);
+    assertThat(fillFiftyUntil(Shortage.INSTRUCTIONS)).isBetween(115, 119);
+    assertThat(fillFiftyUntil(Shortage.EXPECTS)).isBetween(120, 125);
+  }
+
+  @Test
+  void aLimitKeepsItsWholeRoomFromLedgersThatHaveNone() {
+    assertThat(memory.shortageWith(new LedgerName("limited"), new Use(80, 0, 0))).isNull();
+    assertThat(use("alder", 19)).isEqualTo(Shortage.INSTRUCTIONS);
+    assertThat(memory.shortageWith(new LedgerName("limited"), new Use(80, 79 << 20, 0))).isNull();
+  }
+
+  @Test
+  void theLargestIndexIsRefusedFirstAndStopsNoChild() {
+    assertThat(index("large", 30)).isNull();
+    assertThat(index("large", 46)).isEqualTo(Shortage.INSTRUCTIONS);
+    assertThat(index("small", 7)).isNull();
+    assertThat(index("small", 8)).isEqualTo(Shortage.INSTRUCTIONS);
+  }
+
+  /** Returns how many MiB they then hold together. */
+  private int fillFiftyUntil(Shortage shortage) {
+    for (int mib = 1; ; mib++) {
+      assertThat(mib).isLessThan(200);
+      Use each = new Use(NO_MEMORY_LIMIT, ((long) mib << 20) / 50, 0);
+      IntStream.range(1, 50).forEach(n -> memory.shortageWith(new LedgerName("l" + n), each));
+      if (memory.shortageWith(new LedgerName("l0"), each) == shortage) {
+        return mib;
+      }
+    }
+  }
+
+  private @Nullable Shortage use(String ledger, long mib) {
+    return memory.shortageWith(new LedgerName(ledger), new Use(NO_MEMORY_LIMIT, mib << 20, 0));
+  }
+
+  private @Nullable Shortage index(String ledger, long mib) {
+    return memory.shortageWith(new LedgerName(ledger), new Use(10, 0, mib << 20));
   }
 }

@@ -1,15 +1,17 @@
 package org.tidewater.server.http.caller;
 
 import java.util.concurrent.atomic.AtomicLong;
+import org.tidewater.server.config.DirectMemory;
 
 /** What all credentials together may hold of a process's heap. Any thread may use it. */
 public final class RequestRoom {
   /** A body takes several times its size once it is read, and the room may fill twice over. */
   private static final int PARTS_OF_THE_HEAP = 24;
 
-  /** One for the process, as its loops share a heap. */
+  /** One for the process, as its loops share a heap. Bodies and replies wait in direct memory. */
   public static final RequestRoom SHARED =
-      new RequestRoom(Runtime.getRuntime().maxMemory() / PARTS_OF_THE_HEAP);
+      new RequestRoom(
+          Math.min(Runtime.getRuntime().maxMemory(), DirectMemory.ownBytes()) / PARTS_OF_THE_HEAP);
 
   static final long LITTLE_BYTES = 64 << 10;
 

@@ -22,7 +22,8 @@ class UploadRoomTest {
   @Test
   void itAlsoWaitsForTheDownloadOfAFullLedger() {
     long ledgerBytes = 24 << 20;
-    var _ = process.isShortWith(new LedgerName("alder"), new ProcessMemory.Use(25, ledgerBytes, 0));
+    var _ =
+        process.shortageWith(new LedgerName("alder"), new ProcessMemory.Use(25, ledgerBytes, 0));
     room.giveBack(room.take(room.maxBytes()));
 
     process.addFrozen(ledgerBytes);
