@@ -19,7 +19,6 @@ final class Applier {
   @SuppressWarnings("UnusedVariable") // See Inputs.loaded.
   private long loaded;
 
-  private long visits;
   private long mostVisits;
 
   Applier(Parts parts) {
@@ -28,7 +27,7 @@ final class Applier {
 
   List<Result> applyAll(long timeMillis, List<Command> commands) {
     parts.context.renewErrands();
-    visits = parts.book.visits();
+    long visits = parts.book.visits();
     Inputs inputs = new Inputs(timeMillis, commands, parts);
     List<Result> results = new ArrayList<>(commands.size());
     int first = 0;
@@ -45,6 +44,7 @@ final class Applier {
       }
     }
     loaded += inputs.loaded();
+    mostVisits = Math.max(mostVisits, parts.book.visits() - visits);
     return results;
   }
 
@@ -86,7 +86,6 @@ final class Applier {
     if (!(command instanceof Command.Recovering) && !idle) {
       parts.lag.pingIfDue(parts.parties::hasCrowd);
     }
-    noteVisits();
     parts.journal.upkeep();
     parts.digest.answered(result, parts.archive.added());
     return result;
@@ -104,13 +103,7 @@ final class Applier {
       parts.context.setMessagePosition(++position);
       parts.trees.receive(link, inputs.message(first + i));
       parts.context.runErrands();
-      noteVisits();
     }
-  }
-
-  private void noteVisits() {
-    mostVisits = Math.max(mostVisits, parts.book.visits() - visits);
-    visits = parts.book.visits();
   }
 
   long mostVisits() {

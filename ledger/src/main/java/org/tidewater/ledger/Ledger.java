@@ -76,12 +76,18 @@ public final class Ledger {
     return parts.usedBytes();
   }
 
-  /**
-   * The most looks at accounts that one command or message has caused at this replica, with the
-   * timers that ran before it.
-   */
-  public long mostWorkOfAnInput() {
+  /** How often this replica has looked at an account. */
+  public long work() {
+    return parts.book.visits();
+  }
+
+  /** The most of that which one entry has caused, with its timers. */
+  public long mostWorkOfAnEntry() {
     return applier.mostVisits();
+  }
+
+  public Scales scales() {
+    return new Scales(parts);
   }
 
   /** What its index has taken outside the heap. Replicas may differ in it. */

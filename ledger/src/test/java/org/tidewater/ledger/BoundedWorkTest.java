@@ -6,6 +6,7 @@ import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 import static org.tidewater.ledger.command.Status.PENDING;
+import static org.tidewater.ledger.command.Status.SETTLED;
 import static org.tidewater.ledger.command.Status.SHORT;
 
 import com.sun.management.ThreadMXBean;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
@@ -27,6 +29,7 @@ import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Ticket;
 
 /** What one entry does is bounded by weight, so blocks cannot hold a ledger's loop. */
 class BoundedWorkTest {
@@ -110,6 +113,31 @@ class BoundedWorkTest {
     net.hold(_ -> true);
     net.tickAt(net.nowMillis + 1_000);
     assertStartsAFewAtATime(() -> net.health("alpha").locks());
+  }
+
+  @Test
+  void smallPayersOfInternalBlocksStartAFewAtATimeAndKeepTheirPriority() {
+    net.fund("alpha", EURO, 40 * ALLOCATIONS);
+    List<Handle> blocks =
+        Stream.generate(() -> internal(Orders.spread(EURO, accounts, 1), 0, null))
+            .limit(40)
+            .toList();
+    Handle plain = internal(Split.of(EURO, new Amount(ALLOCATIONS), accounts.getFirst()), 0, null);
+    net.pass(100);
+
+    blocks.forEach(block -> internal(split(EURO, ALLOCATIONS), 5, block.ticket()));
+    internal(split(EURO, ALLOCATIONS), 0, plain.ticket());
+
+    assertStartsAFewAtATime(
+        () -> (int) blocks.stream().filter(block -> block.status() == SETTLED).count());
+    assertThat(plain.status()).isEqualTo(PENDING);
+  }
+
+  /** A payment if it has a ticket, and otherwise a receipt. */
+  private Handle internal(Split cash, int priority, @Nullable Ticket ticket) {
+    Side side = ticket == null ? Side.RECEIVE : Side.DELIVER;
+    return net.instruct(
+        "alpha", new Order.Settle(side, null, cash, deadline, new Scope(0), priority, ticket));
   }
 
   private void assertStartsAFewAtATime(IntSupplier started) {

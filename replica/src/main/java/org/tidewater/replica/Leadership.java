@@ -22,6 +22,7 @@ import org.tidewater.replica.link.NeighbourClocks;
 import org.tidewater.replica.link.Path;
 import org.tidewater.replica.link.Uplink;
 import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.log.EntryWeight;
 import org.tidewater.replica.member.Confirmation;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.read.Barriers;
@@ -59,6 +60,9 @@ final class Leadership {
 
   /** The last entry of findings. What may follow it depends on it, so nothing overlaps it. */
   private long findingsIndex;
+
+  /** The last entry that instructs a block. */
+  private long blocksIndex;
 
   /** Since when there has been work that no entry has taken. */
   private long queuedMillis = Long.MAX_VALUE;
@@ -259,15 +263,19 @@ final class Leadership {
     if (descent.needsEntry()) {
       body.add(descent.takeEntry());
     }
-    links.contribute(body, nowMillis);
+    boolean blocksInFlight = member.appliedIndex() < blocksIndex;
+    EntryWeight delivered = new EntryWeight(ledger.scales(), blocksInFlight);
+    EntryWeight requested = new EntryWeight(ledger.scales(), blocksInFlight);
+    links.contribute(body, delivered, nowMillis);
     if (takesRequests()) {
-      intake.contribute(body);
+      intake.contribute(body, requested);
     }
-    boolean full = body.isFull();
+    boolean full = body.isFull() || delivered.isFull() || requested.isFull();
     queueDelay.note(nowMillis - queuedMillis, nowMillis);
     queuedMillis = full ? queuedMillis : Long.MAX_VALUE;
     pace.proposed(messages, full, nowMillis);
     raft.propose(body.finish());
+    blocksIndex = requested.addsBlock() ? raft.last().index() : blocksIndex;
     return full ? nowMillis : Long.MAX_VALUE;
   }
 

@@ -6,6 +6,7 @@ import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
@@ -22,9 +24,10 @@ import org.tidewater.replica.config.Tuning;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.client.DealSide;
+import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.fault.Fault;
 
-/** One event concerns a crowd of the largest blocks. The oracle bounds the work of each input. */
+/** One event concerns a crowd of the largest blocks. The oracle bounds the work of each entry. */
 class BlockCrowdsTest {
   private static final LedgerName ALICE = new LedgerName("alice");
   private static final LedgerName BOB = new LedgerName("bob");
@@ -96,6 +99,52 @@ class BlockCrowdsTest {
     sales.forEach(sim.clients()::instruct);
 
     assertAllSettle(sales);
+  }
+
+  @Test
+  void theirBuyersAllComeAtOnce() {
+    fund();
+    List<Deal> sales = sales(BOB, 5, sim.deadlineIn(30_000));
+    instructSellers(sales);
+
+    sales.forEach(sale -> sim.clients().instruct(sale.taker()));
+
+    assertAllSettle(sales);
+  }
+
+  @Test
+  void theyAreAllReleasedHeldAndCancelledAtOnce() {
+    fund();
+    List<Deal> sales = sales(BOB, 5, sim.deadlineIn(30_000));
+    sales.forEach(sale -> sale.maker().defer(0, true));
+    instructSellers(sales);
+
+    List<Consumer<SimulatedParty>> controls =
+        List.of(sim.clients()::release, sim.clients()::hold, sim.clients()::cancel);
+    for (Consumer<SimulatedParty> control : controls) {
+      sales.forEach(sale -> control.accept(sale.maker()));
+      sim.runFor(1_000);
+    }
+
+    sim.finish();
+    assertThat(sales).allMatch(sale -> sale.maker().outcome().orElseThrow() == Status.CANCELLED);
+  }
+
+  @Test
+  void internalOnesMeetTheirSmallBuyersAllAtOnce() {
+    fund();
+    sim.fund("alice", CASH, BLOCKS);
+    List<Deal> sales = sales(ALICE, 5, sim.deadlineIn(30_000));
+    instructSellers(sales);
+
+    sales.forEach(sale -> sim.clients().instruct(sale.taker()));
+
+    assertAllSettle(sales);
+  }
+
+  private void instructSellers(List<Deal> sales) {
+    sales.forEach(sale -> sim.clients().instruct(sale.maker()));
+    sim.runUntil("all are accepted", () -> sales.stream().allMatch(it -> it.maker().isAccepted()));
   }
 
   private void assertAllSettle(List<Deal> deals) {

@@ -39,6 +39,7 @@ public sealed interface Order {
       implements Order {
     public static final int MAX_PRIORITY = 9;
     static final int ALLOCATIONS_PER_WEIGHT = 10;
+    public static final int MAX_WEIGHT = 2 * Split.MAX_ALLOCATIONS / ALLOCATIONS_PER_WEIGHT;
 
     public Settle {
       if ((securities == null && cash == null)

@@ -96,6 +96,7 @@ public final class Parties {
     row.noteInstructed(context.nowMillis());
     row.setShadowed(shadowed);
     add(row, request.reference());
+    timers.paceStart(row);
     party(row).setHold(hold);
     pacer.accepted(row);
     return row;
@@ -283,6 +284,21 @@ public final class Parties {
 
   public int size() {
     return table.rows().size();
+  }
+
+  public boolean hasBlock() {
+    return weight > size();
+  }
+
+  /** Null unless it is open. */
+  public @Nullable HashLock hashOf(ClientId client, Reference reference) {
+    PartyRow row = table.find(client, reference);
+    return row == null ? null : row.hash();
+  }
+
+  /** The greatest weight of those that are open with this hash, or 0. */
+  public int heaviestWith(HashLock hash) {
+    return table.heaviestWith(hash);
   }
 
   public long heapBytes() {

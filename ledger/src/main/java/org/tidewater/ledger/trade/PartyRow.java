@@ -182,7 +182,9 @@ final class PartyRow extends OrderRow {
 
   /** Whether it starts on a date or a release, and not as it arrives. */
   boolean startsLate() {
-    return notBeforeMillis() > get(INSTRUCTED) || !hold().revision().equals(Revision.FIRST);
+    return notBeforeMillis() > get(INSTRUCTED)
+        || !hold().revision().equals(Revision.FIRST)
+        || (restsUntilMillis() > 0 && scope().isInternal());
   }
 
   /** Whether it does so, and goes to the roots. */

@@ -120,6 +120,16 @@ final class PartyTable {
     return first;
   }
 
+  int heaviestWith(HashLock hash) {
+    long digest = digestOf(hash);
+    int weight = 0;
+    for (int place = byHash.first(digest); place != Index.END; place = byHash.next(digest, place)) {
+      PartyRow row = at(byHash.slot(place));
+      weight = row.hash().equals(hash) ? Math.max(weight, row.weight()) : weight;
+    }
+    return weight;
+  }
+
   long touch(Digests references, Digests hashes) {
     return references.touch(byReference) + hashes.touch(byHash);
   }

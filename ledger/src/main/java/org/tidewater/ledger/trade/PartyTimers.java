@@ -85,6 +85,17 @@ final class PartyTimers {
         Math.max(timers.nextMillis(), opensMillis()));
   }
 
+  /**
+   * One batch, which no leader may split, can hold the small sides of a thousand blocks that this
+   * ledger decides. So those start at the pace of retries.
+   */
+  void paceStart(PartyRow row) {
+    int work = table.workOf(row);
+    if (work > row.weight() && !retrying.step(context.nowMillis(), work)) {
+      row.setBackoff(row.failures(), context.nowMillis() + 1);
+    }
+  }
+
   /** Clears each timer whose turn has come, and hands over its party. */
   void fire(Consumer<PartyRow> action) {
     long nowMillis = context.nowMillis();

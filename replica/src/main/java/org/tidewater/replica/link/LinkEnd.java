@@ -10,6 +10,7 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageRun;
 import org.tidewater.replica.consensus.RoundTrip;
 import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.log.EntryWeight;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.wire.LinkFrame;
 
@@ -281,17 +282,29 @@ public final class LinkEnd {
   }
 
   /** Adds a batch of what is waiting, and returns whether more is. */
-  boolean contribute(EntryBody body, long nowMillis) {
+  boolean contribute(EntryBody body, EntryWeight weight, long nowMillis) {
     if (!unproposed.isEmpty() || mustLogAck(nowMillis + ACK_LOG_DELAY_MILLIS / 2)) {
       long before = proposed;
       do {
-        MessageRun run = unproposed.isEmpty() ? MessageRun.EMPTY : unproposed.remove();
+        MessageRun run = unproposed.isEmpty() ? MessageRun.EMPTY : takeRun(weight);
         body.add(new Command.Deliver(link.neighbour(), proposed + 1, run, acknowledged));
         proposed += run.size();
-      } while (!unproposed.isEmpty() && proposed - before + unproposed.element().size() <= BATCH);
+      } while (!unproposed.isEmpty()
+          && !weight.isFull()
+          && proposed - before + unproposed.element().size() <= BATCH);
       logAckAt = NEVER;
     }
     return !unproposed.isEmpty();
+  }
+
+  private MessageRun takeRun(EntryWeight weight) {
+    MessageRun run = unproposed.remove();
+    int count = weight.addFirstOf(run);
+    if (count == run.size()) {
+      return run;
+    }
+    unproposed.addFirst(run.subList(count, run.size()));
+    return run.subList(0, count);
   }
 
   void contributeState(EntryBody body) {

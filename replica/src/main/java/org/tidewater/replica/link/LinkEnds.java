@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.log.EntryWeight;
 
 /** A leader's ends of all its ledger's links. */
 public final class LinkEnds {
@@ -63,11 +64,11 @@ public final class LinkEnds {
   }
 
   /** Fills an entry from the links in turn, so that no neighbour can crowd out another. */
-  public void contribute(EntryBody body, long nowMillis) {
+  public void contribute(EntryBody body, EntryWeight weight, long nowMillis) {
     ends.forEach(end -> end.contributeState(body));
     int drained = 0;
-    while (drained < ends.size() && !body.isFull()) {
-      drained = ends.get(nextToServe).contribute(body, nowMillis) ? 0 : drained + 1;
+    while (drained < ends.size() && !body.isFull() && !weight.isFull()) {
+      drained = ends.get(nextToServe).contribute(body, weight, nowMillis) ? 0 : drained + 1;
       nextToServe = (nextToServe + 1) % ends.size();
     }
   }

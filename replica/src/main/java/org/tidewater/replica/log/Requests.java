@@ -1,10 +1,13 @@
 package org.tidewater.replica.log;
 
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.RandomAccess;
+import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommandCodec;
+import org.tidewater.ledger.command.Control;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
@@ -13,6 +16,8 @@ import org.tidewater.protocol.wire.MalformedException;
 public final class Requests {
   private final int count;
   private final byte[] encoded;
+  private final List<Control> controls = new ArrayList<>();
+  private int blockWeight;
 
   private Requests(int count, byte[] encoded) {
     this.count = count;
@@ -20,11 +25,29 @@ public final class Requests {
     // A logged request that did not decode would halt every replica, at every restart.
     ByteReader in = new ByteReader(encoded);
     for (int i = 0; i < count; i++) {
-      if (!(CommandCodec.read(in) instanceof Command.Request)) {
+      if (!(CommandCodec.read(in) instanceof Command.Request request)) {
         throw new MalformedException("not a client's request");
       }
+      note(Access.unsigned(request));
     }
     in.expectEnd();
+  }
+
+  private void note(Command.Request request) {
+    if (request instanceof Control control) {
+      controls.add(control);
+    } else if (request instanceof Command.Instruct instruct && instruct.order().weight() > 1) {
+      blockWeight += instruct.order().weight();
+    }
+  }
+
+  List<Control> controls() {
+    return controls;
+  }
+
+  /** Of the blocks that it instructs. */
+  int blockWeight() {
+    return blockWeight;
   }
 
   /** The same requests, encoded now and on any thread, so that {@link #of} has nothing to do. */

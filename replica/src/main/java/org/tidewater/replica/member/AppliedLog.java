@@ -22,6 +22,9 @@ final class AppliedLog {
   /** A follower further behind than this catches up before it acknowledges any more. */
   private static final int MOST_UNAPPLIED = 128;
 
+  /** A small entry that names blocks counts as the bytes of plain work that take as long. */
+  private static final int LOOKS_A_BYTE = 4;
+
   private final RaftContext context;
   private final GroupMember.Listener listener;
   private final CrossCheck crossCheck;
@@ -66,9 +69,10 @@ final class AppliedLog {
     listener.skipped();
   }
 
-  /** Whether committed entries should wait no longer. */
+  /** Whether committed entries should wait no longer. With blocks, their size is no guide. */
   boolean isDue() {
-    return deferral.isDue(raft, context.clock().monotonicMillis());
+    return deferral.isDue(raft, context.clock().monotonicMillis())
+        || (raft.hasCommitted() && ledger.scales().hasOpenBlock());
   }
 
   long dueMillis(long nowMillis) {
@@ -83,8 +87,9 @@ final class AppliedLog {
     long bytes = 0;
     while (raft.unpolled() > (bytes < enoughBytes ? 0 : MOST_UNAPPLIED)) {
       Entry entry = requireNonNull(raft.pollCommitted());
+      long workBefore = ledger.work();
       apply(entry);
-      bytes += entry.body().length;
+      bytes += entry.body().length + (ledger.work() - workBefore) / LOOKS_A_BYTE;
     }
     if (bytes > 0 && !raft.hasCommitted()) {
       deferral.drained(context.clock().monotonicMillis());

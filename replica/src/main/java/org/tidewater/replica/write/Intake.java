@@ -6,6 +6,7 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.log.EntryWeight;
 import org.tidewater.replica.wire.PeerMessage;
 
 /**
@@ -67,13 +68,14 @@ public final class Intake {
     return waiting.isEmpty();
   }
 
-  public void contribute(EntryBody body) {
-    while (!waiting.isEmpty() && !body.isFull()) {
+  public void contribute(EntryBody body, EntryWeight weight) {
+    while (!waiting.isEmpty() && !body.isFull() && !weight.isFull()) {
       PeerMessage.Forward batch = waiting.remove();
       backlog.remove(batch.requests());
       if (batch.requests().count() == 0) {
         body.add(new Command.Tick()); // An empty batch asks only that time pass.
       }
+      weight.add(batch.requests());
       body.add(batch.id(), batch.requests());
     }
   }

@@ -147,7 +147,9 @@ public final class SimulatedClients {
               if (!(results.getFirst() instanceof Result.Accepted accepted)) {
                 throw Promise.SAVED_ON_A_MAJORITY.broken(control + " got " + results);
               }
-              history.tell(accepted.instruction());
+              // A control's result leaves out a block's allocations, which the server adds.
+              Instruction state = accepted.instruction();
+              history.tell(state.order().weight() > 1 ? state.withOrder(party.order()) : state);
             }));
   }
 
