@@ -93,6 +93,17 @@ class UpgradeTest {
   }
 
   @Test
+  void soDoesOneThatNearlyFillsIt() throws Exception {
+    List<Path> alder = layOutAlder();
+    Files.writeString(alder.getLast().resolveSibling("jvm.options"), "-Xmx67m\n");
+
+    assertThat(upgrade(alder, Samples.file("large/alder.twb")))
+        .hasSize(3)
+        .allMatch(ledger -> ledger.usedBytes() > 800 << 10)
+        .allMatch(ledger -> ledger.limits().memoryMib() == 1);
+  }
+
+  @Test
   void oneThatALaterReleaseLeftWithNoneGetsNone() throws Exception {
     HostConfig config = Samples.config(Samples.file("alder"));
     Path later = scratch.resolve("later.twb");
