@@ -119,12 +119,21 @@ final class Call<T> implements Exchange {
 
   @Override
   public void onContent(ByteBuf content) {
-    requireNonNull(reply).add(content);
+    try {
+      if (reply != null) {
+        reply.add(content);
+      }
+    } catch (OutOfMemoryError e) {
+      failForHeap();
+    }
   }
 
   @Override
   public void onEnd() {
-    ReplyBuffer answer = requireNonNull(reply);
+    if (reply == null) {
+      return; // It was too long.
+    }
+    ReplyBuffer answer = reply;
     inFlight = false;
     reachedNanos = System.nanoTime();
     try {
@@ -138,7 +147,20 @@ final class Call<T> implements Exchange {
       }
     } catch (RuntimeException e) {
       onLost(new IOException("the reply is not from a Tidewater ledger", e), true);
+    } catch (OutOfMemoryError e) {
+      failForHeap();
     }
+  }
+
+  /** Another try would fare no better, and the write has probably been carried out. */
+  private void failForHeap() {
+    reply = null;
+    inDoubt |= body != null;
+    fail(
+        ApiError.of(
+            ErrorCode.REQUEST_TOO_LARGE,
+            null,
+            "the reply does not fit in this program's heap; raise -Xmx, or ask for less at once"));
   }
 
   /** A file with rows in doubt gets 504, and yet the tickets of its other rows. */

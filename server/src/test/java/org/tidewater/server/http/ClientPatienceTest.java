@@ -31,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
@@ -149,6 +151,42 @@ class ClientPatienceTest {
     assertThat(client.events(0, 1)).succeedsWithin(Duration.ofSeconds(40));
   }
 
+  /** The shorter is gathered, and then does not fit while it is read. */
+  @ParameterizedTest
+  @ValueSource(ints = {8, 100})
+  void aReplyTooLongForTheHeapEndsItsWriteAtOnceAndInDoubt(int mib) throws Exception {
+    String body = "{\"account\":\"" + "x".repeat((mib << 20) - 100_000) + "\"}";
+    String reply = OK + "content-length: " + body.length() + "\r\n\r\n" + body;
+    Path profile = folder.resolve("profile.json");
+    listen((_, path, channel) -> say(channel, 0, path.contains("accounts") ? reply : BUSY))
+        .write(profile);
+
+    Process program =
+        new ProcessBuilder(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-Xmx40m",
+                "-XX:+UseSerialGC",
+                "-cp",
+                System.getProperty("java.class.path"),
+                SmallProgram.class.getName(),
+                profile.toString())
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(new String(program.getInputStream().readAllBytes(), UTF_8))
+        .contains("unknown_outcome", "does not fit in this program's heap");
+  }
+
+  static final class SmallProgram {
+    private SmallProgram() {}
+
+    static void main(String[] arguments) throws IOException {
+      try (Connector connector = new Connector(1)) {
+        connector.client(ClientProfile.read(Path.of(arguments[0]))).open("main").join();
+      }
+    }
+  }
+
   private static void say(Channel channel, int afterMillis, String text) {
     var _ =
         channel
@@ -162,6 +200,10 @@ class ClientPatienceTest {
   }
 
   private LedgerClient serve(ClientOptions options, Script script) throws IOException {
+    return connector.client(listen(script), options);
+  }
+
+  private ClientProfile listen(Script script) throws IOException {
     Authority authority = new Authority("test");
     Identity identity = authority.issue(List.of("127.0.0.1"));
     SslContext tls = SslContextBuilder.forServer(identity.key(), identity.certificate()).build();
@@ -185,7 +227,7 @@ class ClientPatienceTest {
     }
     Path caFile =
         Files.writeString(folder.resolve("ca.pem"), authority.identity().certificatePem());
-    return connector.client(new ClientProfile("csd", addresses, caFile, "token"), options);
+    return new ClientProfile("csd", addresses, caFile, "token");
   }
 
   private static final class Scripted extends SimpleChannelInboundHandler<FullHttpRequest> {
