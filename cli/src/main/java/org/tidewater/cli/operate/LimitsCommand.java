@@ -60,19 +60,22 @@ public final class LimitsCommand extends LedgerCommand {
     ClientOptions once = ClientOptions.DEFAULT.withTimeout(timeout()).withoutRetries();
     try (Connector connector = new Connector(1)) {
       for (int replica = 0; replica < profile.addresses().size(); replica++) {
+        LedgerClient client = connector.client(profile, once.pinnedTo(replica));
         try {
-          connector
-              .client(profile, once.pinnedTo(replica))
-              .operator()
-              .prepareRaise(Json.name(Limit.MEMORY_MIB), memoryMib)
-              .join();
+          client.operator().prepareRaise(Json.name(Limit.MEMORY_MIB), memoryMib).join();
         } catch (CompletionException e) {
-          if (e.getCause() instanceof ApiException refusal
-              && refusal.error().code() == ErrorCode.INVALID_VALUE) {
+          if (!isDown(client, e)) {
             throw e;
           }
         }
       }
     }
+  }
+
+  /** One that runs, and cannot learn its other ledgers' limits, is just as unavailable. */
+  private static boolean isDown(LedgerClient replica, CompletionException failure) {
+    return failure.getCause() instanceof ApiException refusal
+        && refusal.error().code().httpStatus() > ErrorCode.INTERNAL_ERROR.httpStatus()
+        && replica.status(false).handle((_, silence) -> silence != null).join();
   }
 }

@@ -91,6 +91,28 @@ class PackedProcessesTest {
         .contains("replica 1 has a heap of 4096 MiB", "a memory limit of 2000 MiB");
   }
 
+  @Test
+  void aRaiseIsRefusedWhileARunningReplicaCannotCheckItButNotOnceThatIsDown() throws Exception {
+    NodeProcess deaf = network.processes().getLast();
+    deaf.kill();
+    Path config = deaf.home().resolve("node.json");
+    Files.writeString(
+        config, Files.readString(config).replaceAll("(\"peerListen\" ?: ?\")[^:]+", "$1127.0.0.9"));
+    network.start();
+    String raise = "limits --raise memory_mib=1000 --ledger " + ledgers.getFirst();
+    try (Connector connector = new Connector(1)) {
+      connector
+          .client(network.profile(ledgers.getFirst()), ClientOptions.DEFAULT.pinnedTo(2))
+          .status(false)
+          .join();
+    }
+
+    assertThat(run(raise).err()).contains("its limit cannot be learned now");
+
+    deaf.kill();
+    assertThat(run(raise).exitCode()).isZero();
+  }
+
   private OperatorClient operator(Connector connector, LedgerName ledger, int replica)
       throws IOException {
     return connector
