@@ -92,11 +92,15 @@ public final class Quota {
     return refusals + room.refusals();
   }
 
-  /** Whether it holds room for which a request has been refused since {@code refusals} was read. */
+  /**
+   * Whether it holds room for which a request has been refused since {@code refusals} was read. One
+   * that holds most of the room does, though the room is no longer full once the refused have gone.
+   */
   public boolean isInTheWaySince(long refusalsThen) {
     return refusals() > refusalsThen
         && heldBytes > RequestRoom.LITTLE_BYTES
-        && (heldBytes > MAX_HELD_BYTES || room.isFullFor(heldBytes, operator, 0));
+        && (heldBytes > Math.min(MAX_HELD_BYTES, room.capacity() / 2)
+            || room.isFullFor(heldBytes, operator, 0));
   }
 
   /** Others' long answers must not keep a desk that holds little from a short write. */

@@ -44,6 +44,22 @@ class QuotaTest {
   }
 
   @Test
+  void oneThatHoldsNearlyAllTheRoomIsInTheWayOnceAnotherIsRefused() {
+    RequestRoom room = new RequestRoom(10 << 20);
+    Quota dead = new Quota(room, Rights.TRADER);
+    Quota live = new Quota(room, Rights.TRADER);
+    dead.hold(9 << 20);
+    long before = dead.refusals();
+    assertThat(dead.isInTheWaySince(before)).isFalse();
+
+    live.hold(2 << 20);
+    assertThat(live.isFull()).isTrue();
+    live.release(2 << 20);
+
+    assertThat(dead.isInTheWaySince(before)).isTrue();
+  }
+
+  @Test
   void aRequestThatHasBegunIsNotRefusedForItsOwnSize() {
     Quota quota = new Quota(new RequestRoom(1 << 20), Rights.TRADER);
     quota.hold(10 << 20);
