@@ -23,6 +23,16 @@ Nothing waits on a timer or a peer. A start makes 16 syncs in a row, and writes 
 
 None. It is a matter of speed, and no answer or deadline rests on it while a majority runs. Six of those syncs make what a start has read durable, and [must stay](failed-sync-believed.md).
 
+## Why it breaks no promise
+
+No document bounds the time of a start. Those that depend on one count a starting replica as failed:
+
+| Promise | In that run |
+|---|---|
+| [Saved on a majority](../../docs/promises.md) | One replica had lost its disk and one was starting. The rules then demand that the group waits, and nothing was lost |
+| By the deadline | It holds while only minorities fail, or through an outage of 3 s. Every replica had lost power, and the quickest start takes those 3 s |
+| The operator's tools | `up` waits five minutes for a start, and `restart` stops no replica before the last has caught up |
+
 ## Test
 
 None, since there is no fault to show.
