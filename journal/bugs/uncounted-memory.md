@@ -33,4 +33,4 @@ Giving each packed ledger an equal limit would refuse a busy custodian while the
 
 ## Cost
 
-A process whose ledgers have no limit now refuses work once they count 40% of its heap. A large file may get a 429 during a large download. A file that is already being carried out when a copy begins is not broken off.
+A process whose ledgers have no limit now refuses work once they count 40% of its heap. A large file may get a 429 during a large download.

@@ -34,9 +34,14 @@ public final class ProcessMemory {
    * One ledger's part.
    *
    * @param usedBytes what counts against its limit
+   * @param copying whether its replica is taking a peer's copy, to hold beside it
    */
-  public record Use(int limitMib, long usedBytes, long directBytes) {
-    static final Use NONE = new Use(Limits.NO_MEMORY_LIMIT, 0, 0);
+  public record Use(int limitMib, long usedBytes, long directBytes, boolean copying) {
+    static final Use NONE = new Use(Limits.NO_MEMORY_LIMIT, 0, 0, false);
+
+    long copyBytes() {
+      return copying ? usedBytes : 0;
+    }
 
     /** Its part of the heap that no limit has claimed. */
     long sharedBytes() {
@@ -51,6 +56,7 @@ public final class ProcessMemory {
   private long sharedBytes;
   private long limitsMib;
   private long directBytes;
+  private long copyBytes;
   private long frozenBytes;
   private long fileBytes;
 
@@ -66,6 +72,7 @@ public final class ProcessMemory {
     usedBytes += use.usedBytes() - before.usedBytes();
     sharedBytes += use.sharedBytes() - before.sharedBytes();
     limitsMib += use.limitMib() - before.limitMib();
+    copyBytes += use.copyBytes() - before.copyBytes();
     directBytes += use.directBytes() - before.directBytes();
     long percent = use.limitMib() == Limits.NO_MEMORY_LIMIT ? percentFull(use) : 0;
     if (percent >= 100) {
@@ -95,7 +102,7 @@ public final class ProcessMemory {
 
   /** The heap is sized for the ledgers and either files or frozen ledgers, but not for both. */
   public synchronized boolean tryAddFile(long bytes) {
-    boolean fits = frozenBytes == 0 || fits(frozenBytes, fileBytes + bytes);
+    boolean fits = frozenBytes + copyBytes == 0 || fits(frozenBytes, fileBytes + bytes);
     fileBytes += fits ? bytes : 0;
     return fits;
   }
@@ -107,7 +114,12 @@ public final class ProcessMemory {
   /** Whether a frozen ledger fits, in place of others that come to {@code freedBytes}. */
   public synchronized boolean hasRoomToFreeze(long bytes, long freedBytes) {
     long othersBytes = frozenBytes - freedBytes;
-    return othersBytes + fileBytes == 0 || fits(othersBytes + bytes, fileBytes);
+    return othersBytes + copyBytes + fileBytes == 0 || fits(othersBytes + bytes, fileBytes);
+  }
+
+  /** A copy cannot be refused, so downloads and files that leave it no room must be broken off. */
+  public synchronized boolean lacksRoomForCopies() {
+    return copyBytes > 0 && !fits(frozenBytes, fileBytes);
   }
 
   /** {@code bytes} is negative for one that has gone. */
@@ -116,6 +128,6 @@ public final class ProcessMemory {
   }
 
   private boolean fits(long frozen, long files) {
-    return Heap.busyBytes(usedBytes + frozen) + files <= heapMib << 20;
+    return Heap.busyBytes(usedBytes + copyBytes + frozen) + files <= heapMib << 20;
   }
 }

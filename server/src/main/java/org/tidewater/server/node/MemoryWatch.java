@@ -50,7 +50,11 @@ final class MemoryWatch {
   private void check(Replica replica, long nowMillis) {
     Ledger books = replica.inspect();
     ProcessMemory.Use use =
-        new ProcessMemory.Use(books.limits().memoryMib(), books.usedBytes(), books.directBytes());
+        new ProcessMemory.Use(
+            books.limits().memoryMib(),
+            books.usedBytes(),
+            books.directBytes(),
+            replica.isCopying());
     Shortage shortage = memory.shortageWith(replica.name(), use);
     Squeezed before = squeezed.get(replica.name());
     if (shortage == null) {

@@ -40,9 +40,10 @@ class ProcessMemoryTest {
 
   @Test
   void aLimitKeepsItsWholeRoomFromLedgersThatHaveNone() {
-    assertThat(memory.shortageWith(new LedgerName("limited"), new Use(80, 0, 0))).isNull();
+    assertThat(memory.shortageWith(new LedgerName("limited"), new Use(80, 0, 0, false))).isNull();
     assertThat(use("alder", 19)).isEqualTo(Shortage.INSTRUCTIONS);
-    assertThat(memory.shortageWith(new LedgerName("limited"), new Use(80, 79 << 20, 0))).isNull();
+    assertThat(memory.shortageWith(new LedgerName("limited"), new Use(80, 79 << 20, 0, false)))
+        .isNull();
   }
 
   @Test
@@ -57,7 +58,7 @@ class ProcessMemoryTest {
   private int fillFiftyUntil(Shortage shortage) {
     for (int mib = 1; ; mib++) {
       assertThat(mib).isLessThan(200);
-      Use each = new Use(NO_MEMORY_LIMIT, ((long) mib << 20) / 50, 0);
+      Use each = new Use(NO_MEMORY_LIMIT, ((long) mib << 20) / 50, 0, false);
       IntStream.range(1, 50).forEach(n -> memory.shortageWith(new LedgerName("l" + n), each));
       if (memory.shortageWith(new LedgerName("l0"), each) == shortage) {
         return mib;
@@ -66,10 +67,11 @@ class ProcessMemoryTest {
   }
 
   private @Nullable Shortage use(String ledger, long mib) {
-    return memory.shortageWith(new LedgerName(ledger), new Use(NO_MEMORY_LIMIT, mib << 20, 0));
+    return memory.shortageWith(
+        new LedgerName(ledger), new Use(NO_MEMORY_LIMIT, mib << 20, 0, false));
   }
 
   private @Nullable Shortage index(String ledger, long mib) {
-    return memory.shortageWith(new LedgerName(ledger), new Use(10, 0, mib << 20));
+    return memory.shortageWith(new LedgerName(ledger), new Use(10, 0, mib << 20, false));
   }
 }

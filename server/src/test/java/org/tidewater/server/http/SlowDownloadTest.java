@@ -17,7 +17,9 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.server.config.ProcessMemory;
 
 @Timeout(120)
 class SlowDownloadTest {
@@ -62,6 +64,34 @@ class SlowDownloadTest {
         }
       }
     }
+  }
+
+  @Test
+  void soIsAFileWhenTheHeapCannotHoldItBesideACopy(@TempDir Path folder) throws Exception {
+    try (ApiRig rig = new ApiRig(folder, Limits.DEFAULT);
+        Socket unfinished =
+            rig.open(
+                ("POST /v1/ledgers/csd/files HTTP/1.1\r\nAuthorization: Bearer %s\r\n"
+                        + "Expect: 100-continue\r\nContent-Length: 1000\r\n\r\n")
+                    .formatted(ApiRig.DESK))) {
+      // An unfinished file ends by itself only after two minutes.
+      unfinished.setSoTimeout(45_000);
+      assertThat(new String(unfinished.getInputStream().readNBytes(12), UTF_8)).endsWith("100");
+
+      noteCopyOf(Runtime.getRuntime().maxMemory());
+
+      assertThat(new String(unfinished.getInputStream().readAllBytes(), UTF_8))
+          .doesNotContain("HTTP");
+    } finally {
+      noteCopyOf(0);
+    }
+  }
+
+  private static void noteCopyOf(long bytes) {
+    var _ =
+        ProcessMemory.OWN.shortageWith(
+            new LedgerName("neighbour"),
+            new ProcessMemory.Use(Limits.NO_MEMORY_LIMIT, bytes, 0, true));
   }
 
   private static void fillWithMoreHistoryThanASocketHolds(ApiRig rig) {

@@ -80,7 +80,7 @@ public final class DownloadRoom {
           ErrorCode.OVERLOADED, null, "too many downloads are in progress here; try again shortly");
     }
     for (Place other : List.copyOf(places)) {
-      if (other.yieldsTo(place) && !fits(place, places)) {
+      if (other.yieldsTo(place) && !(fits(place, places) && fitsProcess(place, places))) {
         breakOff(other);
       }
     }
@@ -90,11 +90,15 @@ public final class DownloadRoom {
   }
 
   /**
-   * The replica is to hold a peer's copy beside its own ledger, so there is no room for a third.
+   * A replica that holds a peer's copy beside its own ledger has no room for a third. Ledgers with
+   * no limit, and those of one process, have only its heap to go by.
+   *
+   * @param copyBytes the size of the copy that this replica is taking, or 0
    */
-  public void makeWayForCopy(long ledgerBytes) {
+  public void makeWayForCopies(long copyBytes) {
     for (Place place : List.copyOf(places)) {
-      if (place.frozenBytes > 0 && ledgerBytes + frozenBytes(places) > limitBytes.getAsLong()) {
+      boolean overLimit = copyBytes > 0 && copyBytes + frozenBytes(places) > limitBytes.getAsLong();
+      if (place.frozenBytes > 0 && (overLimit || process.lacksRoomForCopies())) {
         breakOff(place);
       }
     }

@@ -93,7 +93,7 @@ public final class DownloadReply implements OpenEndedBody {
         channel
             .eventLoop()
             .scheduleWithFixedDelay(
-                this::makeWayForCopy, WATCH_MILLIS, WATCH_MILLIS, TimeUnit.MILLISECONDS);
+                this::makeWayForCopies, WATCH_MILLIS, WATCH_MILLIS, TimeUnit.MILLISECONDS);
     Thread writer =
         Thread.ofPlatform()
             .daemon()
@@ -112,10 +112,9 @@ public final class DownloadReply implements OpenEndedBody {
     var _ = channel.closeFuture().addListener(_ -> writer.interrupt());
   }
 
-  private void makeWayForCopy() {
-    if (caller.replica().isCopying()) {
-      caller.ledger().downloads().makeWayForCopy(caller.replica().inspect().usedBytes());
-    }
+  private void makeWayForCopies() {
+    long copyBytes = caller.replica().isCopying() ? caller.replica().inspect().usedBytes() : 0;
+    caller.ledger().downloads().makeWayForCopies(copyBytes);
   }
 
   private void breakOff() {

@@ -49,6 +49,8 @@ public final class Upload implements Body {
   /** A file holds room that others may want, so neither it nor its answer may dawdle. */
   private static final long TRAVEL_SECONDS = 120;
 
+  private static final long WATCH_MILLIS = 100;
+
   /** The reply to a file that is not well formed. */
   record Malformed(ApiError error, List<Problem> problems) {}
 
@@ -61,6 +63,7 @@ public final class Upload implements Body {
   private final UploadRoom room = UploadRoom.SHARED;
   private final long roomTaken;
   private final ScheduledFuture<?> timer;
+  private final ScheduledFuture<?> watch;
   private final ByteChunks file = new ByteChunks();
   private boolean started;
 
@@ -84,6 +87,11 @@ public final class Upload implements Body {
         room.take(request.headers().getInt(HttpHeaderNames.CONTENT_LENGTH, room.maxBytes()));
     reply.noteOwnRoom();
     timer = hangUpLater();
+    watch =
+        reply
+            .loop()
+            .scheduleWithFixedDelay(
+                this::makeWayForCopies, WATCH_MILLIS, WATCH_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Whether a request that is not yet authenticated asks for an upload. */
@@ -118,7 +126,7 @@ public final class Upload implements Body {
   public void close() {
     timer.cancel(false);
     if (!started) {
-      room.giveBack(roomTaken);
+      giveBack();
     }
   }
 
@@ -127,8 +135,20 @@ public final class Upload implements Body {
     ScheduledFuture<?> taking = hangUpLater();
     reply.whenReleased(() -> {
       taking.cancel(false);
-      room.giveBack(roomTaken);
+      giveBack();
     });
+  }
+
+  private void giveBack() {
+    watch.cancel(false);
+    room.giveBack(roomTaken);
+  }
+
+  /** Its client sends it again to another replica, as after any lost answer. */
+  private void makeWayForCopies() {
+    if (room.isInTheWayOfACopy()) {
+      reply.hangUp();
+    }
   }
 
   private ScheduledFuture<?> hangUpLater() {

@@ -49,6 +49,10 @@ public final class UploadRoom {
     return cost;
   }
 
+  boolean isInTheWayOfACopy() {
+    return process.lacksRoomForCopies();
+  }
+
   synchronized void giveBack(long cost) {
     taken -= cost;
     process.removeFile(cost);

@@ -10,13 +10,16 @@ import org.junit.jupiter.api.Test;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Rights;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.ProcessMemory;
 
 class DownloadRoomTest {
   private final List<String> broken = new ArrayList<>();
   private long nanos;
   private final ProcessMemory process = new ProcessMemory(64, Long.MAX_VALUE);
-  private final DownloadRoom room = new DownloadRoom(() -> 100, () -> nanos, process);
+  private long limitBytes = 100;
+  private final DownloadRoom room = new DownloadRoom(() -> limitBytes, () -> nanos, process);
 
   @Test
   void frozenLedgersShareOneMemoryLimit() {
@@ -58,11 +61,11 @@ class DownloadRoomTest {
   void aCopyBreaksOffOnlyWhatLeavesItNoRoom() {
     enter("statement", Rights.READER, 0);
     enter("a", Rights.READER, 40);
-    room.makeWayForCopy(40);
+    room.makeWayForCopies(40);
     assertThat(broken).isEmpty();
 
     enter("b", Rights.OPERATOR, 40);
-    room.makeWayForCopy(40);
+    room.makeWayForCopies(40);
     assertThat(broken).containsExactly("a");
   }
 
@@ -75,6 +78,42 @@ class DownloadRoomTest {
 
     process.removeFile(32 << 20);
     enter("a", Rights.READER, 40);
+  }
+
+  @Test
+  void withNoLimitACopyOfAnyLedgerInTheProcessBreaksOffWhatTheHeapCannotHold() {
+    limitBytes = Long.MAX_VALUE;
+    use("own", 5, false);
+    use("other", 5, false);
+    enter("a", Rights.READER, 5 << 20);
+    enter("b", Rights.READER, 5 << 20);
+    use("own", 5, true);
+    room.makeWayForCopies(5 << 20);
+    assertThat(broken).isEmpty();
+
+    use("other", 5, true);
+    room.makeWayForCopies(5 << 20);
+    assertThat(broken).containsExactly("a");
+    assertRefused("c", Rights.READER, 5 << 20);
+  }
+
+  @Test
+  void aSlowReaderWhoseRoomInTheHeapIsGivenAwayIsBrokenOff() {
+    limitBytes = Long.MAX_VALUE;
+    use("own", 10, false);
+    enter("slow", Rights.READER, 10 << 20);
+    assertRefused("next", Rights.READER, 10 << 20);
+
+    nanos += Duration.ofMinutes(6).toNanos();
+    enter("next", Rights.READER, 10 << 20);
+    assertThat(broken).containsExactly("slow");
+  }
+
+  private void use(String ledger, long mib, boolean copying) {
+    var _ =
+        process.shortageWith(
+            new LedgerName(ledger),
+            new ProcessMemory.Use(Limits.NO_MEMORY_LIMIT, mib << 20, 0, copying));
   }
 
   private void assertRefused(String client, Rights rights, long bytes) {

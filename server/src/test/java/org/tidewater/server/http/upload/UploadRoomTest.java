@@ -23,7 +23,8 @@ class UploadRoomTest {
   void itAlsoWaitsForTheDownloadOfAFullLedger() {
     long ledgerBytes = 24 << 20;
     var _ =
-        process.shortageWith(new LedgerName("alder"), new ProcessMemory.Use(25, ledgerBytes, 0));
+        process.shortageWith(
+            new LedgerName("alder"), new ProcessMemory.Use(25, ledgerBytes, 0, false));
     room.giveBack(room.take(room.maxBytes()));
 
     process.addFrozen(ledgerBytes);
