@@ -4,7 +4,7 @@ Fixed cases had shown that paces count a block's weight, and that the memory lim
 
 ## Work
 
-Time and allocated bytes differ from run to run, so a seed could not replay them. Messages and postings miss a scan that changes nothing. So the book counts every look at an account, and the simulator bounds the most that one command or message causes, with the timers before it, at 330,000.
+Time and allocated bytes differ from run to run, so a seed could not replay them. Messages and postings miss a scan that changes nothing. So the book counts every look at an account, and the simulator bounds the most that one entry causes, with its timers, at 330,000. The figures below are from when it bounded one command or message.
 
 | A hundred blocks of 1,000 allocations | Most looks | With paces that ignore weight |
 |---|---|---|
@@ -14,7 +14,7 @@ Time and allocated bytes differ from run to run, so a seed could not replay them
 
 The end of a stall took only 100,000 looks even without weights, so `BoundedWorkTest` checks that one by counting starts.
 
-The bound is for one input. An entry may have a thousand, and each may name a different large block, as the answers to a crowd's bids do. Those are not paced, since no outcome may be late.
+An entry may have a thousand inputs, and each may name a different large block. So the leader now [weighs them](bugs/small-inputs-name-large-blocks.md), and those crowds take at most 160,000 looks in an entry.
 
 ## Heap
 

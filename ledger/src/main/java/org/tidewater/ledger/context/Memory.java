@@ -1,6 +1,8 @@
 package org.tidewater.ledger.context;
 
-import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import org.tidewater.ledger.command.Shortage;
 import org.tidewater.ledger.config.Limits;
@@ -31,8 +33,7 @@ public final class Memory {
   private LongSupplier usedBytes = () -> 0;
   private LongSupplier bookBytes = () -> 0;
 
-  /** For each {@link Shortage}. */
-  private final long[] squeezedUntilMillis = new long[Shortage.values().length];
+  private final Map<Shortage, Long> squeezedUntilMillis = new EnumMap<>(Shortage.class);
 
   Memory(LoggedLimits limits, LongSupplier nowMillis) {
     this.limits = limits;
@@ -85,20 +86,25 @@ public final class Memory {
   }
 
   public void squeeze(Shortage shortage) {
-    Arrays.fill(
-        squeezedUntilMillis, 0, shortage.ordinal() + 1, nowMillis.getAsLong() + SQUEEZE_MILLIS);
+    for (Shortage each : EnumSet.range(Shortage.ACCOUNTS, shortage)) {
+      squeezedUntilMillis.put(each, nowMillis.getAsLong() + SQUEEZE_MILLIS);
+    }
   }
 
   private boolean isSqueezed(Shortage shortage) {
-    return nowMillis.getAsLong() < squeezedUntilMillis[shortage.ordinal()];
+    return nowMillis.getAsLong() < squeezedUntilMillis.getOrDefault(shortage, 0L);
   }
 
   void write(ByteWriter out) {
-    Arrays.stream(squeezedUntilMillis).forEach(out::writeLong);
+    for (Shortage each : Shortage.values()) {
+      out.writeLong(squeezedUntilMillis.getOrDefault(each, 0L));
+    }
   }
 
   void restore(ByteReader in) {
-    Arrays.setAll(squeezedUntilMillis, _ -> in.isBefore(3) ? 0 : in.readLong());
+    for (Shortage each : Shortage.values()) {
+      squeezedUntilMillis.put(each, in.isBefore(3) ? 0 : in.readLong());
+    }
   }
 
   private boolean isBelow(int percent) {
