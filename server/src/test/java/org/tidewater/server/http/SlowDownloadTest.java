@@ -71,8 +71,13 @@ class SlowDownloadTest {
     try (ApiRig rig = new ApiRig(folder, Limits.DEFAULT);
         Socket unfinished =
             rig.open(
-                ("POST /v1/ledgers/csd/files HTTP/1.1\r\nAuthorization: Bearer %s\r\n"
-                        + "Expect: 100-continue\r\nContent-Length: 1000\r\n\r\n")
+                """
+                POST /v1/ledgers/csd/files HTTP/1.1\r
+                Authorization: Bearer %s\r
+                Expect: 100-continue\r
+                Content-Length: 1000\r
+                \r
+                """
                     .formatted(ApiRig.DESK))) {
       // An unfinished file ends by itself only after two minutes.
       unfinished.setSoTimeout(45_000);
