@@ -36,11 +36,14 @@ public final class Headroom {
    * its full length, so there must be time for that too.
    */
   public long expiryMillis(Scope scope, Deadline deadline) {
-    long soonerMillis =
-        applies(scope)
-            ? extraMillis + ladder.longestAttemptMillis() - ladder.shortestAttemptMillis()
-            : 0;
-    return ladder.expiryMillis(deadline) - soonerMillis;
+    return ladder.expiryMillis(deadline) - soonerMillis(scope);
+  }
+
+  /** How much sooner that is than the ladder's expiry. */
+  public long soonerMillis(Scope scope) {
+    return applies(scope)
+        ? extraMillis + ladder.longestAttemptMillis() - ladder.shortestAttemptMillis()
+        : 0;
   }
 
   /**

@@ -14,12 +14,13 @@ import java.util.stream.Stream;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Dated and released parties, which fall due together and cannot be refused. They wait here with
- * nothing locked, nearest deadline first, and each that settles makes room for the next. The number
+ * nothing locked, the most urgent first, and each that settles makes room for the next. The number
  * that may be open follows the lag, and its low aim leaves the network quick for everyone else.
  */
 final class Crowd {
@@ -49,13 +50,17 @@ final class Crowd {
   /** A window that nobody has waited for in this long is forgotten. */
   private static final long KEPT_MILLIS = 2_000;
 
-  private record Place(long expiryMillis, long number) {}
+  /**
+   * A turn is due halfway from joining to expiry. By expiry alone, payers whose receivers are away
+   * would take every turn with their retries.
+   */
+  private record Place(long dueMillis, long number) {}
 
   private final Context context;
   private final LongSupplier lagMillis;
   private final LongUnaryOperator expiryMillis;
   private final NavigableSet<Place> waiting =
-      new TreeSet<>(Comparator.comparingLong(Place::expiryMillis).thenComparingLong(Place::number));
+      new TreeSet<>(Comparator.comparingLong(Place::dueMillis).thenComparingLong(Place::number));
   private final Map<Long, Place> byNumber = new LinkedHashMap<>();
   private long window = FEW;
   private long open;
@@ -72,7 +77,9 @@ final class Crowd {
   private long advancedMillis;
   private long untilMillis;
 
-  /** {@code expiryMillis} gives that of the party with a number. */
+  /**
+   * {@code expiryMillis} gives the ladder's for the party with a number, which no widening moves.
+   */
   Crowd(Context context, LongSupplier lagMillis, LongUnaryOperator expiryMillis) {
     this.context = context;
     this.lagMillis = lagMillis;
@@ -93,9 +100,13 @@ final class Crowd {
   }
 
   void add(long number) {
-    Place place = new Place(expiryMillis.applyAsLong(number), number);
-    waiting.add(place);
-    byNumber.put(number, place);
+    add(new Place((context.nowMillis() + expiryMillis.applyAsLong(number)) / 2, number));
+  }
+
+  private void add(Place place) {
+    if (byNumber.putIfAbsent(place.number(), place) == null) {
+      waiting.add(place);
+    }
   }
 
   private boolean hasRoom() {
@@ -148,7 +159,10 @@ final class Crowd {
       window += roomMillis < 0 ? change / 2 : change * roomMillis / aimMillis;
     }
     long all = waiting.size() * PARTY;
-    long leftMillis = waiting.first().expiryMillis() - nowMillis;
+    long leftMillis =
+        expiryMillis.applyAsLong(waiting.first().number())
+            - context.headroom().soonerMillis(Scope.NETWORK)
+            - nowMillis;
     // A noisy machine shows lag with no load. A network that can finish the crowd in time can
     // finish this much of it within those margins, so it is never worth holding back.
     long least =
@@ -204,10 +218,11 @@ final class Crowd {
         .writeLong(quickMillis)
         .writeBoolean(searching);
     out.writeLong(advancedMillis).writeLong(untilMillis);
-    out.writeList(waiting, (place, to) -> to.writeLong(place.number()));
+    out.writeList(
+        waiting, (place, to) -> to.writeLong(place.dueMillis()).writeLong(place.number()));
   }
 
-  /** Returns the numbers of those who waited, for the caller to {@link #add}. */
+  /** Returns the numbers of those who waited in version 2, for the caller to {@link #add}. */
   List<Long> restore(ByteReader in) {
     window = in.readLong();
     open = in.readLong();
@@ -220,6 +235,10 @@ final class Crowd {
     }
     advancedMillis = in.readLong();
     untilMillis = in.readLong();
-    return in.readList(ByteReader::readLong);
+    if (in.isBefore(3)) {
+      return in.readList(ByteReader::readLong);
+    }
+    in.readList(from -> new Place(from.readLong(), from.readLong())).forEach(this::add);
+    return List.of();
   }
 }
