@@ -24,6 +24,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
@@ -138,6 +139,30 @@ class PacingTest {
     net.run();
 
     assertThat(buyer.status()).isEqualTo(SETTLED);
+  }
+
+  @Test
+  void anOutageThatHasJustEndedIsNoReasonToPutOffAnUrgentSale() {
+    endAnOutageOfAlpha();
+
+    Handle buyer = net.buy("beta", net.instruct("alpha", sale(10_000)));
+    net.run();
+
+    assertThat(buyer.status()).isEqualTo(SETTLED);
+  }
+
+  /** An idle log stands still, so the last lag that its books heard of stays fresh there. */
+  @Test
+  void norDoesTheScreenGoByALagThatTheLogWouldHaveForgotten() {
+    endAnOutageOfAlpha();
+    net.apply("alpha", request(new Reference("first"), sale(60_000)));
+    List<Command.Instruct> urgent = List.of(request(new Reference("urgent"), sale(11_000)));
+
+    assertThat(
+            net.ledgers
+                .get("alpha")
+                .wouldPutOff(urgent, net.nowMillis + 1_000, Pacer.Ahead.NOTHING))
+        .isEqualTo(new BitSet());
   }
 
   @Test
@@ -484,6 +509,17 @@ class PacingTest {
     taken("alpha", 64);
     net.pass(millis);
     net.apply("alpha", new Command.Tick());
+  }
+
+  /** Nothing follows its PING, so the last lag that it hears of is the whole outage. */
+  private void endAnOutageOfAlpha() {
+    net.hold(hop -> hop.from().equals("alpha") && hop.to().equals("bank1"));
+    Link link = net.ledgers.get("alpha").links().get(new LedgerName("bank1"));
+    do {
+      taken("alpha", 1);
+    } while (!(link.after(link.sent() - 1, 1).getFirst() instanceof Message.Ping));
+    net.pass(5_000);
+    net.release();
   }
 
   private void trade(int trades) {

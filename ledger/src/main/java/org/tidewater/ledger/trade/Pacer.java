@@ -152,18 +152,20 @@ public final class Pacer {
     return nowMillis < queueUntilMillis || ahead.queuedMillis() > 0;
   }
 
-  /** Whether a sale may start, after those that are on their way to the log. */
+  /**
+   * Whether a sale may go on to the log, after those that are on their way there. These books may
+   * have stood still since the lag ended, so only the log refuses a near deadline for it.
+   */
   boolean hasRoom(Order.Settle sale, Ahead ahead, long nowMillis) {
-    boolean lagging = nowMillis < queueUntilMillis;
-    long waitMillis = Math.max(ahead.queuedMillis(), lagging ? lagMillis.getAsLong() : 0);
-    long leftMillis = context.headroom().expiryMillis(sale.scope(), sale.deadline()) - nowMillis;
+    long leftMillis = leftMillis(sale, nowMillis);
     if (leftMillis <= 0) {
       // The ledger will say that it is too late, which a client that is in doubt needs to hear.
       return true;
-    } else if (leftMillis
-        < Math.min(LAGS_A_TRADE * waitMillis, context.ladder().longestAttemptMillis() / 2)) {
+    } else if (wouldExpire(leftMillis, ahead.queuedMillis())) {
       return false;
     }
+    boolean lagging = nowMillis < queueUntilMillis;
+    long waitMillis = Math.max(ahead.queuedMillis(), lagging ? lagMillis.getAsLong() : 0);
     long open = ahead.sales() + (lagging ? (long) openNewer + openOlder : 0);
     if (!lagging && !isQueue(waitMillis)) {
       return true;
@@ -171,11 +173,23 @@ public final class Pacer {
     return open < (isShort(waitMillis) ? 2 : 1) * window();
   }
 
+  /** The lag may be that of an outage which is over, so the first sale goes to find out. */
   boolean admits(Order.Settle order) {
     long nowMillis = context.nowMillis();
-    return !isOn(Ahead.NOTHING, nowMillis)
-        || !paces(order, nowMillis)
-        || hasRoom(order, Ahead.NOTHING, nowMillis);
+    if (!isOn(Ahead.NOTHING, nowMillis) || !paces(order, nowMillis) || openNewer + openOlder == 0) {
+      return true;
+    }
+    return !wouldExpire(leftMillis(order, nowMillis), lagMillis.getAsLong())
+        && hasRoom(order, Ahead.NOTHING, nowMillis);
+  }
+
+  private long leftMillis(Order.Settle sale, long nowMillis) {
+    return context.headroom().expiryMillis(sale.scope(), sale.deadline()) - nowMillis;
+  }
+
+  private boolean wouldExpire(long leftMillis, long waitMillis) {
+    return leftMillis
+        < Math.min(LAGS_A_TRADE * waitMillis, context.ladder().longestAttemptMillis() / 2);
   }
 
   /** A sale counts whether or not it is funded. */
