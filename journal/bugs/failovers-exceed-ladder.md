@@ -31,6 +31,9 @@ If the sum is more than the descent, it logs the excess. Its own parties then st
 
 The root still gives each attempt its full ten seconds, so a ledger that widens at all needs 9 s more besides.
 
+The estimate errs on the safe side, and leaves a margin over the 60 ms that the manual supports. With syncs up to 40 ms slower, 60 ms widens nothing, and nor does 70. At 74 ms the deepest fund widens by 124 ms, where seven failovers took 5.25 s.
+So no supported network refuses a ten-second deadline.
+
 Slowness that begins after a lock was made is [another matter](sudden-slowness.md).
 
 ## Test

@@ -153,7 +153,22 @@ class FailoversInTurnTest {
   void nearDeadlinesAreTakenAgainSoonAfterTheClocksAreMended() {
     Simulation sim = deepest(0);
     shiftClocks(sim, TopologyBuilder.CENTRAL_BANK, -4_000).forEach(Fault::heal);
-    sim.runFor(3_000);
+    sim.runFor(1_000);
+
+    Deal trade = sell(sim);
+    sim.finish();
+
+    assertThat(trade.isSettled()).isTrue();
+  }
+
+  /** No new leader knows its descent until the one above it does. */
+  @Test
+  void soAreTheyWhenTheClocksAreMendedByARestartOfEveryLedger() {
+    Simulation sim = deepest(0);
+    shiftClocks(sim, "fund", -4_000);
+    sim.cluster().machines().forEach(SimulatedMachine::cutPower);
+    sim.heal();
+    sim.runFor(1_500);
 
     Deal trade = sell(sim);
     sim.finish();
@@ -191,7 +206,6 @@ class FailoversInTurnTest {
     assertThat(sim.cluster().books(sim.ledger("fund")).wideningMillis()).isZero();
   }
 
-  /** The news comes down one ledger at each comparison of clocks. */
   private static List<Fault> shiftClocks(Simulation sim, String ledger, int errorMillis) {
     List<Fault> faults =
         sim.group(ledger).stream().map(one -> sim.faults().shiftClock(one, errorMillis)).toList();
@@ -241,6 +255,18 @@ class FailoversInTurnTest {
   @ValueSource(ints = {0, 20, 60})
   void aTradeInstructedTenSecondsBeforeItsDeadlineSettles(int roundTripMillis) {
     Simulation sim = deepest(roundTripMillis);
+    sim.runFor(60_000);
+
+    Deal trade = sell(sim);
+    sim.finish();
+
+    assertThat(trade.isSettled()).isTrue();
+  }
+
+  @Test
+  void soDoesOneAtTheFurthestSupportedDistanceWithSlowDisks() {
+    Simulation sim = deepest(60);
+    sim.cluster().machines().forEach(machine -> machine.setSyncMicros(40_000));
     sim.runFor(60_000);
 
     Deal trade = sell(sim);

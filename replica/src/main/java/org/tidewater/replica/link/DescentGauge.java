@@ -52,6 +52,7 @@ public final class DescentGauge {
   private long quickestLastMillis;
   private long quickestBeforeMillis;
   private @Nullable Descent descent;
+  private @Nullable Descent announced;
   private long loggedMillis;
 
   public DescentGauge(Ledger ledger, long nowMillis) {
@@ -136,6 +137,19 @@ public final class DescentGauge {
   /** Null until this leader has heard each parent's. */
   @Nullable Descent descent() {
     return descent;
+  }
+
+  /** Whether the descent has changed by enough to tell the children, since this last said so. */
+  boolean takeNews() {
+    boolean isNews =
+        descent != null
+            && (announced == null
+                || Math.abs(descent.millis() - announced.millis()) > STEP_MILLIS
+                || Math.abs(spreadMillis(descent) - spreadMillis(announced)) > STEP_MILLIS);
+    if (isNews) {
+      announced = descent;
+    }
+    return isNews;
   }
 
   /** Whether its parents are worth asking often. */

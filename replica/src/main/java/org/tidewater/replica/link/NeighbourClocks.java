@@ -1,6 +1,8 @@
 package org.tidewater.replica.link;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import org.tidewater.ledger.Ledger;
@@ -25,6 +27,9 @@ public final class NeighbourClocks {
   /** A later answer may have lain unread, and says too little. */
   private static final int PROMPT_MILLIS = 500;
 
+  /** The nonce of an answer that nobody asked for, which says only that the last is outdated. */
+  private static final long UNASKED = 0;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private static final class Parent {
@@ -33,6 +38,7 @@ public final class NeighbourClocks {
     long nonce;
     long askedMillis;
     boolean answered;
+    boolean outdated;
     boolean differs;
 
     /** Its time less this machine's monotonic clock, if it has answered since a leap was seen. */
@@ -56,6 +62,7 @@ public final class NeighbourClocks {
       askedMillis = nowMillis;
       nonce = nonces.nextLong();
       answered = false;
+      outdated = false;
       return new LinkFrame.TimeQuery(nonce);
     }
   }
@@ -67,6 +74,9 @@ public final class NeighbourClocks {
   private final Observer observer;
   private final List<Parent> parents;
   private long askedMillis;
+
+  /** The replica of each neighbour that has been told the descent since it last changed. */
+  private final Map<LinkEnd, Integer> told = new LinkedHashMap<>();
 
   /** Since when the group's own clocks have not sufficed to tell the time. */
   private long unsureSinceMillis = NEVER;
@@ -107,6 +117,7 @@ public final class NeighbourClocks {
     warned = false;
     parents.forEach(parent -> parent.offsetMillis = NEVER);
     gauge.noteGroup(raft.lastTripMillis(), nowMillis);
+    passNewsOn(nowMillis);
     int pauseMillis = pauseMillis();
     if (nowMillis - askedMillis >= pauseMillis) {
       askedMillis = nowMillis;
@@ -115,10 +126,26 @@ public final class NeighbourClocks {
     return askedMillis + pauseMillis;
   }
 
+  /** Otherwise news would wait for a question at each ledger on its way down. */
+  private void passNewsOn(long nowMillis) {
+    if (gauge.takeNews()) {
+      LinkFrame news = new LinkFrame.Time(UNASKED, clock.estimateMillis(), null);
+      told.forEach((end, replica) -> end.reply(replica, news));
+      told.clear();
+    }
+    for (Parent parent : parents) {
+      if (parent.outdated && parent.answered) {
+        parent.ask(nowMillis);
+      }
+    }
+  }
+
   /** A new question makes the last one's answer useless, so it never hurries past that. */
   private int pauseMillis() {
     if (gauge.isSkewed()) {
       return haveAllAnswered() ? HURRIED_MILLIS : PROMPT_MILLIS;
+    } else if (gauge.descent() == null && !haveAllAnswered()) {
+      return PROMPT_MILLIS;
     }
     return differ() || clock.isOwnClockWrong() || gauge.isUnsettled()
         ? WORRIED_MILLIS
@@ -192,6 +219,7 @@ public final class NeighbourClocks {
 
   /** One that waits to leap says where to, since two roots may be waiting for each other. */
   public void receive(LinkEnd from, int replica, LinkFrame.TimeQuery query) {
+    told.put(from, replica);
     OptionalLong agreed = raft.agreedMillis();
     (agreed.isPresent() ? agreed : clock.leapMillis())
         .ifPresent(millis ->
@@ -200,7 +228,12 @@ public final class NeighbourClocks {
 
   public void receive(LinkEnd from, LinkFrame.Time answer, long nowMillis) {
     for (Parent parent : parents) {
-      if (parent.end.equals(from) && parent.nonce == answer.nonce() && !parent.answered) {
+      if (!parent.end.equals(from)) {
+        continue;
+      }
+      if (answer.nonce() == UNASKED) {
+        parent.outdated = true;
+      } else if (parent.nonce == answer.nonce() && !parent.answered) {
         hear(parent, answer, nowMillis);
       }
     }

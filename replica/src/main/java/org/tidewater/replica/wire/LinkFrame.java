@@ -60,7 +60,7 @@ public sealed interface LinkFrame extends Frame {
   /** Asks a parent or the other root for its agreed time. */
   record TimeQuery(long nonce) implements LinkFrame {}
 
-  /** The answer to the query that bore {@code nonce}. */
+  /** The answer to the query that bore {@code nonce}, or with 0, word that the last is outdated. */
   record Time(long nonce, long agreedMillis, @Nullable Descent descent) implements LinkFrame {}
 
   /**
