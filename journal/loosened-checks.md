@@ -18,7 +18,7 @@ We compared each with the promise that it tests. One that was weaker was restore
 | release-warm-up | `due-at-once --release` warmed up with 30,000 releases | No warm-up | A real process gets none. The scenario missed its rate even with it, and has not been run since. Every trade of those runs settled in time, so that is a matter of speed |
 | stray-markers | The scan of files ignored a marker that was no ledger's | Any marker but the ledger's own fails. The scan drops the trailer of each page of the log, so it also finds a name that a page cuts | [The explanation is now shown](#stray-markers) |
 | relay-dials | The relays dropped dials that were given up during a cut | They arrive after the cut again, 10 ms apart | It was the relays that stalled under them, and the product should still meet them |
-| closing-trade | The simulator waited 3 s after healing, for leaders to forget wrong clocks | **It still does** | Without the wait, 7 seeds of 200 failed. In the one that we read, the trade was [refused](bugs/closing-trade.md), which is an open bug |
+| closing-trade | The simulator waited 3 s after healing, for leaders to forget wrong clocks | It trades as soon as the network is at rest. **Within 3 s of a wrong clock's mending, that trade may be found too near,** and one at 3 s must settle | The wait hid [two bugs](bugs/closing-trade.md). No ledger can know in the same instant that a distant clock is mended |
 | `FailoverTest`'s pauses | 4 s apart | 2 s apart | It passes |
 | The browser's wait | 60 s | **Still 60 s** | No promise gives a time for a page. It has not been tried at 30 s again |
 | Chaos's logs | 2 MiB | **Still 2 MiB,** which the manual now says | They grew eightfold when each batch began to fill a page of 4 KiB. Whether they compact as often as before has not been measured |

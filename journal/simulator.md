@@ -89,7 +89,7 @@ Each of these failed seeds on correct behaviour, and was replaced by an exact ch
 - That a stranger's name on a disk is a leak. A flipped bit turned `investor-i` into `investor-h`, so
   names now differ in three places.
 - That healed clocks are right at once. A leader goes by its followers' last readings for up to three
-  seconds, so the closing trade now waits that long.
+  seconds, so a closing trade in that time [may be refused](bugs/closing-trade.md).
 - That a client may pick a replica at random for each retry. It picked the same paused one three times,
   and missed its deadline.
 - That a network at rest has no request still to come. The deaf leader's entries plan repeats up to 26 s ahead. In one seed a refused

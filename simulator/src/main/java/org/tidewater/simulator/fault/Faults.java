@@ -22,6 +22,7 @@ public final class Faults {
   private final World world;
   private final List<Fault> faults = new ArrayList<>();
   private final Map<FaultKind, Long> counts = new EnumMap<>(FaultKind.class);
+  private long clockMendedMillis;
 
   public Faults(Cluster cluster) {
     this.cluster = cluster;
@@ -194,7 +195,17 @@ public final class Faults {
     return track(
         "a clock error of " + millis + " ms at " + machine,
         jump ? List.of(machine) : List.of(),
-        () -> machine.shiftClock(-millis));
+        () -> {
+          machine.shiftClock(-millis);
+          if (jump) {
+            clockMendedMillis = world.timeline().wallMillis();
+          }
+        });
+  }
+
+  /** When a clock that was wrong by more than the ladder's skew was last put right. */
+  public long clockMendedMillis() {
+    return clockMendedMillis;
   }
 
   /** Steps running processes' wall clocks. None of them has failed, however many they are. */

@@ -39,6 +39,18 @@ final class LeftoverJudge {
     this.trust = trust;
   }
 
+  /** A ledger whose parent was away until just now has a right to its alarm. */
+  void awaitRecovery(long limitMillis) {
+    var _ =
+        cluster.pollUntil(
+            () -> cluster.isWhole() && hearParents() && leftOver().isEmpty(), limitMillis);
+  }
+
+  private boolean hearParents() {
+    return cluster.topology().names().stream()
+        .noneMatch(ledger -> cluster.books(ledger).recovery().awaitsParent());
+  }
+
   void awaitRest() {
     long nowMillis = cluster.world().timeline().wallMillis();
     long lastMillis = nowMillis;

@@ -73,6 +73,11 @@ public final class Oracle {
     ending.awaitRest();
   }
 
+  /** Runs a network that has just been healed until it is at rest, or for so long. */
+  public void awaitRecovery(long limitMillis) {
+    ending.awaitRecovery(limitMillis);
+  }
+
   /** The checks that need every outcome, given a last read of each protected ledger. */
   public void judge(List<BalanceReading> closing) {
     ending.compareReplicas();

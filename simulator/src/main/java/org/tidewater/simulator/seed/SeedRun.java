@@ -3,15 +3,19 @@ package org.tidewater.simulator.seed;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Member;
 import org.tidewater.network.topology.Topology;
+import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.cheat.RandomCheating;
 import org.tidewater.simulator.client.Deal;
+import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.SimulatedMachine;
@@ -20,8 +24,8 @@ import org.tidewater.simulator.world.Violation.Promise;
 
 /** One seed's run: build, fund, trade under faults, heal, trade once more, and judge. */
 public final class SeedRun {
-  /** For this long a leader may still go by what its followers' clocks last said. */
-  private static final int CLOCK_MEMORY_MILLIS = 3_000;
+  /** The longest that news of a healing may take to reach every ledger. */
+  private static final int NEWS_MILLIS = 3_000;
 
   private final Dice dice;
   private final boolean minorityOnly;
@@ -79,7 +83,7 @@ public final class SeedRun {
     operators.schedule(!minorityOnly);
     simulation.runFor(unleashFaults(traffic));
     simulation.faults().healAll();
-    simulation.runFor(CLOCK_MEMORY_MILLIS);
+    simulation.oracle().awaitRecovery(NEWS_MILLIS);
     operators.awaitReopening();
     simulation.heal();
     if (minorityOnly) {
@@ -87,11 +91,12 @@ public final class SeedRun {
     }
     List<Deal> deals = simulation.history().deals().stream().skip(fundingDeals).toList();
 
+    tradeWhileClocksAreNews(traffic);
     if (dice.percent(20)) {
       simulation.cluster().machines().forEach(SimulatedMachine::cutPower);
       simulation.heal();
     }
-    tradeAgain(traffic);
+    demandSettled(tradeAgain(traffic));
     Dice deafness = dice.fork("deaf leader");
     if (!minorityOnly && deafness.percent(30)) {
       DeafLeader.stage(simulation, traffic, deafness);
@@ -149,19 +154,53 @@ public final class SeedRun {
         ClientTraffic.BUSY_MILLIS, ClientTraffic.LAST_DEADLINE_MILLIS, besieged);
   }
 
-  private void tradeAgain(ClientTraffic traffic) {
+  /** A ledger that has yet to hear that clocks are mended may still find a deadline too near. */
+  private void tradeWhileClocksAreNews(ClientTraffic traffic) {
+    if (newsLeftMillis() > 0) {
+      Deal deal = tradeAgain(traffic);
+      if (!wasTooNear(deal.deliverer()) && !wasTooNear(deal.receiver())) {
+        demandSettled(deal);
+      }
+      simulation.runFor(Math.max(0, newsLeftMillis()));
+    }
+  }
+
+  private long newsLeftMillis() {
+    long nowMillis = simulation.world().timeline().wallMillis();
+    return simulation.faults().clockMendedMillis() + NEWS_MILLIS - nowMillis;
+  }
+
+  /** It was refused so, or its ledger brought its expiry forward just after taking it. */
+  private boolean wasTooNear(SimulatedParty party) {
+    Ladder ladder = simulation.cluster().layout().ladder();
+    long usualMillis = ladder.expiryMillis(((Order.Settle) party.order()).deadline());
+    return party.refusal().filter(Refusal.DEADLINE_TOO_NEAR::equals).isPresent()
+        || party.known().filter(told -> told.timeline().expiryMillis() < usualMillis).isPresent();
+  }
+
+  private Deal tradeAgain(ClientTraffic traffic) {
     List<LedgerName> parties =
         dice.shuffled(simulation.cluster().topology().names(LedgerKind.INSTITUTION));
     Deal deal = traffic.tradeNow(parties.getFirst(), parties.getLast());
     simulation.runFor(1);
     simulation.heal();
-    demandSettled(deal);
+    return deal;
   }
 
   private void demandSettled(Deal deal) {
     if (simulation.oracle().trust().isBeyondCheaters(deal.maker()) && !deal.isSettled()) {
-      throw Promise.PROGRESS.broken(deal + " was funded and in good time, and did not settle");
+      throw Promise.PROGRESS.broken(
+          "%s was funded and in good time, and did not settle: %s and %s"
+              .formatted(deal, fate(deal.deliverer()), fate(deal.receiver())));
     }
+  }
+
+  private static String fate(SimulatedParty party) {
+    return party
+        .outcome()
+        .map(Enum::name)
+        .or(() -> party.refusal().map(Enum::name))
+        .orElse("unsent");
   }
 
   private RunCounts tally(List<Deal> deals) {
