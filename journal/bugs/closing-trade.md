@@ -21,16 +21,16 @@ Without the wait about 3 seeds in 100 failed, most with `deadline_too_near` and 
 
 - The first sale since a queue began is taken whatever its deadline, and its PING measures the queue again.
 - Only the log refuses a deadline for the lag.
-- A leader whose descent has changed tells the children that have asked it, and they ask again at once. On the deepest route a widening now ends 0.6 to 0.8 s after the cash root's clocks are mended, where it took 1.5 to 1.7. All but 35 ms of that is the first comparison.
+- A leader whose descent has changed tells the children that have asked it, and they ask again at once. On the deepest route a widening now ends 0.3 to 0.5 s after the cash root's clocks are mended, where it took 1.5 to 1.7. All but 30 ms of that passes before the first ledger below them knows.
 
 ## What is left
 
-For that second a near deadline is still refused. Take two runs in which the cash root's clocks are 4 s slow, and in one of which they were mended a millisecond ago. The fund has received the same bytes in both.
+For that moment a near deadline is still refused. Take two runs in which the cash root's clocks are 4 s slow, and in one of which they were mended a millisecond ago. The fund has received the same bytes in both.
 If it answers at once it answers alike, and in the unmended run it must refuse, or its party could be [told late](skew-makes-late.md).
 
 | Other way | Why not |
 |---|---|
-| Hold the instruction until clocks have been compared again | Writes act in order, so all that follow it would wait too, cancels among them. That would cost a second for as long as clocks differ, to gain one second once |
+| Hold the instruction until clocks have been compared again | Writes act in order, so all that follow it would wait too, cancels among them. That would cost half a second for as long as clocks differ, to gain as much once |
 | Take it, and let it wait unlocked | While clocks stay wrong it expires in place of a clear refusal. If its own ledger's are slow, it may hear that after its deadline |
 
 ## Test

@@ -26,4 +26,4 @@ The first replaces one that demanded that the near trade settle.
 
 ## Cost
 
-While clocks differ so, near deadlines are refused, even those that would have been kept. The news takes up to 10 s to be noticed, and [about a second](closing-trade.md) to be taken back.
+While clocks differ so, near deadlines are refused, even those that would have been kept. The news takes up to 10 s to be noticed, and [under a second](closing-trade.md) to be taken back.

@@ -188,6 +188,56 @@ class FailoversInTurnTest {
     assertThat(trade.isSettled()).isTrue();
   }
 
+  /** Each jump looks like a suspension, after which a leader has only its own clock to go by. */
+  @Test
+  void aLeadersOwnWrongClockWidensNothing() {
+    Simulation sim = deepest(0);
+    Deal trade = sim.agreeTrade("fund", "bob", QUANTITY, PRICE, sim.deadlineIn(30_000));
+    sim.clients().instruct(trade.deliverer());
+    sim.runFor(100);
+
+    SimulatedMachine leader = sim.leader("fund");
+    for (int millis = 0; millis < 10_500; millis += 5) {
+      sim.faults().shiftClock(leader, 2_000);
+      sim.runFor(5);
+    }
+    sim.runFor(1_000);
+    sim.clients().instruct(trade.receiver());
+    sim.finish();
+
+    assertThat(trade.isSettled()).isTrue();
+  }
+
+  /** No two clocks are ever over a second apart, but two comparisons of different ages say two. */
+  @Test
+  void norDoesAParentsClockThatMovesWithinTheLaddersSkew() {
+    Simulation sim = deepest(0);
+    shiftClocks(sim, "fund", 1_000);
+    shiftClocks(sim, "alice", 1_000).forEach(Fault::heal);
+
+    sim.faults().kill(sim.leader("fund"));
+
+    assertNeverWidens(sim);
+  }
+
+  /** A shift is a brief suspension, which a later step must not count again. */
+  @Test
+  void norDoesAStepAfterABriefSuspension() {
+    Simulation sim = deepest(0);
+    shiftClocks(sim, "fund", 900);
+
+    sim.faults().stepClocks(sim.group("fund"), 3_600_000);
+
+    assertNeverWidens(sim);
+  }
+
+  private static void assertNeverWidens(Simulation sim) {
+    for (int millis = 0; millis < 12_000; millis += 50) {
+      sim.runFor(50);
+      assertThat(sim.cluster().books(sim.ledger("fund")).wideningMillis()).isZero();
+    }
+  }
+
   @Test
   void aWideningEndsThoughTheParentChangedItsLeaderUnheard() {
     Simulation sim = deepest(0);

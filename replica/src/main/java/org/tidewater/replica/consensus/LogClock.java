@@ -189,6 +189,11 @@ public final class LogClock {
         : own;
   }
 
+  /** The {@link #estimateMillis estimate} less the monotonic clock, which time does not change. */
+  public long settingMillis() {
+    return estimateMillis() - clock.monotonicMillis();
+  }
+
   /** Whether this machine's clock has stepped unbelieved, or is far from the agreed time. */
   public boolean isOwnClockWrong() {
     long errorMillis = estimateMillis() - clock.shownMillis();

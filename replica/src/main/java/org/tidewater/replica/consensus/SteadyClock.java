@@ -14,6 +14,9 @@ public final class SteadyClock implements Clock {
   /** How long a step must last to be believed on this machine's word alone. */
   public static final int PROBATION_MILLIS = 600_000;
 
+  /** A suspension that went unnoticed would be counted a second time at the next step. */
+  private static final int UNNOTICED_MILLIS = 50;
+
   /** One setting of the wall clock: what it shows less the uptime, and since what uptime. */
   private record Setting(long bootMillis, long sinceMillis) {
     boolean isNear(long otherBootMillis) {
@@ -24,7 +27,7 @@ public final class SteadyClock implements Clock {
   private final Clock machine;
   private final long startedMillis;
 
-  /** The wall clock and the uptime, each less the monotonic clock, when they were last read. */
+  /** The wall clock and the uptime, each less the monotonic clock, when both were last read. */
   private long wallLeadMillis;
 
   private long uptimeLeadMillis;
@@ -52,10 +55,10 @@ public final class SteadyClock implements Clock {
   public long wallMillis() {
     long now = machine.monotonicMillis();
     long leadMillis = machine.wallMillis() - now;
-    if (Math.abs(leadMillis - wallLeadMillis) > TOLERANCE_MILLIS) {
+    if (Math.abs(leadMillis - wallLeadMillis) > UNNOTICED_MILLIS) {
       allowForSuspension();
+      wallLeadMillis = leadMillis;
     }
-    wallLeadMillis = leadMillis;
     long uptimeMillis = now + uptimeLeadMillis;
     long bootMillis = leadMillis - uptimeLeadMillis;
     shown = new Setting(bootMillis, shown.isNear(bootMillis) ? shown.sinceMillis() : uptimeMillis);

@@ -108,6 +108,14 @@ public final class DescentGauge {
     review();
   }
 
+  /** Until each parent is heard again there is no descent, and any widening stays as it is. */
+  void forgetParents() {
+    throughParents.clear();
+    descent = null;
+    announced = null;
+    review();
+  }
+
   private void review() {
     if (throughParents.size() < parents) {
       return;

@@ -27,6 +27,9 @@ public final class NeighbourClocks {
   /** A later answer may have lain unread, and says too little. */
   private static final int PROMPT_MILLIS = 500;
 
+  /** A smaller move of this ledger's own time leaves its comparisons as they are. */
+  private static final int STEADY_MILLIS = 100;
+
   /** The nonce of an answer that nobody asked for, which says only that the last is outdated. */
   private static final long UNASKED = 0;
 
@@ -74,6 +77,9 @@ public final class NeighbourClocks {
   private final Observer observer;
   private final List<Parent> parents;
   private long askedMillis;
+
+  /** The {@link LogClock#settingMillis setting} with which the parents have been compared. */
+  private long settingMillis;
 
   /** The replica of each neighbour that has been told the descent since it last changed. */
   private final Map<LinkEnd, Integer> told = new LinkedHashMap<>();
@@ -128,6 +134,7 @@ public final class NeighbourClocks {
 
   /** Otherwise news would wait for a question at each ledger on its way down. */
   private void passNewsOn(long nowMillis) {
+    noticeOwnMove();
     if (gauge.takeNews()) {
       LinkFrame news = new LinkFrame.Time(UNASKED, clock.estimateMillis(), null);
       told.forEach((end, replica) -> end.reply(replica, news));
@@ -137,6 +144,16 @@ public final class NeighbourClocks {
       if (parent.outdated && parent.answered) {
         parent.ask(nowMillis);
       }
+    }
+  }
+
+  /** A child would add that move to the comparisons from before it, and find a skew of both. */
+  private void noticeOwnMove() {
+    long nowSetMillis = clock.settingMillis();
+    if (Math.abs(nowSetMillis - settingMillis) > STEADY_MILLIS) {
+      settingMillis = nowSetMillis;
+      gauge.forgetParents();
+      parents.forEach(parent -> parent.outdated = true);
     }
   }
 
@@ -221,6 +238,7 @@ public final class NeighbourClocks {
   public void receive(LinkEnd from, int replica, LinkFrame.TimeQuery query) {
     told.put(from, replica);
     OptionalLong agreed = raft.agreedMillis();
+    noticeOwnMove();
     (agreed.isPresent() ? agreed : clock.leapMillis())
         .ifPresent(millis ->
             from.reply(replica, new LinkFrame.Time(query.nonce(), millis, gauge.descent())));
@@ -251,7 +269,9 @@ public final class NeighbourClocks {
     long leastMillis = answer.agreedMillis() - clock.leapMillis().orElseGet(clock::estimateMillis);
     long aheadMillis = leastMillis > 0 ? leastMillis : Math.min(0, leastMillis + tripMillis);
     parent.differs = Math.abs(aheadMillis) > LogClock.ALARMING_MILLIS;
-    if (tripMillis <= PROMPT_MILLIS && answer.descent() != null) {
+    // Otherwise the estimate may be this machine's clock alone, which must expire nothing.
+    boolean hasMajority = raft.agreedMillis().isPresent() || clock.leapMillis().isPresent();
+    if (hasMajority && tripMillis <= PROMPT_MILLIS && answer.descent() != null) {
       gauge.noteParent(parent.end.link().neighbour(), answer.descent(), aheadMillis, tripMillis);
     }
   }

@@ -3,6 +3,7 @@ package org.tidewater.simulator.seed;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.network.topology.LedgerKind;
@@ -175,7 +176,11 @@ public final class SeedRun {
     Ladder ladder = simulation.cluster().layout().ladder();
     long usualMillis = ladder.expiryMillis(((Order.Settle) party.order()).deadline());
     return party.refusal().filter(Refusal.DEADLINE_TOO_NEAR::equals).isPresent()
-        || party.known().filter(told -> told.timeline().expiryMillis() < usualMillis).isPresent();
+        || party
+            .known()
+            .map(Instruction::timeline)
+            .filter(told -> told.expiryMillis() < usualMillis)
+            .isPresent();
   }
 
   private Deal tradeAgain(ClientTraffic traffic) {
