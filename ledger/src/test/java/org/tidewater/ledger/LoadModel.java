@@ -123,6 +123,9 @@ final class LoadModel {
   /** Of every hundred sales, so many have no buyer. They are left out of {@link #trades}. */
   int absentBuyers;
 
+  /** Of every hundred sales to one buyer, so many stay on hold. */
+  int absentSellers;
+
   /** Whether a date's buyers instruct in another order than their sellers. */
   boolean shufflesBuyers;
 
@@ -205,7 +208,15 @@ final class LoadModel {
 
   /** The same, from the first institution to one that sells nothing. */
   void offerTo(String buyer, int rate, long millis) {
-    offer(rate, millis, () -> add("i0", buyer, now(), termMillis));
+    offer(
+        rate,
+        millis,
+        () -> {
+          Trade trade = add("i0", buyer, now(), termMillis);
+          if (absentSellers > 0 && random.nextInt(100) < absentSellers) {
+            trade.sale = trade.sale.deferred(0, true);
+          }
+        });
   }
 
   private void offer(int rate, long millis, Runnable addOne) {

@@ -190,6 +190,34 @@ class OverloadTest {
     assertThat(count(model, trade -> trade.isBought && !trade.isSettled())).isZero();
   }
 
+  /** Those who wait for their sellers fill the window, and leave the route with no lag. */
+  @ParameterizedTest
+  @CsvSource({"BUYERS_BANK, 90", "BUYERS_CUSTODIAN, 60"})
+  void soDoesOneInWhichMostSellersAreAway(Bottleneck bottleneck, int percent) {
+    LoadModel model = new LoadModel(2, bottleneck, 200, 15);
+    model.absentSellers = percent;
+    model.offer(1_200, 26_000);
+    model.offer(0, 21_000);
+
+    assertThat(count(model, OverloadTest::wasToldLate)).isZero();
+    assertThat(count(model, trade -> trade.isBought && !trade.sale.held() && !trade.isSettled()))
+        .isLessThan(count(model, Trade::isSettled) / 100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BUYERS_BANK, 1200", "BUYERS_CUSTODIAN, 600", "BUYERS_CUSTODIAN, 1200"})
+  void oneThatFollowsAFloodWithNoSellersTellsNobodyLate(Bottleneck bottleneck, int rate) {
+    LoadModel model = new LoadModel(2, bottleneck, 200, 15);
+    model.absentSellers = 100;
+    model.offer(rate, 10_000);
+    model.absentSellers = 0;
+    model.offer(rate, 16_000);
+    model.offer(0, 21_000);
+
+    assertThat(count(model, OverloadTest::wasToldLate)).isZero();
+    assertThat(count(model, Trade::isSettled)).isPositive();
+  }
+
   @Test
   void purchasesThatHaveTimeWaitTheirTurnAndAreNotRefused() {
     LoadModel model = new LoadModel(2, Bottleneck.BUYERS_BANK, CAPACITY / 4, 15);
@@ -222,13 +250,7 @@ class OverloadTest {
 
   @Test
   void oneAtAFifthTellsNobodyLate() {
-    assertThat(
-            count(
-                afterASlowSpell(5),
-                trade ->
-                    trade.toldMillis != Long.MAX_VALUE
-                        && trade.toldMillis > trade.dueMillis + 20_000))
-        .isZero();
+    assertThat(count(afterASlowSpell(5), OverloadTest::wasToldLate)).isZero();
   }
 
   @Test
@@ -245,6 +267,10 @@ class OverloadTest {
     model.offer(850, 12_000);
     model.offer(0, 22_000);
     return model;
+  }
+
+  private static boolean wasToldLate(Trade trade) {
+    return trade.toldMillis != Long.MAX_VALUE && trade.toldMillis > trade.dueMillis + 20_000;
   }
 
   private static long count(LoadModel model, Predicate<Trade> which) {

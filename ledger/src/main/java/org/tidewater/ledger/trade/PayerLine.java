@@ -59,6 +59,12 @@ final class PayerLine {
   private long doneASecond;
   private long doneThisSecond;
 
+  /**
+   * More places, which grow while the lag is short. The line may be all that keeps it short, so to
+   * let everybody go at once could make a queue that outlasts their deadlines.
+   */
+  private long spare;
+
   /** Since when the line has not been empty. */
   private long fullSinceMillis = Timers.NEVER;
 
@@ -76,13 +82,13 @@ final class PayerLine {
   boolean admits(long expiryMillis) {
     long waitMillis = (waiting.size() + open.size()) * SECOND_MILLIS / Math.max(1, doneASecond);
     long leftMillis = expiryMillis - context.nowMillis();
-    return !measured || !hasQueue() || waitMillis + waitMillis / 3 <= leftMillis;
+    return !measured || isClear() || waitMillis + waitMillis / 3 <= leftMillis;
   }
 
   /** Whether this party may begin now. Otherwise it is to be {@link #add}ed. */
   boolean takeTurn(long number) {
     if (number != called) {
-      if (waiting.isEmpty() && !hasQueue()) {
+      if (isClear()) {
         return true;
       } else if (!waiting.isEmpty() || !hasRoom()) {
         return false;
@@ -98,7 +104,11 @@ final class PayerLine {
   }
 
   private boolean hasRoom() {
-    return !hasQueue() || open.size() < FEW + OPEN_SECONDS * doneASecond;
+    return open.size() < FEW + OPEN_SECONDS * doneASecond + spare;
+  }
+
+  private boolean isClear() {
+    return waiting.isEmpty() && !hasQueue();
   }
 
   private boolean hasQueue() {
@@ -148,7 +158,7 @@ final class PayerLine {
     long gain = doneThisSecond - doneASecond;
     if (gain > 0) {
       // A full route settles in waves, and a window that followed their peaks would feed them.
-      doneASecond += measured ? Math.ceilDiv(gain, FADING) : gain;
+      doneASecond += measured || wasFull ? Math.ceilDiv(gain, FADING) : gain;
     } else {
       doneASecond += Math.floorDiv(gain, wasFull ? FADING : CALM_FADING);
     }
@@ -161,6 +171,12 @@ final class PayerLine {
     long marginMillis = context.ladder().hopMillis();
     if (isQueue(lag)) {
       queueUntilMillis = nowMillis + KEPT_MILLIS;
+    }
+    if (isQueue(lag) || waiting.isEmpty()) {
+      spare = 0;
+    } else if (2 * lag < marginMillis && !hasRoom()) {
+      long stepMillis = Math.min(nowMillis - advancedMillis, TURN_MILLIS);
+      spare += Math.ceilDiv((FEW + spare) * stepMillis, marginMillis);
     }
     long fadedMillis = peakLagMillis - (nowMillis / 2 - advancedMillis / 2);
     peakLagMillis = Math.max(lag, hasQueue() ? fadedMillis : 0);
@@ -204,7 +220,7 @@ final class PayerLine {
   void write(ByteWriter out) {
     out.writeLong(advancedMillis).writeLong(queueUntilMillis).writeLong(peakLagMillis);
     out.writeLong(doneASecond).writeLong(doneThisSecond).writeLong(fullSinceMillis);
-    out.writeBoolean(measured);
+    out.writeBoolean(measured).writeLong(spare);
     out.writeList(waiting, (number, to) -> to.writeLong(number));
     out.writeList(
         open.entrySet(), (one, to) -> to.writeLong(one.getKey()).writeLong(one.getValue()));
@@ -218,6 +234,7 @@ final class PayerLine {
     doneThisSecond = in.readLong();
     fullSinceMillis = in.readLong();
     measured = in.readBoolean();
+    spare = in.readLong();
     waiting.addAll(in.readList(ByteReader::readLong));
     for (int left = in.readCount(); left > 0; left--) {
       open.put(in.readLong(), in.readLong());
