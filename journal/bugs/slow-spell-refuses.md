@@ -25,7 +25,19 @@ The [buyers' window](buying-branch-expires.md) keeps most of the excess unlocked
 
 Each run has about 27,000 trades. Where all processors are slowed alike, the losses were 133, 2,129 and 3,088, and are 21, 823 and 2,662.
 
-The rest is open. Work that is taken before a ledger can know of the spell cannot be refused afterwards, and a smaller window would refuse sales in every [short stall](../pacing-by-window.md#sales). Both parties are told `expired` in time.
+The rest is open, and both parties are told `expired` in time. All that is lost at a fifth was taken in the spell's first six seconds, when 0 to 95 trades settled a second. That is much as a [short stall](../pacing-by-window.md#sales) looks, whose sales must be taken.
+We tried smaller windows. None lost nothing, and a smaller one for sales refused some in a stall of 2 s:
+
+| Seconds of sales; of purchases | Lost at a fifth: long turns; all processors | Refused in the stall |
+|---|---|---|
+| 5; 3, as they are | 2,890; 2,789 | 0 |
+| 3; 3 | 79; 1,840 | 814 |
+| 1; 3 | 181; 31 | 1,160 |
+| 5; 1 | 1,583; 1,323 | 0 |
+| 5; 1, following the last second's rate alone | 940; 647 | 0 |
+| 3; 1, the same | 251; 450 | 428 |
+
+A window of one second for purchases halves the loss. We left it, since it makes buyers hold a queue that sellers then cannot see, and has been run only in the model.
 
 ## Test
 
