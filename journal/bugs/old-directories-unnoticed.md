@@ -14,13 +14,13 @@ Nothing outside the data directories knew of them.
 
 ## Fix
 
-Each process keeps the position of the last request that it has applied in `known/`, beside `node.json` (`HighWater`, `Marks`). A replica that has caught up with a group that lacks it serves no client, and as leader takes no request,
-until the right directories are back or an operator vouches. Claims and timers go on, and a parent that is ahead still freezes the ledger. Nothing leaves the machine, so no parent learns of local work.
+Each process keeps the position of the last request that it has applied in `known/`, beside `node.json` (`Marks`), and gives it in its greetings. While no log reaches every mark, no replica votes (`Rejoin`),
+until a right directory is back or an operator vouches. Nothing leaves the ledger, so no parent learns of local work. [The first version](marks-stop-only-clients.md) had five holes.
 
 If `known/` goes back too, no fix is possible within the promises. Take two runs, one with a local move that is then rolled back on every machine, and one without. Privacy demands that the neighbours saw the same bytes in both, and the machines
 are the same, so the replicas must act alike. The second must serve. A message each minute, whatever the work, would reveal nothing and bound the loss. But every backup would then be behind within a minute, and no restore would ever serve.
 
-The mark is written up to five times a second, and is not synced, so directories that lack only the last moments pass. Empty disks pass too, since a restore begins with those.
+A mark is written before its request is answered, but not synced. So a power cut at every machine, and old directories on all of them, can together hide the last half minute. Closing that would cost each write a third sync.
 
 ## Test
 
@@ -28,4 +28,4 @@ The mark is written up to five times a second, and is not synced, so directories
 
 ## Cost
 
-Up to five small writes a second at a busy host.
+One small write, with no sync, in each turn that applies a request.

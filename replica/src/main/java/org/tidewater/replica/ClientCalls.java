@@ -180,16 +180,13 @@ final class ClientCalls {
 
   private @Nullable Failure whyNotServing() {
     if (!member.isCaughtUp()) {
-      return Failure.UNAVAILABLE;
+      return member.isGroupOld() ? Failure.WITHHELD : Failure.UNAVAILABLE;
     }
     Recovery recovery = member.ledger().recovery();
     if (!recovery.isServing()) {
       return Failure.WITHHELD;
     }
-    if (recovery.awaitsParent()) {
-      return Failure.PARENT_UNHEARD;
-    }
-    return member.highWater().isLost() ? Failure.WITHHELD : null;
+    return recovery.awaitsParent() ? Failure.PARENT_UNHEARD : null;
   }
 
   long agreedMillis() {

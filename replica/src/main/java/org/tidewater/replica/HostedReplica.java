@@ -356,10 +356,9 @@ final class HostedReplica implements Replica {
       return ReplicaStatus.Phase.DIVERGED;
     }
     if (!member.isCaughtUp() || !member.raft().isCurrent()) {
-      return member.isProbing() ? ReplicaStatus.Phase.PROBING : ReplicaStatus.Phase.CATCHING_UP;
-    }
-    if (member.highWater().isLost() && !member.ledger().isFrozen()) {
-      return ReplicaStatus.Phase.CATCHING_UP;
+      return member.isProbing() && !member.isGroupOld()
+          ? ReplicaStatus.Phase.PROBING
+          : ReplicaStatus.Phase.CATCHING_UP;
     }
     return member.readyLeader() == member.self() && member.raft().shownLeader() == member.self()
         ? ReplicaStatus.Phase.LEADER
@@ -368,7 +367,7 @@ final class HostedReplica implements Replica {
 
   @Override
   public Position mark() {
-    return member.highWater().mark();
+    return member.mark();
   }
 
   @Override

@@ -230,7 +230,7 @@ final class Leadership {
   }
 
   private boolean takesRequests() {
-    return !ledger.recovery().awaitsParent() && !member.highWater().isLost();
+    return !ledger.recovery().awaitsParent();
   }
 
   private boolean isIdle() {

@@ -24,8 +24,8 @@ final class Machine implements Background, Clock, Observer {
   final List<String> notices = new ArrayList<>();
   MemoryDisk disk = new MemoryDisk();
 
-  /** What its process has kept apart from the disk. A test that wants any sets them. */
-  Map<LedgerName, Position> marks = Map.of();
+  /** Whether its process keeps its mark apart from the disk. If not, both go back together. */
+  boolean keepsMark;
 
   Host host;
   Exception haltedBy;
@@ -45,6 +45,7 @@ final class Machine implements Background, Clock, Observer {
 
   private final Rig rig;
   private final ArrayDeque<Runnable> background = new ArrayDeque<>();
+  private Map<LedgerName, Position> marks = Map.of();
   private long dueMillis;
 
   Machine(Rig rig, HostConfig config) {
@@ -73,6 +74,9 @@ final class Machine implements Background, Clock, Observer {
 
   /** Ends the process. What it wrote and did not sync stays readable. */
   void kill() {
+    if (keepsMark && host != null) {
+      marks = Map.of(ledger(), replica().mark());
+    }
     host = null;
     background.clear();
   }

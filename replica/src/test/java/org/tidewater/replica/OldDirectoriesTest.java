@@ -2,11 +2,16 @@ package org.tidewater.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.backup.Backup;
+import org.tidewater.replica.backup.BackupReader;
+import org.tidewater.replica.wire.Frame;
 
 /** Data directories go back past work that moved no link, and the processes' marks do not. */
 class OldDirectoriesTest {
@@ -15,6 +20,7 @@ class OldDirectoriesTest {
   private final List<MemoryDisk> old;
 
   OldDirectoriesTest() {
+    group.forEach(machine -> machine.keepsMark = true);
     rig.run(5_000);
     old = group.stream().map(machine -> machine.disk.backup()).toList();
   }
@@ -28,6 +34,7 @@ class OldDirectoriesTest {
     assertWithheld();
 
     group.forEach(machine -> machine.replica().vouchForDisk());
+    rig.settled();
     assertServes();
     restart(machine -> machine.disk);
     assertServes();
@@ -63,6 +70,104 @@ class OldDirectoriesTest {
     assertServes();
   }
 
+  @Test
+  void theyLogNothingAndTellNoNeighbourAnythingWhateverFallsDue() {
+    Orders.expectInVain(rig, Rig.SELLER, "due", 20_000);
+    rig.run(2_000);
+    List<MemoryDisk> withATimer = group.stream().map(machine -> machine.disk.backup()).toList();
+    long lastIndex = rig.leader(Rig.SELLER).status().lastIndex();
+    work();
+    long sinceMillis = rig.nowMillis;
+    restart(machine -> withATimer.get(group.indexOf(machine)));
+    rig.group(Rig.CSD).forEach(machine -> machine.restartWith(machine.disk));
+    rig.run(30_000);
+
+    assertThat(group).allMatch(machine -> machine.status().lastIndex() <= lastIndex);
+    assertThat(rig.sentSince(sinceMillis))
+        .filteredOn(frame -> group.contains(frame.from()))
+        .allMatch(frame -> frame.is(Frame.Hello.class));
+  }
+
+  @Test
+  void aReplicaThatWasDownDuringTheWorkLearnsOfItFromItsPeers() {
+    group.getFirst().kill();
+    work();
+    restart(this::oldDisk);
+    assertWithheld();
+
+    group.getFirst().replica().vouchForDisk();
+    rig.run(5_000);
+    assertThat(rig.findLeader(Rig.SELLER)).isNull();
+  }
+
+  @Test
+  void emptyDisksAreNoticedToo() {
+    work();
+    restart(_ -> new MemoryDisk());
+
+    assertWithheld();
+  }
+
+  @Test
+  void oneRightDirectoryIsEnough() {
+    work();
+    Machine last = group.getLast();
+    MemoryDisk right = last.disk;
+    restart(this::oldDisk);
+    assertWithheld();
+
+    last.restartWith(right);
+    rig.settled();
+
+    assertServes();
+    assertThat(rig.leader(Rig.SELLER).replica().inspect().accounts(null, null, 9))
+        .anyMatch(path -> path.value().equals("local"));
+  }
+
+  @Test
+  void damageToBothHoldersIsNoticedAndGivingUpKeepsTheBestLog() {
+    for (int i = 0; i < 40; i++) {
+      rig.commit(rig.leader(Rig.SELLER), Orders.open("main"));
+    }
+    Machine behind = rig.settled().followers(Rig.SELLER).getLast();
+    rig.run(2_000);
+    behind.kill();
+    work();
+    List<Machine> holders = group.stream().filter(machine -> !machine.equals(behind)).toList();
+    holders.forEach(Machine::cutPower);
+    holders.forEach(machine -> machine.disk.named("wal-").forEach(machine.disk::delete));
+    restart(machine -> machine.disk);
+    assertWithheld();
+
+    holders.forEach(machine -> assertThat(machine.replica().vouchForDisk()).isTrue());
+    rig.settled().run(1_000);
+    assertServes();
+    assertThat(Orders.has(rig.leader(Rig.SELLER).replica().inspect(), "shares")).isTrue();
+    restart(machine -> machine.disk);
+    assertServes();
+  }
+
+  @Test
+  void aRestoreGoesOnAndTheDisksThatItReplacedAreThenOld() throws IOException {
+    ByteArrayOutputStream backup = new ByteArrayOutputStream();
+    Rig.<Backup>valueOf(rig.await(group.getFirst().replica()::backUp)).writeTo(backup);
+    work();
+    restart(machine -> machine.disk);
+    restart(machine -> machine.disk);
+    List<MemoryDisk> replaced = group.stream().map(machine -> machine.disk).toList();
+    MemoryDisk restored = new MemoryDisk();
+    new BackupReader(new ByteArrayInputStream(backup.toByteArray()))
+        .restore(Rig.ledger(Rig.SELLER), restored);
+
+    restart(machine -> machine.equals(group.getLast()) ? restored : new MemoryDisk());
+    assertThat(rig.leader(Rig.SELLER).replica().inspect().isFrozen()).isFalse();
+    restart(machine -> machine.disk);
+    assertServes();
+
+    restart(machine -> replaced.get(group.indexOf(machine)));
+    assertWithheld();
+  }
+
   private void work() {
     rig.commit(rig.leader(Rig.SELLER), Orders.open("local"));
     rig.run(2_000);
@@ -73,10 +178,8 @@ class OldDirectoriesTest {
   }
 
   private void restart(Function<Machine, MemoryDisk> disk) {
-    for (Machine machine : group) {
-      machine.marks = Map.of(Rig.SELLER, machine.replica().mark());
-      machine.restartWith(disk.apply(machine));
-    }
+    group.forEach(Machine::cutPower);
+    group.forEach(machine -> machine.restartWith(disk.apply(machine)));
     rig.run(10_000);
   }
 

@@ -52,6 +52,7 @@ class RandomFaultsTest {
     Storm(long seed, int replicas) {
       rig = new Rig(seed, replicas, Rig.SMALL, Rig.CSD).settled();
       group = rig.group(Rig.CSD);
+      group.forEach(machine -> machine.keepsMark = true);
       rig.commit(group.getFirst(), Orders.open("main"));
     }
 

@@ -36,13 +36,15 @@ final class AppliedLog {
   private long digest;
   private int commitTerm;
   private long lastBatchIndex;
-  private Position lastRequest = Position.START;
+  private Position mark;
 
   AppliedLog(
       RaftContext context,
       GroupMember.Listener listener,
       CrossCheck crossCheck,
-      LogReplay recovered) {
+      LogReplay recovered,
+      Position mark) {
+    this.mark = mark;
     this.context = context;
     this.listener = listener;
     this.crossCheck = crossCheck;
@@ -103,7 +105,7 @@ final class AppliedLog {
         ledger,
         (submission, results) -> {
           lastBatchIndex = entry.index();
-          lastRequest = results.isEmpty() ? lastRequest : entry.position();
+          mark = results.isEmpty() || mark.isAfter(entry.position()) ? mark : entry.position();
           listener.applied(submission, results);
         });
     lineage = lineage.advance(applied, entry.position());
@@ -175,13 +177,18 @@ final class AppliedLog {
     return ledger;
   }
 
-  /** The last entry with a client's request that it has applied since its start. */
-  Position lastRequest() {
-    return lastRequest;
+  /** The last entry with a client's request that it has applied, in this life or an earlier one. */
+  Position mark() {
+    return mark;
   }
 
-  Lineage lineage() {
-    return lineage;
+  boolean hasForkedFromMark() {
+    return Fork.isShownBy(applied, lineage, mark);
+  }
+
+  /** For a group that goes on without that entry, which would otherwise stop its next start. */
+  void dropMark() {
+    mark = Position.START;
   }
 
   Position applied() {

@@ -177,6 +177,10 @@ public final class Confirmation {
     ask(needed, leader, nowMillis);
     answer();
     held.releaseThrough(confirmed);
+    expire(nowMillis);
+  }
+
+  void expire(long nowMillis) {
     held.expire(nowMillis);
   }
 

@@ -18,7 +18,6 @@ import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.rejoin.Copy;
 import org.tidewater.replica.rejoin.Fork;
-import org.tidewater.replica.rejoin.HighWater;
 import org.tidewater.replica.rejoin.Rejoin;
 import org.tidewater.replica.rejoin.Sessions;
 import org.tidewater.replica.store.ReplicaStore;
@@ -60,7 +59,6 @@ public final class GroupMember {
   private final AppliedLog log;
   private final Confirmation confirmation;
   private final Copies copies;
-  private final HighWater highWater;
 
   private Stage stage = Stage.PROBING;
   private boolean caughtUp;
@@ -103,10 +101,10 @@ public final class GroupMember {
             store,
             this::send);
     sessions = new Sessions(self, route, clock, random, new Greetings());
-    rejoin = new Rejoin(size);
-    highWater = new HighWater(host.marks().getOrDefault(config.name(), Position.START), recovered);
+    rejoin = new Rejoin(size, this::standing);
     crossCheck = new CrossCheck(context, observer, this::diverge);
-    log = new AppliedLog(context, listener, crossCheck, recovered);
+    Position mark = host.marks().getOrDefault(config.name(), Position.START);
+    log = new AppliedLog(context, listener, crossCheck, recovered, mark);
     confirmation = new Confirmation(context, log, crossCheck, wake);
     copies = new Copies(context, sessions, log, crossCheck, confirmation, observer, this::install);
   }
@@ -218,6 +216,7 @@ public final class GroupMember {
     copies.beginTurn(nowMillis);
     reviewRejoin();
     if (stage != Stage.RUNNING) {
+      confirmation.expire(nowMillis); // A copy may be waiting.
       return;
     }
     raft().runTimers(nowMillis, rejoin.isVoting() && nowMillis >= standsFromMillis);
@@ -235,7 +234,7 @@ public final class GroupMember {
     if (readyLeader() != Vote.NOBODY) {
       standsFromMillis = 0;
     }
-    if (!rejoin.isVoting() && raft().leader() == Vote.NOBODY) {
+    if (!rejoin.isVoting() && raft().leader() == Vote.NOBODY && !isGroupOld()) {
       startFetch(rejoin.peerToCopy(raft().last(), nowMillis));
     }
     if (!caughtUp && !awaitsOwnDisk && isLevel(nowMillis)) {
@@ -258,12 +257,11 @@ public final class GroupMember {
     if (stage == Stage.RUNNING && !copies.isAwaited(now())) {
       caughtUp = true;
       observer.notice(config.name() + ": caught up at index " + index);
-      if (highWater.judge(raft().last(), applied(), log.lineage())) {
+      if (log.mark().isAfter(raft().last()) || log.hasForkedFromMark()) {
         observer.warn(
-            config.name()
-                + ": serves no client, since its group's disks are old: they lack entry "
-                + highWater.mark().index()
-                + ", which it once applied; see docs/runbooks/restore.md");
+            "%s: goes on without entry %d, which it once applied"
+                .formatted(config.name(), log.mark().index()));
+        log.dropMark();
       }
     }
   }
@@ -397,9 +395,10 @@ public final class GroupMember {
 
   /** Returns false if the disk is known to be damaged: nobody's word brings back what it lost. */
   public boolean vouch() {
-    if (highWater.isLost()) {
+    if (isGroupOld()) {
       observer.warn(config.name() + ": an operator has given up the writes that its disks lack");
-      highWater.waive();
+      rejoin.waive();
+      return true;
     }
     if (rejoin.isVoting()) {
       return true;
@@ -410,7 +409,6 @@ public final class GroupMember {
     }
     observer.warn(config.name() + ": an operator has vouched for this disk");
     rejoin.vouch();
-    highWater.waive();
     return true;
   }
 
@@ -441,9 +439,13 @@ public final class GroupMember {
     return confirmation;
   }
 
-  public HighWater highWater() {
-    highWater.raiseTo(log.lastRequest());
-    return highWater;
+  public Position mark() {
+    return log.mark();
+  }
+
+  /** Whether every disk of the group is known to lack a request that was once applied. */
+  public boolean isGroupOld() {
+    return rejoin.lacked() != null;
   }
 
   public boolean isProbing() {
@@ -471,10 +473,22 @@ public final class GroupMember {
     return context.clock().monotonicMillis();
   }
 
+  private ReplicaStanding standing() {
+    return new ReplicaStanding(
+        raft().term(), raft().last(), raft().leader(), rejoin.isVoting(), log.mark(), books());
+  }
+
+  private ReplicaStanding.Books books() {
+    if (!ledger().recovery().isServing()) {
+      return ReplicaStanding.Books.RESTORED;
+    }
+    return log.hasForkedFromMark() ? ReplicaStanding.Books.FORKED : ReplicaStanding.Books.ORDINARY;
+  }
+
   private final class Greetings implements Sessions.Listener {
     @Override
     public ReplicaStanding standing() {
-      return new ReplicaStanding(raft().term(), raft().last(), raft().leader(), rejoin.isVoting());
+      return GroupMember.this.standing();
     }
 
     @Override
@@ -490,7 +504,14 @@ public final class GroupMember {
 
     @Override
     public void answered(int peer, int round, ReplicaStanding standing) {
+      boolean known = isGroupOld();
       rejoin.report(peer, round, standing, now());
+      Position lacked = rejoin.lacked();
+      if (lacked != null && !known) {
+        observer.warn(
+            "%s: stands still, since its group's disks are old: all lack entry %d, which was once applied; see docs/runbooks/restore.md"
+                .formatted(config.name(), lacked.index()));
+      }
       raft().locate(peer);
       crossCheck.reportSoon();
     }

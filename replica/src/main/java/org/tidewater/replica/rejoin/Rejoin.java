@@ -1,7 +1,11 @@
 package org.tidewater.replica.rejoin;
 
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.log.Position;
@@ -12,6 +16,10 @@ import org.tidewater.replica.wire.ReplicaStanding;
  * Decides when a replica that has just started may take part and may vote. It cannot tell whether
  * its disk is old, so it learns from its peers the highest term that it may have voted in, and a
  * log position that covers everything that it may have acknowledged.
+ *
+ * <p>Every disk may be old, and no neighbour hears of local work. So each process also keeps a
+ * <em>mark</em> apart from its disk. While no log reaches a mark nobody votes, and with no leader
+ * the ledger logs nothing and tells its neighbours nothing.
  */
 public final class Rejoin {
   /** A standing older than this does not show that a peer is there to copy from. */
@@ -20,14 +28,18 @@ public final class Rejoin {
   private record Report(ReplicaStanding standing, long heardMillis) {}
 
   private final int size;
+  private final Supplier<ReplicaStanding> own;
   private final Map<Integer, Report> reports = new TreeMap<>();
   private int round;
   private @Nullable Position goal;
   private int highestTerm;
   private boolean voting;
+  private @Nullable Position lacked;
+  private boolean waived;
 
-  public Rejoin(int size) {
+  public Rejoin(int size, Supplier<ReplicaStanding> own) {
     this.size = size;
+    this.own = own;
   }
 
   /**
@@ -42,7 +54,8 @@ public final class Rejoin {
     }
     reports.put(peer, new Report(standing, nowMillis));
     highestTerm = Math.max(highestTerm, standing.term());
-    if (reportsSuffice()) {
+    lacked = !voting && !waived && reports.size() == size - 1 ? markBeyondEveryLog() : null;
+    if (reportsSuffice() && lacked == null) {
       // Any sufficient set is safe, and nobody may still hold the end of an earlier set's log.
       Position best = standings().map(ReplicaStanding::last).max(Position::compareTo).orElseThrow();
       goal = goal == null || goal.isAfter(best) ? best : goal;
@@ -51,8 +64,36 @@ public final class Rejoin {
 
   /** Whether every majority that this replica was ever in has an intact member among them. */
   private boolean reportsSuffice() {
-    return reports.size() == size - 1
-        || standings().filter(ReplicaStanding::voting).count() > size / 2;
+    return reports.size() == size - 1 || isMajorityVoting();
+  }
+
+  /** A majority that votes has been past this check, or was vouched for. */
+  private @Nullable Position markBeyondEveryLog() {
+    List<ReplicaStanding> all = Stream.concat(Stream.of(own.get()), standings()).toList();
+    ReplicaStanding best = Collections.max(all, Comparator.comparing(ReplicaStanding::last));
+    Position mark = Collections.max(all.stream().map(ReplicaStanding::mark).toList());
+    boolean lacks =
+        switch (best.books()) {
+          case ORDINARY -> mark.isAfter(best.last());
+          case RESTORED -> false;
+          case FORKED -> true;
+        };
+    return lacks && !isMajorityVoting() ? mark : null;
+  }
+
+  private boolean isMajorityVoting() {
+    return standings().filter(ReplicaStanding::voting).count() > size / 2;
+  }
+
+  /** A request that was applied, and that no disk of the group holds; or null. */
+  public @Nullable Position lacked() {
+    return voting ? null : lacked;
+  }
+
+  /** An operator gives that up. This replica still reaches the best log before it votes. */
+  public void waive() {
+    waived = true;
+    lacked = null;
   }
 
   private Stream<ReplicaStanding> standings() {

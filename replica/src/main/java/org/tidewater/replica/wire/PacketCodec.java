@@ -64,6 +64,8 @@ public final class PacketCodec {
         ReplicaStanding standing = hello.standing();
         standing.last().write(out.writeInt(standing.term()));
         out.writeInt(standing.leader()).writeBoolean(standing.voting());
+        standing.mark().write(out);
+        out.writeEnum(standing.books());
       }
       case Frame.Peer peer ->
           PeerCodec.write(peer.message(), out.writeByte(2).writeInt(peer.token()));
@@ -81,7 +83,13 @@ public final class PacketCodec {
               Epoch.read(in),
               in.readInt(),
               in.readBoolean(),
-              new ReplicaStanding(in.readInt(), Position.read(in), in.readInt(), in.readBoolean()));
+              new ReplicaStanding(
+                  in.readInt(),
+                  Position.read(in),
+                  in.readInt(),
+                  in.readBoolean(),
+                  Position.read(in),
+                  in.readEnum(ReplicaStanding.Books.values())));
       case 2 -> new Frame.Peer(in.readInt(), PeerCodec.read(in));
       case 8 -> LinkCodec.readDetoured(in);
       default -> LinkCodec.read(tag, in);

@@ -14,15 +14,15 @@ class ReplacedPeerTest {
   /** Only the successor and this replica's lost disk held the longer log. */
   @Test
   void aRejoiningReplicaWaitsForTheSuccessorAndNotForWhatItReplaced() {
-    Rejoin rejoin = new Rejoin(3);
-    rejoin.report(2, 0, new ReplicaStanding(1, SHORT, Vote.NOBODY, true), 10);
+    Rejoin rejoin = new Rejoin(3, () -> standing(1, SHORT));
+    rejoin.report(2, 0, standing(1, SHORT), 10);
 
     rejoin.discard(2);
-    rejoin.report(1, 0, new ReplicaStanding(2, SHORT, Vote.NOBODY, true), 20);
+    rejoin.report(1, 0, standing(2, SHORT), 20);
     rejoin.review(SHORT);
     assertThat(rejoin.isVoting()).isFalse();
 
-    rejoin.report(2, 0, new ReplicaStanding(2, LONG, Vote.NOBODY, true), 30);
+    rejoin.report(2, 0, standing(2, LONG), 30);
     rejoin.review(SHORT);
     assertThat(rejoin.isVoting()).isFalse();
     rejoin.review(LONG);
@@ -31,12 +31,17 @@ class ReplacedPeerTest {
 
   @Test
   void aWholeSetOfAnswersIsVoidIfOneCameFromTheReplacedMachine() {
-    Rejoin rejoin = new Rejoin(3);
-    rejoin.report(1, 0, new ReplicaStanding(1, SHORT, Vote.NOBODY, true), 10);
-    rejoin.report(2, 0, new ReplicaStanding(1, SHORT, Vote.NOBODY, true), 10);
+    Rejoin rejoin = new Rejoin(3, () -> standing(1, SHORT));
+    rejoin.report(1, 0, standing(1, SHORT), 10);
+    rejoin.report(2, 0, standing(1, SHORT), 10);
 
     rejoin.discard(2);
     rejoin.review(SHORT);
     assertThat(rejoin.isVoting()).isFalse();
+  }
+
+  private static ReplicaStanding standing(int term, Position last) {
+    return new ReplicaStanding(
+        term, last, Vote.NOBODY, true, Position.START, ReplicaStanding.Books.ORDINARY);
   }
 }

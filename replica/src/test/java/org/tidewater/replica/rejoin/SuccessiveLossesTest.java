@@ -13,7 +13,7 @@ class SuccessiveLossesTest {
   private static final Position SHORT = new Position(1, 27);
   private static final Position WHOLE = new Position(1, 28);
 
-  private final Rejoin rejoin = new Rejoin(5);
+  private final Rejoin rejoin = new Rejoin(5, () -> standing(Position.START, false));
   private int round;
 
   @BeforeEach
@@ -70,7 +70,12 @@ class SuccessiveLossesTest {
   }
 
   private void report(int peer, Position last, boolean voting) {
-    rejoin.report(peer, round, new ReplicaStanding(1, last, Vote.NOBODY, voting), 0);
+    rejoin.report(peer, round, standing(last, voting), 0);
+  }
+
+  private static ReplicaStanding standing(Position last, boolean voting) {
+    return new ReplicaStanding(
+        1, last, Vote.NOBODY, voting, Position.START, ReplicaStanding.Books.ORDINARY);
   }
 
   private boolean votesWith(Position last) {

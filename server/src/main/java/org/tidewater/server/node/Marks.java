@@ -1,7 +1,11 @@
 package org.tidewater.server.node;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -10,40 +14,44 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.port.HostId;
+import org.tidewater.server.disk.PrivateFiles;
 import org.tidewater.server.trust.Known;
 
 /**
- * Keeps each {@link Replica#mark} of one host in {@code known/}. The file is not synced: a mark
- * that is old or missing only notices less.
+ * Keeps each {@link Replica#mark} of one host in {@code known/}. A mark is written in the turn that
+ * moves it, and its request is answered in a later one, so no kill comes between the two. It is not
+ * synced: one that is old or missing only notices less.
  */
-final class Marks {
+final class Marks implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Marks.class);
 
-  private static final int PERIOD_MILLIS = 200;
+  /** Each line is written over in place, and lies within one sector. */
+  private static final int LINE_BYTES = 128;
 
-  /** Only whole lines, since a power cut may tear the file. */
   private static final Pattern LINE =
-      Pattern.compile("(?m)^([A-Za-z0-9][\\w.-]{0,62}) (\\d{1,9}) (\\d{1,18})\n");
+      Pattern.compile("(?m)^([A-Za-z0-9][\\w.-]{0,62}) (\\d{1,9}) (\\d{1,18}) *\n");
 
-  private final Path file;
-  private String written = "";
-  private Thread writer = Thread.ofVirtual().start(() -> {});
-  private long nextMillis;
+  private final Path path;
+  private List<Replica> replicas = List.of();
+  private Position[] written = {};
+  private @Nullable RandomAccessFile file;
+  private boolean failing;
 
   Marks(Path home, HostId host) {
-    file = home.resolve(Known.FOLDER).resolve(host + ".marks");
+    path = home.resolve(Known.FOLDER).resolve(host + ".marks");
   }
 
   Map<LedgerName, Position> read() throws IOException {
     Map<LedgerName, Position> marks = new HashMap<>();
-    if (Files.exists(file)) {
-      Matcher line = LINE.matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
+    if (Files.exists(path)) {
+      Matcher line = LINE.matcher(Files.readString(path, ISO_8859_1));
       while (line.find()) {
         marks.put(
             new LedgerName(line.group(1)),
@@ -53,39 +61,55 @@ final class Marks {
     return marks;
   }
 
-  /** Call it after each turn. It writes on another thread, so that no disk holds the loop. */
-  void keepIfDue(List<Replica> replicas, long nowMillis) {
-    if (nowMillis < nextMillis || writer.isAlive()) {
-      return;
+  /** Lays the file out for these replicas, before their first turn. */
+  void begin(List<Replica> hosted) throws IOException {
+    replicas = hosted;
+    written = hosted.stream().map(Replica::mark).toArray(Position[]::new);
+    Path folder = PrivateFiles.createDirectories(requireNonNull(path.getParent()));
+    Path draft = folder.resolve(path.getFileName() + ".new");
+    file = new RandomAccessFile(draft.toFile(), "rw");
+    file.setLength(0);
+    for (int number = 0; number < written.length; number++) {
+      write(file, number);
     }
-    nextMillis = nowMillis + PERIOD_MILLIS;
-    StringBuilder lines = new StringBuilder();
-    for (Replica replica : replicas) {
-      Position mark = replica.mark();
-      lines.append(replica.name() + " " + mark.term() + " " + mark.index() + "\n");
-    }
-    String text = lines.toString();
-    if (!text.equals(written)) {
-      written = text;
-      writer = Thread.ofVirtual().name("marks").start(() -> write(text));
+    file.getFD().sync();
+    Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Call it after each turn. */
+  void keep() {
+    for (int number = 0; file != null && number < written.length; number++) {
+      Position mark = replicas.get(number).mark();
+      if (!mark.equals(written[number])) {
+        written[number] = mark;
+        try {
+          write(file, number);
+          failing = false;
+        } catch (IOException e) {
+          warnOnce(e);
+        }
+      }
     }
   }
 
-  private void write(String text) {
-    try {
-      Path draft = Files.writeString(file.resolveSibling(file.getFileName() + ".new"), text);
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    } catch (IOException e) {
-      LOG.warn("cannot write {}, so old data directories may go unnoticed: {}", file, e.toString());
+  private void write(RandomAccessFile to, int number) throws IOException {
+    Position mark = written[number];
+    String line = replicas.get(number).name() + " " + mark.term() + " " + mark.index();
+    to.seek((long) number * LINE_BYTES);
+    to.write((line + " ".repeat(LINE_BYTES - 1 - line.length()) + "\n").getBytes(ISO_8859_1));
+  }
+
+  private void warnOnce(IOException cause) {
+    if (!failing) {
+      failing = true;
+      LOG.warn("cannot write {}, so old disks may go unnoticed: {}", path, cause.toString());
     }
   }
 
-  /** Waits for a write that is under way. */
-  void finish() {
-    try {
-      writer.join();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+  @Override
+  public void close() throws IOException {
+    if (file != null) {
+      file.close();
     }
   }
 }

@@ -153,6 +153,7 @@ final class RunningHost implements AutoCloseable {
         loop.executor()
             .submit(() -> {
               host.begin();
+              marks.begin(host.replicas());
               return host;
             });
   }
@@ -169,7 +170,7 @@ final class RunningHost implements AutoCloseable {
         () -> {
           long dueMillis = Math.min(memory.checkIfDue(), host.turn());
           alarms.checkIfDue();
-          marks.keepIfDue(host.replicas(), clock.monotonicMillis());
+          marks.keep();
           return dueMillis;
         },
         host::napUntilMillis);
@@ -239,7 +240,7 @@ final class RunningHost implements AutoCloseable {
     Host host = recovery.awaitUninterruptibly().getNow();
     loop.close();
     background.close();
-    marks.finish();
+    marks.close();
     if (host != null) {
       host.close();
     }

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.protocol.value.LedgerName;
@@ -20,26 +22,31 @@ class MarksTest {
   private static final LedgerName BIRCH = new LedgerName("birch-2");
 
   @Test
-  void theNextProcessReadsAllButALineThatIsTorn(@TempDir Path home) throws IOException {
-    Path file = Files.createDirectory(home.resolve("known")).resolve("host.marks");
-    Marks marks = new Marks(home, new HostId("host"));
-    assertThat(marks.read()).isEmpty();
+  void theNextProcessReadsEachMarkAsOfTheLastTurnButALineThatIsTorn(@TempDir Path home)
+      throws IOException {
+    HostId host = new HostId("host");
     Position first = new Position(3, 40);
     Position second = new Position(5, 600);
+    AtomicReference<Position> moving = new AtomicReference<>(new Position(4, 99_999));
+    try (Marks marks = new Marks(home, host)) {
+      assertThat(marks.read()).isEmpty();
+      marks.begin(List.of(replica(ALDER, () -> first), replica(BIRCH, moving::get)));
+      marks.keep();
+      moving.set(second);
+      marks.keep();
 
-    marks.keepIfDue(List.of(replica(ALDER, first), replica(BIRCH, second)), 0);
-    marks.finish();
-
-    assertThat(marks.read()).isEqualTo(Map.of(ALDER, first, BIRCH, second));
-    Files.writeString(file, Files.readString(file).replace("00\n", "\0\0\0"));
-    assertThat(marks.read()).isEqualTo(Map.of(ALDER, first));
+      assertThat(new Marks(home, host).read()).isEqualTo(Map.of(ALDER, first, BIRCH, second));
+    }
+    Path file = home.resolve("known/host.marks");
+    Files.writeString(file, Files.readString(file).replace("600", "6\0\0"));
+    assertThat(new Marks(home, host).read()).isEqualTo(Map.of(ALDER, first));
   }
 
-  private static Replica replica(LedgerName name, Position mark) {
+  private static Replica replica(LedgerName name, Supplier<Position> mark) {
     return (Replica)
         Proxy.newProxyInstance(
             Replica.class.getClassLoader(),
             new Class<?>[] {Replica.class},
-            (_, method, _) -> method.getName().equals("name") ? name : mark);
+            (_, method, _) -> method.getName().equals("name") ? name : mark.get());
   }
 }
