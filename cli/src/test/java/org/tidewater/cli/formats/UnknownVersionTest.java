@@ -88,6 +88,7 @@ class UnknownVersionTest {
   void aPageOfHistory() throws IOException {
     byte[] page = new byte[256];
     ByteBuffer.wrap(Files.readAllBytes(dataFile("postings-"))).get(page);
+    Page.seal(page);
     assertThat(Page.isSound(0, page, page.length)).isTrue();
     page[0] = LATER;
     Page.seal(page);

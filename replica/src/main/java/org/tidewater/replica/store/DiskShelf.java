@@ -1,5 +1,7 @@
 package org.tidewater.replica.store;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -81,7 +83,7 @@ public final class DiskShelf implements Shelf {
   @Override
   public void write(Series series, long page, byte[] bytes) {
     try (Disk.File file = disk.open(fileName(series, page))) {
-      file.write(offset(page), ByteBuffer.wrap(bytes));
+      file.write(offset(page), ByteBuffer.wrap(branded(series, bytes)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -113,22 +115,38 @@ public final class DiskShelf implements Shelf {
   /** A page, or null if the disk does not hold it whole. */
   public byte @Nullable [] find(Series series, long page) {
     try (Disk.File file = disk.open(fileName(series, page))) {
-      return find(file, file.size(), page);
+      return find(file, file.size(), series, page);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private byte @Nullable [] find(Disk.File file, long fileBytes, long page) throws IOException {
+  private byte @Nullable [] find(Disk.File file, long fileBytes, Series series, long page)
+      throws IOException {
     if (fileBytes < offset(page) + pageBytes) {
       return null;
     }
     try {
-      byte[] bytes = file.read(offset(page), pageBytes);
-      return isSound(page, bytes) ? bytes : null;
+      byte[] stored = file.read(offset(page), pageBytes);
+      byte[] bytes = branded(series, stored);
+      if (isSound(page, bytes)) {
+        return bytes;
+      }
+      return isSound(page, stored) ? stored : null; // As 0.2.0 stored it.
     } catch (IOException unreadable) {
       return null; // A drive mends a bad sector when it is written. If that fails, the host halts.
     }
+  }
+
+  /**
+   * A page names neither its ledger nor its tape, so on disk its checksum is mixed with both, and
+   * fails in any other file. Doing this twice undoes it.
+   */
+  private byte[] branded(Series series, byte[] page) {
+    ByteBuffer copy = ByteBuffer.wrap(page.clone());
+    int at = page.length - Integer.BYTES;
+    int brand = LogPage.checksum(US_ASCII.encode(tape(series)));
+    return copy.putInt(at, copy.getInt(at) ^ brand).array();
   }
 
   /** Makes these pages durable, whoever wrote them. */
@@ -244,7 +262,7 @@ public final class DiskShelf implements Shelf {
         try (Disk.File file = disk.open(fileName(series, from))) {
           long fileBytes = file.size();
           for (long page = from; page < Math.min(end, endOfFile(from)); page++) {
-            if (find(file, fileBytes, page) == null) {
+            if (find(file, fileBytes, series, page) == null) {
               throw new IOException("the disk lost a write to " + fileName(series, page));
             }
           }

@@ -1,5 +1,6 @@
 package org.tidewater.replica.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,7 @@ import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Page;
 import org.tidewater.ledger.tape.Series;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.MemoryDisk;
 import org.tidewater.replica.Rig;
 
@@ -36,6 +38,19 @@ class DiskShelfTest {
     disk.list().forEach(disk::delete);
 
     assertThatThrownBy(shelf.takeUnsynced()::syncAll).hasMessageContaining("lost a write");
+  }
+
+  @Test
+  void aPageOfAnotherLedgerOrTapeInTheRightSlotIsNotFound() {
+    write(0);
+    String file = disk.list().getFirst();
+    DiskShelf other = new DiskShelf(disk, Rig.ledger(new LedgerName("seller")));
+    assertThat(shelf.find(Series.POSTINGS, 0)).isNotNull();
+
+    disk.rename(file, file.replace("csd", "seller"));
+    assertThat(other.find(Series.POSTINGS, 0)).isNull();
+    disk.rename(file.replace("csd", "seller"), file.replace("postings", "outcomes"));
+    assertThat(shelf.find(Series.OUTCOMES, 0)).isNull();
   }
 
   private void write(long number) {
