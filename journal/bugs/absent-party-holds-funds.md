@@ -20,7 +20,10 @@ A payer sends no EXPECT, so a refund is all that it hears, whether its receiver 
 
 Letting the second pause alongside would only change the word in its status. If it then went as soon as the first's earmark lapsed, the fixed interval would show a parent that the two share an account. If it drew again whenever its own pause had ended first, its mean wait would fall only from one window to eleven twelfths of one.
 
-The harm is a delay, and not a loss: a pause is cut to a quarter of the time that those behind it have left, and holds back no equal that is about to expire.
+The argument has two premises. One is that a short party sends nothing. If it asked while short, it would learn of its buyer in time, but its withdrawal would tell its parent and that buyer that the account was short.
+The other is that the buyer is elsewhere. The ledger that decides an internal trade does know whether both sides have come, and makes no use of that.
+
+The harm is a delay, and not a loss, now that [a block is hurried from all its accounts](block-pause-ignores-other-accounts.md): a pause is cut to a quarter of the time that those behind it have left, and holds back no equal that is about to expire.
 
 ## Test
 

@@ -23,3 +23,14 @@ A period that has not done enough is drawn out, to twice the time between paymen
 ## Cost
 
 On an account whose credits stop during a turn, covered small payments wait longer, but not past their deadlines. More large trades get their turn, so over ten seeds `thin-market`'s mean share went from 100.28% to 100.13%, and its worst from 99.27% to 98.51%. Asking for three times the evidence before a long turn gave 100.28% and 98.56%.
+
+So a line's first turn is now drawn out only if credits are over 5 s apart. Drawing out no first turn at all failed `TurnTest`. Over 60 seeds, whose deviation is 0.7:
+
+| Drawn out | Mean | Worst of the first ten | Seeds under 99% |
+|---|---|---|---|
+| Never | 100.22% | 99.27% | 4 |
+| Always | 100.07% | 98.51% | 3 |
+| All but a first turn | 100.19% | 99.04% | 2 |
+| As now | 100.20% | 99.35% | 1 |
+
+The mean is back. The count of misses is too small to rank these.

@@ -10,6 +10,7 @@ import static org.tidewater.ledger.command.Status.SHORT;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,6 +189,25 @@ class AbsenceTest {
   @ValueSource(strings = {"alpha", "fund"})
   void pingsDoNotShowWhetherASaleSharesItsAccountWithOneThatIsShort(String seller) {
     assertThat(sentInAStall(seller, true)).isEqualTo(sentInAStall(seller, false));
+  }
+
+  /** A counterparty's lien outlasts a stall only by as long as a rest can be. */
+  @Test
+  void manyLocksThatLapseTogetherAreAllRetriedWithinTheLongestRest() {
+    int count = 2_000;
+    net.fund("beta", EURO, count);
+    net.fund("alpha", SHARE, count);
+    net.hold(hop -> hop.message() instanceof Message.Claim);
+    List<Handle> sales = Stream.generate(() -> net.sell("alpha", 1, 1)).limit(count).toList();
+    sales.forEach(sale -> net.buy("beta", sale));
+    net.run();
+    net.hold(hop -> hop.message() instanceof Message.Claim || hop.to().equals("alpha"));
+    net.pass(11_000);
+
+    net.release();
+    net.pass(4_200);
+
+    assertThat(sales).extracting(Handle::status).containsOnly(SETTLED);
   }
 
   private static List<String> sentInAStall(String seller, boolean sharesAccount) {

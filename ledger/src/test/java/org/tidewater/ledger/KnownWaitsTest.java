@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
+import static org.tidewater.ledger.command.Status.EXPIRED;
 import static org.tidewater.ledger.command.Status.SHORT;
 
 import org.junit.jupiter.api.Test;
@@ -11,7 +12,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Order;
 
-/** Funds that are kept for an instruction which will not use them. Each test is a known issue. */
+/** Waits that two promises at odds leave. Each test is a known issue. */
 class KnownWaitsTest {
   private static final long HOUR_MILLIS = 3_600_000;
 
@@ -30,5 +31,40 @@ class KnownWaitsTest {
     net.pass(5_000);
 
     assertThat(present.status()).isNotEqualTo(SHORT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "urgent-payments-starve-a-large-one",
+      withExceptions = AssertionError.class)
+  void aLargePaymentGetsItsTurnAmongSmallOnesThatCannotWaitForTheNextCredit() {
+    Handle large = pay(120, 24 * HOUR_MILLIS);
+    for (int round = 0; round < 60 && large.status() == SHORT; round++) {
+      net.fund("alpha", EURO, 100);
+      pay(100, 30_000);
+      net.pass(60_000);
+    }
+
+    assertThat(large.status()).isNotEqualTo(SHORT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "urgent-payments-starve-a-large-one",
+      withExceptions = AssertionError.class)
+  void aTurnThatIsClosingItsGapLetsNoCoveredPaymentExpire() {
+    pay(120, 24 * HOUR_MILLIS);
+    for (int round = 0; round < 20; round++) {
+      net.fund("alpha", EURO, 100);
+      Handle small = pay(100, 15_000);
+      net.pass(20_000);
+      assertThat(small.status() == EXPIRED && net.balance("alpha", EURO) >= 100).isFalse();
+    }
+  }
+
+  private Handle pay(long cents, long termMillis) {
+    Handle receiver = net.instruct("beta", Orders.receipt(split(EURO, cents), net.in(termMillis)));
+    net.run();
+    return net.instruct("alpha", Orders.payment(split(EURO, cents), receiver, 0));
   }
 }

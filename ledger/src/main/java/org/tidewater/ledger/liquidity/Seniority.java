@@ -147,6 +147,7 @@ final class Seniority {
       put(waiter, first.sinceMillis(), first.sinceFlow());
       return null;
     }
+    boolean isFirst = nextTurnFlow == 0;
     nextTurnFlow = plus(flow, FLOW_PER_TURN, gap);
     long periodMillis =
         Math.clamp(expectedMillis / 2, ladder.hopMillis(), ladder.longestAttemptMillis());
@@ -155,6 +156,10 @@ final class Seniority {
         (nowMillis - first.sinceMillis()) / Math.max(1, (flow - first.sinceFlow()) / paid);
     long patienceMillis =
         Math.min(Math.max(PATIENCE * apartMillis, expectedMillis / 2), MOST_PATIENCE_MILLIS);
+    // Waiting for credits costs small trades. Where they come often, another turn soon can.
+    if (isFirst && patienceMillis < ladder.longestAttemptMillis()) {
+      patienceMillis = 0;
+    }
     return new Turn(waiter, gap, periodMillis, gap, 0, patienceMillis, 0)
         .nextPeriod(nowMillis, gap);
   }

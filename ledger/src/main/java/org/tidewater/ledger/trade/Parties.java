@@ -44,7 +44,9 @@ public final class Parties {
   /** The parties at one moment, and the number of the one that was then in each slot. */
   public record Snapshot(Frozen state, IntToLongFunction numbers) {}
 
-  /** So one ledger retries at most 250 lapsed attempts a second, until they fill ten seconds. */
+  /**
+   * So one ledger retries at most 250 lapsed attempts a second, until they fill the longest rest.
+   */
   private static final long STAGGER_MILLIS = 4;
 
   private final Context context;
@@ -191,7 +193,7 @@ public final class Parties {
    * refunded together, and their retries would otherwise crowd out every other trade.
    */
   long staggerMillis(Tree paidIn) {
-    return STAGGER_MILLIS * relay(paidIn).lockCount() % context.ladder().longestAttemptMillis();
+    return STAGGER_MILLIS * relay(paidIn).lockCount() % Backoff.LONGEST_MILLIS;
   }
 
   void setTimer(PartyRow row, long millis) {
