@@ -14,7 +14,7 @@ Chromium sends a POST again by itself when a kept connection dies, and the page 
 
 ## Fix
 
-The form looks the reference up before it sends. If it was unused then, a repeat is of this press.
+A repeat is of this press if the form drew its reference, or if a look-up just before found it unused.
 
 ## Test
 
@@ -22,4 +22,4 @@ The form looks the reference up before it sends. If it was unused then, a repeat
 
 ## Cost
 
-One more read for each instruction from the console.
+One more read for each reference that is typed into the console.

@@ -14,8 +14,8 @@ The client took that code for one that no later books can lift.
 
 ## Fix
 
-After an unanswered copy it is `unknown_outcome`. So is `deadline_too_near`, which had the same fault, since a widening can shrink.
+After an unanswered copy it is `unknown_outcome`. So is [`deadline_too_near`](too-near-then-paid.md).
 
 ## Test
 
-`RefusedMeansNotDoneTest.aNameThatIsTakenMayBeFreeWhenAnEarlierCopyComes`, and the test after it.
+`RefusedMeansNotDoneTest.aNameThatIsTakenMayBeFreeWhenAnEarlierCopyComes`.

@@ -18,9 +18,11 @@ export function offerInstructForm(session) {
   const dialog = byId('instruct');
   const form = dialog.querySelector('form');
   // The reference changes only after an answer, so sending the form again after a time-out cannot trade twice.
+  let drawn;
   const startAfresh = () => {
     form.reset();
-    form.elements.reference.value = `web-${day(Date.now()).replaceAll('-', '')}-${crypto.randomUUID().slice(0, 8)}`;
+    drawn = `web-${day(Date.now()).replaceAll('-', '')}-${crypto.randomUUID().slice(0, 8)}`;
+    form.elements.reference.value = drawn;
     fitTo(form);
   };
   startAfresh();
@@ -38,7 +40,7 @@ export function offerInstructForm(session) {
     const { reference } = terms;
     const resent = doubts.has(reference);
     // A browser sends a request again by itself if its connection is reset, so a repeat may be of this very press.
-    const ours = resent || await isUnused(session.ledger, reference);
+    const ours = resent || reference === drawn || await isUnused(session.ledger, reference);
     const { created, status } = await doubts.during(reference, () => session.ledger.post('instructions', {}, terms, resent));
     doubts.set(reference, false);
     const isNew = created || (ours && !UNSETTLED.includes(status));
