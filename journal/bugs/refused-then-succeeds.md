@@ -22,6 +22,7 @@ A replica now passes no write to a leader once its caller has hung up. With epol
 ## Still open
 
 A copy may be held up in the network or a proxy, between two replicas, or on a connection that its sender leaves open. Then nothing but the header tells it from a new try.
+The Java client sends the header only within one call, so a command that is run again is open to this too, as the tester of clients showed. That tester's case, a stalled connection that the command had closed, no longer acts.
 
 ## Test
 

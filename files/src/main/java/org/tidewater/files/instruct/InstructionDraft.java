@@ -2,6 +2,7 @@ package org.tidewater.files.instruct;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -161,13 +162,23 @@ final class InstructionDraft {
         Boolean.parseBoolean(get(Column.HOLD)));
   }
 
-  /** Never left to the ticket, so that a buyer whose date is not the seller's is refused. */
+  /**
+   * The ticket's only within the date, so that a buyer whose date is not the seller's is refused.
+   */
   private String deadline() {
     String stated = get(Column.DEADLINE);
     if (stated != null) {
       return stated;
     }
-    return SettlementDay.cutOffOf(requireNonNull(get(Column.SETTLEMENT_DATE))).toString();
+    String date = requireNonNull(get(Column.SETTLEMENT_DATE));
+    Instant cutOff = SettlementDay.cutOffOf(date);
+    String ticket = get(Column.TICKET);
+    Instant due =
+        ticket == null
+            ? cutOff
+            : Instant.ofEpochMilli(Ticket.parse(ticket).deadline().epochMillis());
+    return (due.isAfter(SettlementDay.parse(date)) && due.isBefore(cutOff) ? due : cutOff)
+        .toString();
   }
 
   private @Nullable Integer digit(Column column) {

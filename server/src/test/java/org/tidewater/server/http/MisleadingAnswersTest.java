@@ -7,6 +7,8 @@ import static org.tidewater.server.http.ApiRig.OPERATOR;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +33,7 @@ import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Failure;
+import org.tidewater.server.translate.Orders;
 
 /** Cases in which a plausible answer would mislead the client. */
 class MisleadingAnswersTest extends WithClient {
@@ -80,6 +83,27 @@ class MisleadingAnswersTest extends WithClient {
 
     assertThat(Instant.parse(client.lookUp("in").join().instruction().deadline()))
         .isEqualTo(start.plusSeconds(2));
+  }
+
+  @Test
+  void aDatedRowTakesItsTicketsDeadlineOnlyWithinItsDate() throws Exception {
+    LocalDate day = LocalDate.now(ZoneOffset.UTC).plusDays(3);
+    Instant noon = day.atTime(12, 0).toInstant(ZoneOffset.UTC);
+    String ticket =
+        Orders.settle(InstructionRequest.receive("in", noon).leg(SHARES, 1, "a").build())
+            .ticketFor(new Secret(1, 2, 3, 4).hash())
+            .text();
+    StringBuilder file =
+        new StringBuilder(
+            "reference,side,isin,quantity,amount,currency,settlement_date,securities_account,ticket\n");
+    for (int days : List.of(-1, 1, 0)) {
+      file.append(
+          "r%d,deliver,%s,1,,,%s,a,%s\n".formatted(days, ApiRig.ISIN, day.plusDays(days), ticket));
+    }
+
+    assertThat(rig.send(OPERATOR, "POST", "files?format=csv", file.toString()).body())
+        .containsSubsequence(
+            "r-1,refused", "ticket_mismatch", "r1,refused", "ticket_mismatch", "r0,accepted");
   }
 
   @Test
