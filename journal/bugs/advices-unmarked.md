@@ -14,7 +14,7 @@ The mark was a field of each JSON document, and these formats have no place for 
 
 ## Fix
 
-The router sets `Tidewater-Consistency` on every reply to such a read, and both commands say that the books may be behind.
+The router sets `Tidewater-Consistency` on every reply to such a read, and both commands say that the books may be behind, `audit export --json` too.
 
 ## Test
 

@@ -25,3 +25,7 @@ We first meant to keep each batch's refusals under an id. That is new replicated
 ## Cost
 
 If a batch repeats an older move, and a new move ahead of it needs those funds, a resent copy leaves the new one in doubt. Sending it again books it.
+
+## A repeat within the batch
+
+The first fix counted a move twice if its batch held it twice, so a refused move could still spend what one behind it had brought. Each reference now counts at its first place: `RefusedMeansNotDoneTest.aMoveThatIsRepeatedInItsBatchCountsOnce`.

@@ -27,7 +27,7 @@ public final class AuditExportCommand extends LedgerCommand {
     try (InputStream export = client.history().auditExport(freshness.consistency()).join()) {
       long bytes = WholeFile.save(file, export::transferTo);
       print(
-          Map.of("file", file.toString(), "bytes", bytes),
+          Map.of("file", file.toString(), "bytes", bytes, "consistency", freshness.consistency()),
           "wrote " + file + ", " + bytes + " bytes" + freshness.caveat());
     }
     return true;

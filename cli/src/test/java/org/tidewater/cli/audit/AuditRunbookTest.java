@@ -69,6 +69,11 @@ class AuditRunbookTest {
             .endsWith(
                 ledger.equals("meridian") ? "VERIFIED\n" : "but not reconciled with meridian\n");
       }
+      assertThat(
+              live.succeed(
+                  "audit export --ledger alder --as-it-stands --json",
+                  folder.resolve("unproved.twa").toString()))
+          .contains("as_it_stands");
       tamperWith(folder.resolve("alder.twa"), folder.resolve("from-bank.json"), live);
     }
   }

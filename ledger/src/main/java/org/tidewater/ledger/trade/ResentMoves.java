@@ -10,6 +10,7 @@ import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.protocol.value.Asset;
 
 /**
@@ -26,20 +27,35 @@ public final class ResentMoves {
   ResentMoves(List<Command> batch, Predicate<Command.Instruct> isBooked) {
     fromBehind = new BigInteger[batch.size()];
     Map<Holding, BigInteger> gained = new LinkedHashMap<>();
+    // A repeat within the batch moves nothing.
+    Map<Reference, Integer> firstPlaces = new LinkedHashMap<>();
+    for (int place = 0; place < batch.size(); place++) {
+      Command.Instruct instruct = moveIn(batch.get(place));
+      if (instruct != null && isBooked.test(instruct)) {
+        firstPlaces.putIfAbsent(instruct.reference(), place);
+      }
+    }
     for (int place = batch.size() - 1; place >= 0; place--) {
       fromBehind[place] = BigInteger.ZERO;
-      if (batch.get(place) instanceof Command.Request request
-          && Access.unsigned(request) instanceof Command.Instruct instruct
-          && instruct.order() instanceof Order.Move move) {
+      Command.Instruct instruct = moveIn(batch.get(place));
+      if (instruct != null && instruct.order() instanceof Order.Move move) {
         Holding from = new Holding(move.from(), move.leg().asset());
         fromBehind[place] = gained.getOrDefault(from, BigInteger.ZERO);
-        if (isBooked.test(instruct)) {
+        if (firstPlaces.getOrDefault(instruct.reference(), -1) == place) {
           BigInteger units = BigInteger.valueOf(move.leg().amount().units());
           gained.merge(new Holding(move.to(), move.leg().asset()), units, BigInteger::add);
           gained.merge(from, units.negate(), BigInteger::add);
         }
       }
     }
+  }
+
+  private static Command.@Nullable Instruct moveIn(Command command) {
+    return command instanceof Command.Request request
+            && Access.unsigned(request) instanceof Command.Instruct instruct
+            && instruct.order() instanceof Order.Move
+        ? instruct
+        : null;
   }
 
   /** What the moves behind this place have already added to its source, or null for nothing. */

@@ -149,6 +149,27 @@ class MisleadingAnswersTest extends WithClient {
   }
 
   @Test
+  void soDoTheStepsOfAStatementThatNeedsATick() {
+    ScriptedReplica asked = rig.replicas.getFirst();
+    asked.clockErrorMillis = -600_000;
+    asked.losingTicks = true;
+    String path = "statement?to=" + Instant.now().plusSeconds(60).truncatedTo(ChronoUnit.SECONDS);
+
+    String body =
+        assertTimeoutPreemptively(
+            Duration.ofMillis(2 * Replica.TIMEOUT_MILLIS),
+            () -> rig.send(OPERATOR, "GET", path, "").body());
+    assertThat(body).contains("not_fresh");
+  }
+
+  @Test
+  void aDivergedReplicaIsNotCalledVouchedFor() throws Exception {
+    rig.replicas.getFirst().diverged = true;
+
+    assertThat(rig.send(OPERATOR, "POST", "vouch", "").body()).contains("disk_damaged", "diverged");
+  }
+
+  @Test
   void whatASettlementMayHaveChangedIsShownOnlyAsItStandsWhileAParentIsCutOff() throws Exception {
     Instant deadline = Instant.now().plusSeconds(600);
     expect("in", 1);

@@ -283,6 +283,23 @@ class RefusedMeansNotDoneTest extends WithClient {
   }
 
   @Test
+  void aMoveThatIsRepeatedInItsBatchCountsOnce() throws IOException {
+    client.open("c").join();
+    client.issue(SupplyRequest.of("i", "a", SHARES, 2)).join();
+    MoveRequest out = MoveRequest.of("out", "b", "a", SHARES, 1);
+    List<MoveRequest> moves =
+        List.of(
+            MoveRequest.of("short", "b", "c", SHARES, 1),
+            MoveRequest.of("in", "a", "b", SHARES, 2),
+            out,
+            out);
+    client.move(moves).join();
+
+    assertThat(resend("moves/batch", Json.MAPPER.writeValueAsString(Map.of("items", moves))))
+        .contains("unknown_outcome");
+  }
+
+  @Test
   void aCheckRefusesTwoSpellingsOfOneReference() throws Exception {
     String rows = row("Z\u00fcrich", "a", "") + row("Zu\u0308rich", "a", "");
 

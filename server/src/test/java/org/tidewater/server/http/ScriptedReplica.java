@@ -73,6 +73,11 @@ final class ScriptedReplica implements Replica {
   /** While true, a read that asks another ledger is never answered. */
   volatile boolean waitingAbove;
 
+  /** While true, a tick is never answered. */
+  volatile boolean losingTicks;
+
+  volatile boolean diverged;
+
   /** Runs in each read of the books as they stand, to make it take time. */
   volatile Runnable duringRead = () -> {};
 
@@ -198,7 +203,9 @@ final class ScriptedReplica implements Replica {
 
   @Override
   public void tick(Consumer<Answer<List<Result>>> done) {
-    call(books -> List.of(books.apply(agreedMillis(), new Command.Tick())), done);
+    if (!losingTicks) {
+      call(books -> List.of(books.apply(agreedMillis(), new Command.Tick())), done);
+    }
   }
 
   @Override
@@ -226,7 +233,9 @@ final class ScriptedReplica implements Replica {
     return new ReplicaStatus(
         name(),
         place,
-        connected ? phase : ReplicaStatus.Phase.CATCHING_UP,
+        diverged
+            ? ReplicaStatus.Phase.DIVERGED
+            : connected ? phase : ReplicaStatus.Phase.CATCHING_UP,
         connected && !electing ? OptionalInt.of(leader) : OptionalInt.empty(),
         1,
         0,

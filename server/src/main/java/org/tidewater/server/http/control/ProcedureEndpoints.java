@@ -15,6 +15,7 @@ import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.read.ReadEndpoints;
@@ -52,6 +53,12 @@ public final class ProcedureEndpoints {
   }
 
   public static void vouch(Caller caller, Reply reply) {
+    if (caller.replica().status().phase() == ReplicaStatus.Phase.DIVERGED) {
+      throw new ApiException(
+          ErrorCode.DISK_DAMAGED,
+          null,
+          "this replica has stopped as diverged, which no vouch changes; its log says what to do");
+    }
     if (!caller.replica().vouchForDisk()) {
       throw new ApiException(
           ErrorCode.DISK_DAMAGED,

@@ -1,6 +1,10 @@
 package org.tidewater.server.http.read;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.util.Objects;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Statement;
@@ -15,6 +19,8 @@ import org.tidewater.ledger.posting.StatementReader;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.route.Request;
@@ -42,11 +48,13 @@ public final class HistoryEndpoints {
   private HistoryEndpoints() {}
 
   public static void statement(Request request, Reply reply) {
-    statement(request, reply, true);
+    statement(request, reply, null);
   }
 
-  private static void statement(Request request, Reply reply, boolean mayTick) {
+  /** {@code limit} is the timer that ends a second reading, or null in the first. */
+  private static void statement(Request request, Reply reply, @Nullable Future<?> limit) {
     Caller caller = request.caller();
+    long lateNanos = System.nanoTime() + MILLISECONDS.toNanos(Replica.TIMEOUT_MILLIS);
     BookRead read = new BookRead(request);
     Period period =
         new Period(request.parameter("from", Period::start), request.parameter("to", Period::end));
@@ -61,16 +69,20 @@ public final class HistoryEndpoints {
                 linkPosition(ledger, read.account())),
         reply,
         look -> {
+          if (reply.isOver()) {
+            return;
+          } else if (limit != null) {
+            limit.cancel(false);
+          }
           requireReadable(look.account(), read);
           long nowMillis = nowMillis(read, look.logMillis());
           StatementQuery query =
               period.within(
                   look.postings().keptFromMillis(), nowMillis, read.account(), read.asset());
-          if (mayTick
+          if (limit == null
               && query.toMillis() > look.logMillis()
               && StatementViews.isOver(query, nowMillis, read.consistency())) {
-            // An idle ledger logs nothing, so its log has yet to pass the period's end.
-            caller.replica().tick(_ -> reply.guard(() -> statement(request, reply, false)));
+            tickAndRepeat(request, reply, lateNanos);
             return;
           }
           LedgerName ledger = caller.replica().name();
@@ -93,6 +105,28 @@ public final class HistoryEndpoints {
                       heading,
                       new StatementReader(look.postings(), query),
                       asCsv ? new StatementCsv(out) : new StatementJson(out)));
+        });
+  }
+
+  /**
+   * An idle ledger logs nothing, so its log has yet to pass the period's end. The write and the
+   * second read have only the time that the first left over.
+   */
+  private static void tickAndRepeat(Request request, Reply reply, long lateNanos) {
+    Runnable giveUp =
+        () -> {
+          if (!reply.isOver()) {
+            reply.fail(Refusals.of(Failure.NOT_FRESH));
+          }
+        };
+    Future<?> limit = reply.loop().schedule(giveUp, lateNanos - System.nanoTime(), NANOSECONDS);
+    request
+        .caller()
+        .replica()
+        .tick(_ -> {
+          if (!reply.isOver()) {
+            reply.guard(() -> statement(request, reply, limit));
+          }
         });
   }
 
