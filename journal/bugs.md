@@ -12,7 +12,6 @@ The [README](../README.md#known-issues) lists the bugs that are open. Each bug t
 |---|---|
 | `due-at-once` fails among all institutions. The first date that a process meets settles at **45%** of capacity against 80%, and other trades' p99 is **1,318 ms** against 1 s. Compiling seems the cause. Later dates still reach only **69% to 75%**, with the cores nearly full. | [Windows](pacing-by-window.md#what-limits-a-date) |
 | `due-at-once --release` fails, at **57%** and **76%** of capacity. Among all institutions, other trades' p99 is **1,246 ms**. Each release is a request of its own. | [Overload](../docs/overload.md#the-scenarios) |
-| In the outside check, two replicas on one machine can both write its timeline's heading, and the checker then stops until the second is deleted. | [The outside check](outside-check.md#the-last-run-of-020) |
 | JVMs that meet 5,000 trades a second with no warm-up keep them waiting for seconds while they compile. | [Syncing beside the loop](syncing-beside-the-loop.md#a-cold-start) |
 | In one `scenario large-ledger`, listing all instructions showed a hold of 71 ms, against a bound of 50. The cause is not known, and the next run passed. On a starved machine, a JVM's first pages miss it too. | [Large ledgers](large-ledgers.md#the-largest-pages) |
 | TLS handshakes take no turns, so a client that reconnects for every read escapes the readers' share. | [Noisy readers](noisy-readers.md#what-is-left) |
