@@ -23,3 +23,19 @@ We went through everything that the docs and this journal admitted to at 0.2.0. 
 | down-past-cut-off | A hop that is down until the cut-off never claims | Both legs are then refunded, by the deadline |
 | bid-locks-first | A buyer locks before any offsetting lock exists | [By design](four-trips.md): the cash root settles that lock only against a matched one |
 | untraced-refunds, listing-holds-loop, unmetered-reads | Refunds of mock trades past 100,000 a second, one hold of 71 ms against 50, and handshakes that take no turn | These miss targets for speed, and give no wrong answer |
+| The console's later pages | Past the first 100 rows, an exception can follow a page of pending ones | Only the first 100 are promised to put exceptions first, so that pages miss no row. The tile counts them all, and the filters list them |
+
+## Caveats that followed a failing run
+
+Eleven caveats entered the manual of 0.2.0 after a run had failed. One stays only while its bug is open, or if it is about speed.
+
+| Name | The caveat | Now |
+|---|---|---|
+| distant-replicas | Deadlines assume nearby replicas | Gone. A distant ledger [refuses what it cannot keep](bugs/failovers-exceed-ladder.md) |
+| buying-branch | An overloaded buyers' branch lets its excess expire | Gone for purchases, which are [refused](bugs/buying-branch-expires.md). A sale whose buyer was refused expires, as any with no buyer does |
+| starved-hosts | Deadlines exclude starved hosts | Narrowed to slowness that begins while a lock is open, which is [an open bug](bugs/sudden-slowness.md) |
+| known-leaks | Three attacks are outside the bound on the timing leak | Stays, for [an open bug](bugs/pause-hides-little.md) |
+| late-gift, thin-market | `expired` stands after a cheat's gift, and a thin market can miss 99% | Both stay, and are gift-after-expiry and thin-market-expires above |
+| first-stall | Compiling may slow settlement for ten seconds | Stays, as a matter of speed. Trades that a slow spell loses are [an open bug](bugs/slow-spell-refuses.md) |
+| cores-to-spare, lost-site | `stalled-custodian` needs spare cores, and `lost-site` misses its p99 | Both stay. It was the bound on the wait that failed, and nothing was lost or late |
+| quiet-machine, mass-release | The loop's bound of 50 ms needs a quiet machine, and a mass release is slower than a date | Both stay. They miss targets for speed, and give no wrong answer |

@@ -18,4 +18,4 @@ Only what has arrived is counted. A client that stops in a body, or takes no rep
 
 ## Test
 
-`HttpLimitsTest.aClientThatStopsInABodyOrStopsReadingLosesItsConnection`.
+`HttpLimitsTest.aClientThatStopsInABodyOrWhoseRepliesAreInTheWayLosesItsConnection`.

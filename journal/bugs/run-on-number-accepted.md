@@ -18,7 +18,7 @@ Only an amount shaped like `d,ddd.dd`, or a number before a remark, was suspecte
 
 ## Test
 
-`CsvMeaningTest.aNumberThatMayRunOnIsRefusedByItsField`, and `RandomCsvTest`.
+`CsvMeaningTest.aNumberThatMayRunOnIsRefusedByItsField`, and `RandomCsvTest`. `aRunOnThatLooksLikeTheOtherRowsIsRefused` shows what is left, and is expected to fail: a whole export can have the very same bytes.
 
 ## Cost
 

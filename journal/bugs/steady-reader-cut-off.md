@@ -18,4 +18,4 @@ Unread replies cost a connection only while their credential's room is full.
 
 ## Test
 
-`HttpLimitsTest.aClientThatStopsInABodyOrStopsReadingLosesItsConnection`.
+`HttpLimitsTest.aClientThatStopsInABodyOrWhoseRepliesAreInTheWayLosesItsConnection`.
