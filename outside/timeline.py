@@ -65,4 +65,5 @@ def read(folder: Path) -> list[Step]:
         )
         for path in [folder / FILE, *sorted(folder.glob(f"*/{FILE}"))]
         for r in csv.DictReader(path.read_text().splitlines())
+        if r["start"] != "start"  # Two processes can each find the file empty, and write its heading.
     ]

@@ -25,9 +25,14 @@ class Relays:
         self._routes: list[tuple[socket.socket, str, str, str]] = []
         for file in files:
             self._divert(file)
-        # A process of its own, so that the recorder's work does not delay packets.
-        self._relay = multiprocessing.get_context("fork").Process(target=lambda: asyncio.run(self._serve(out)))
-        self._relay.start()
+        # A process for each ledger's dials, so that neither the recorder's work nor another ledger's delays packets.
+        fork = multiprocessing.get_context("fork")
+        self._processes = [
+            fork.Process(target=lambda ledger: asyncio.run(self._serve(ledger, out)), args=[ledger])
+            for ledger in set(map(_ledger_of, self.names))
+        ]
+        for process in self._processes:
+            process.start()
 
     def names_but(self, these: list[str]) -> list[str]:
         return [name for name in self.names if name not in these]
@@ -39,7 +44,8 @@ class Relays:
                 self._cut[self._place(sender, receiver)] += 1 if cut else -1
 
     def close(self) -> None:
-        self._relay.kill()
+        for process in self._processes:
+            process.kill()
 
     def _place(self, sender: str, receiver: str) -> int:
         return self.names.index(sender) * len(self.names) + self.names.index(receiver)
@@ -54,12 +60,13 @@ class Relays:
                     self._routes.append((listener, dialler, peer, address))
         file.write_text(json.dumps(settings, indent=2))
 
-    async def _serve(self, out: Path) -> None:
+    async def _serve(self, ledger: str, out: Path) -> None:
         servers = [
             await asyncio.start_server(partial(self._join, dialler, peer, address), sock=listener)
             for listener, dialler, peer, address in self._routes
+            if _ledger_of(dialler) == ledger
         ]
-        await asyncio.gather(_note_stalls(out), *(server.serve_forever() for server in servers))
+        await asyncio.gather(_note_stalls(ledger, out), *(server.serve_forever() for server in servers))
 
     async def _join(
         self, dialler: str, peer: str, address: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
@@ -98,10 +105,14 @@ class Relays:
         writer.close()
 
 
-async def _note_stalls(out: Path) -> None:
-    """A stall here delays every packet. It excuses nothing, but tells a starved rig from a slow product."""
+def _ledger_of(process: str) -> str:
+    return process.rpartition("-")[0]
+
+
+async def _note_stalls(ledger: str, out: Path) -> None:
+    """A stall here delays all of a ledger's packets. It excuses nothing, but shows that the rig was starved."""
     while True:
         due = now() + 0.05
         await asyncio.sleep(0.05)
         if now() > due + _STALL:
-            timeline.append(out, timeline.Step(due, now(), "relays-stalled", "", []))
+            timeline.append(out, timeline.Step(due, now(), "relays-stalled", ledger, []))

@@ -8,6 +8,7 @@ import unittest
 from dataclasses import replace
 from pathlib import Path
 
+from .. import timeline
 from ..checker.desk import sound_requests_are_served
 from ..checker.evidence import Evidence
 from ..checker.outages import Outages
@@ -117,6 +118,15 @@ class PeriodTest(unittest.TestCase):
         refusal = {"error": {"code": "invalid_value", "field": "from"}}
         call = Call("statement", "a", 2, "", "statement", {"from": to_rfc3339(begins)}, None, 110, 110, 400, refusal)
         return verdict(list(sound_requests_are_served(Evidence(SAMPLE.network, [call], [], [step], []))))
+
+
+class TimelineTest(unittest.TestCase):
+    def test_a_second_heading_is_no_step(self) -> None:
+        with tempfile.TemporaryDirectory() as name:
+            folder, step = Path(name), Step(10, 20, "kill", "a", [0])
+            timeline.append(folder, step)
+            (folder / timeline.FILE).write_text(2 * (folder / timeline.FILE).read_text())
+            self.assertEqual([step, step], timeline.read(folder))
 
 
 class ScanTest(unittest.TestCase):
