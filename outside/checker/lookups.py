@@ -19,7 +19,8 @@ def look_ups_are_fresh(evidence: Evidence) -> Cases:
     for side, call in _look_ups(evidence):
         if _is_fresh(call) and _other_was_told(side, call) and call.sent < side.told:
             if call.ok:
-                waited = call.done - call.sent >= _LEG_WAIT and _leg_to_come(call.reply)
+                decided = call.reply["status"] == "locked" and _leg_to_come(call.reply)
+                waited = decided and call.done - call.sent >= _LEG_WAIT
                 yield None if _shows_settled(call.reply) or waited else f"{call} says {call.reply['status']}"
             elif call.error == "not_fresh":
                 yield None

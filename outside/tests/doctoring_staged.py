@@ -87,6 +87,13 @@ def a_look_up_waits_and_does_not_say_that_it_is_decided(record: Evidence) -> Non
     call.reply |= {"status": "locked", "waiting": {"cause": "network"}}
 
 
+@caught_by(lookups.look_ups_are_fresh)
+def a_look_up_names_a_leg_to_come_and_has_no_lock(record: Evidence) -> None:
+    _, call = _before_its_own_event(record)
+    call.done = call.sent + 1.1
+    call.reply |= {"status": "pending", "waiting": {"cause": "network", "leg_to_come": "cash"}}
+
+
 @caught_by(lookups.listings_are_fresh)
 def a_listing_keeps_a_settled_trade(record: Evidence) -> None:
     side, _ = _before_its_own_event(record)
