@@ -35,6 +35,7 @@ def _parser() -> argparse.ArgumentParser:
         "run", parents=[load], help="starts a network here, records it under faults, and checks the record"
     )
     running.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="for each ledger (default 3)")
+    running.add_argument("--wrong-clocks", action="store_true", help="also steps clocks, which needs libfaketime")
     recording = commands.add_parser("record", parents=[load], help="records a new network that is running elsewhere")
     recording.add_argument("--network", type=Path, required=True, help="the folder that provision wrote")
     recording.add_argument("--local", action="store_true", help="sends only moves within institutions")
@@ -99,6 +100,7 @@ def main() -> int:
                 arguments.seed,
                 arguments.rate,
                 arguments.seconds,
+                arguments.wrong_clocks,
             )
     return 0 if report.print_verdicts(arguments.out) else 1
 

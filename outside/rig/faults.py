@@ -13,6 +13,7 @@ from pathlib import Path
 from .. import timeline
 from ..launcher import Launcher
 from ..record import now
+from .clocks import CATCHES_ON
 from .processes import HOSTS, Process, free_ports, start_node
 from .relays import Relays
 
@@ -34,6 +35,8 @@ class Striker:
         """Only minorities fail in the first half, so that every trade then is held to its deadline."""
         kinds: list[Kind] = [partial(self._strike_a_minority, blow) for blow in [*self._blows, self._replace]]
         kinds += [self._hand_over, self._restart, self._back_up, self._renew, self._change_authority]
+        if self._groups[0][0].clock:
+            kinds += [self._step_a_clock, self._step_most_clocks, self._step_clocks] * 2
         self._take_turns(kinds, (now() + until) / 2)
         self._take_turns([*kinds, self._kill_all, self._pause_all, self._cut_off_all, self._cut_off_all], until)
 
@@ -95,6 +98,21 @@ class Striker:
             time.sleep(4)
             victim.kill()
             victim.start()
+
+    def _step_a_clock(self, group: Group) -> None:
+        self._step_clocks([self._victim(group)])
+
+    def _step_most_clocks(self, group: Group) -> None:
+        self._step_clocks(self._random.sample(group, len(group) // 2 + 1))
+
+    def _step_clocks(self, victims: Group) -> None:
+        """By 3 s to an hour, either way, and back."""
+        error = self._random.choice((-1, 1)) * round(3 * 1200 ** self._random.random())
+        with self._noted("clock", victims, error):
+            for seconds, lasting in ((error, self._random.uniform(1, 4)), (0, 0)):
+                for clock in filter(None, (victim.clock for victim in victims)):
+                    clock.set_error(seconds)
+                time.sleep(CATCHES_ON + lasting)
 
     def _cut_off(self, victim: Process) -> None:
         self._partition("", [victim], self._random.uniform(2, 7))
@@ -210,8 +228,9 @@ class Striker:
                 victim.resume()
 
     @contextmanager
-    def _noted(self, what: str, victims: Group) -> Iterator[None]:
+    def _noted(self, what: str, victims: Group, clock_error: float = 0) -> Iterator[None]:
         start = now()
         yield
-        step = timeline.Step(start, now(), what, victims[0].ledger, [victim.replica for victim in victims])
+        replicas = [victim.replica for victim in victims]
+        step = timeline.Step(start, now(), what, victims[0].ledger, replicas, clock_error=clock_error)
         timeline.append(self._launcher.out, step)

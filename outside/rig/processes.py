@@ -17,14 +17,16 @@ from pathlib import Path
 from ..launcher import Launcher
 from ..network import Network
 from ..record import Json
+from .clocks import Clock
 
 HOSTS = tuple(f"127.0.0.{number}" for number in range(1, 6))
 
 
 class Process:
-    def __init__(self, launcher: Launcher, ledger: str, replica: int) -> None:
+    def __init__(self, launcher: Launcher, ledger: str, replica: int, own_clock: bool) -> None:
         self.ledger, self.replica, self._launcher = ledger, replica, launcher
         self.name, self.api = f"{ledger}-{replica}", Api(launcher.network_folder, ledger)
+        self.clock = Clock(launcher.network_folder / f"{self.name}.clock") if own_clock else None
         self.start()
 
     @property
@@ -38,7 +40,7 @@ class Process:
         return self.api.address(self.replica)
 
     def start(self) -> None:
-        self.running = start_node(self._launcher, self.folder)
+        self.running = start_node(self._launcher, self.folder, self.clock.variables if self.clock else None)
         (self._launcher.network_folder / f"{self.name}.pid").write_text(str(self.running.pid))
 
     def kill(self) -> None:
@@ -123,8 +125,8 @@ def provision(launcher: Launcher, ledgers: Path, replicas: int) -> None:
         raise RuntimeError(made.stdout)
 
 
-def start_ledger(launcher: Launcher, ledger: str, replicas: int) -> list[Process]:
-    return [Process(launcher, ledger, replica) for replica in range(replicas)]
+def start_ledger(launcher: Launcher, ledger: str, replicas: int, own_clocks: bool) -> list[Process]:
+    return [Process(launcher, ledger, replica, own_clocks) for replica in range(replicas)]
 
 
 def free_ports(count: int) -> int:

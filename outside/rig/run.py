@@ -16,13 +16,15 @@ from .relays import Relays
 from .staged import Stage
 
 
-def run(launcher: Launcher, ledgers: Path, replicas: int, seed: int, rate: float, seconds: float) -> None:
+def run(
+    launcher: Launcher, ledgers: Path, replicas: int, seed: int, rate: float, seconds: float, wrong_clocks: bool
+) -> None:
     provision(launcher, ledgers, replicas)
     network, strikes = Network.read(ledgers), list[Future[None]]()
     groups: list[Group] = []
     relays = Relays(launcher.network_folder, launcher.out)
     try:
-        groups.extend(start_ledger(launcher, ledger, replicas) for ledger in network.ledgers)
+        groups.extend(start_ledger(launcher, ledger, replicas, wrong_clocks) for ledger in network.ledgers)
         with ThreadPoolExecutor(3) as pool:
 
             def strike(until: float) -> None:
