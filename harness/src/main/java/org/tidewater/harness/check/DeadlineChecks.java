@@ -21,6 +21,9 @@ final class DeadlineChecks {
   /** The same, while leaders are failing over. */
   private static final long NOTICE_UNDER_FAULTS = 15 * IndexedHistory.SECOND;
 
+  /** For this long a party's path may be out, and the ladder still keeps its deadline. */
+  private static final long MARGINS = 3 * IndexedHistory.SECOND;
+
   private record Purse(String ledger, String account, String asset) {}
 
   private final IndexedHistory facts;
@@ -56,11 +59,12 @@ final class DeadlineChecks {
     }
   }
 
-  /** Only an outage on the party's own path excuses it. One on the other party's does not. */
+  /** Only outages on the party's own path excuse it, and only if they outlast the margins. */
   private void toldInTime(Operation party) {
     long deadline = party.deadline();
     long told = party.streamed();
-    if (!touches(outages, path(party), deadline - NOTICE, Math.min(told, deadline))) {
+    List<Fault> near = touching(outages, path(party), deadline - NOTICE, Math.min(told, deadline));
+    if (timeOut(near) <= MARGINS) {
       verdict.check(
           Rule.TOLD_BY_DEADLINE,
           told <= deadline,
@@ -69,6 +73,21 @@ final class DeadlineChecks {
           told,
           deadline);
     }
+  }
+
+  /**
+   * Overlaps count once. A pause or a cut counts only while it was applied, so that a slow recovery
+   * earns no excuse. A restart counts until its ledger is back.
+   */
+  private static long timeOut(List<Fault> outages) {
+    long total = 0;
+    long countedTo = 0;
+    for (Fault outage : outages.stream().sorted(Comparator.comparingLong(Fault::began)).toList()) {
+      long lifted = outage.restarted() ? recovered(outage) : outage.undone();
+      total += Math.max(0, lifted - Math.max(outage.began(), countedTo));
+      countedTo = Math.max(countedTo, lifted);
+    }
+    return total;
   }
 
   private void endedForCause(Operation party) {
@@ -94,8 +113,8 @@ final class DeadlineChecks {
     boolean due =
         Stream.of(party, other).allMatch(each -> !each.wasAskedToCancel() && isFunded(each, from))
             && deadline - from
-                >= (touches(faults, paths, from, until) ? NOTICE_UNDER_FAULTS : NOTICE)
-            && !touches(outages, paths, from, until);
+                >= (touching(faults, paths, from, until).isEmpty() ? NOTICE : NOTICE_UNDER_FAULTS)
+            && touching(outages, paths, from, until).isEmpty();
     if (due) {
       verdict.check(
           Rule.FUNDED_SETTLES,
@@ -153,12 +172,16 @@ final class DeadlineChecks {
     return path;
   }
 
-  private static boolean touches(List<Fault> faults, Set<String> ledgers, long from, long until) {
+  private static List<Fault> touching(
+      List<Fault> faults, Set<String> ledgers, long from, long until) {
     return faults.stream()
-        .anyMatch(fault ->
-            ledgers.contains(fault.ledger())
-                && fault.began() <= until
-                && Objects.requireNonNullElse(fault.recovered(), IndexedHistory.NEVER) >= from);
+        .filter(fault ->
+            ledgers.contains(fault.ledger()) && fault.began() <= until && recovered(fault) >= from)
+        .toList();
+  }
+
+  private static long recovered(Fault fault) {
+    return Objects.requireNonNullElse(fault.recovered(), IndexedHistory.NEVER);
   }
 
   private static Purse purse(Operation operation, Posting posting) {

@@ -186,6 +186,24 @@ class CheckerTest {
     assertThat(judge().broken()).isEmpty();
   }
 
+  /** The buyer's ledger is out from 33 s and is seen well at 39 s. The cash root is out for 1 s. */
+  @ParameterizedTest
+  @CsvSource({
+    "false, 34.9, 36, false",
+    "false, 35.1, 36, true",
+    "false, 35.9, 34, false",
+    "false, 36.1, 34, true",
+    "true, 34, 33, true"
+  })
+  void onlyOutagesThatAddUpToOverThreeSecondsExcuseALateParty(
+      boolean restarted, double undone, double rootBegan, boolean excused) {
+    List<Integer> all = List.of(0, 1, 2);
+    story.tellBuyerLate();
+    story.add(new Fault("outage", "birch", all, restarted, at(33), at(undone), at(39)));
+    story.add(new Fault("outage", "reserve", all, false, at(rootBegan), at(rootBegan + 1), at(39)));
+    assertThat(judge().broken().contains(Rule.TOLD_BY_DEADLINE)).isEqualTo(!excused);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "UNKNOWN_OUTCOME, 15, RELEASE, true",

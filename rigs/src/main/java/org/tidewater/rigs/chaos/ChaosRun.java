@@ -27,7 +27,7 @@ record ChaosRun(
 
   /** So small that a two-minute run compacts its logs and copies snapshots many times. */
   private static final Tuning CRAMPED =
-      new Tuning(256 << 10, 2 << 20, 256, Tuning.DEFAULT.backlogRequests());
+      new Tuning(32 << 10, 256 << 10, 256, Tuning.DEFAULT.backlogRequests());
 
   void record(Duration length, int dealsPerSecond) throws IOException, InterruptedException {
     boolean cramped = seed % 4 != 0;
