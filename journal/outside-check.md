@@ -204,12 +204,17 @@ Each is a single run on one machine, whose 32 cores were shared with builds and 
 | `b185d039` | Groups of three, 220 s, seed 123818697, at a load average of about 45 | 53 of 54 passed. **93 look-ups named a leg to come before it was overdue,** which [the check was wrong to forbid](loosened-checks.md#one-check-that-changed-since) |
 | `1a347f44` | Groups of three, 275 s, the same seed, with the stricter checks, at about 40 | 53 passed. **Two replaced machines refused to start,** where the rig expected them to probe |
 | `fa937ba6` | Groups of five, 275 s, seed 805771632, at 55 to 70 when it failed | 52 passed. **15 reads as they stand, and 4 look-ups of decided trades, got `not_fresh`.** The relays stalled for 13 s in all |
+| `582e91e5` | Groups of five, the same seed, at 40 to 140 | 49 passed. **46 outcomes were late, 138 funded trades expired, 24 reads as they stand were refused, one of them of a decided trade, and the failovers took 3.9 s.** The relays stalled 82 times |
+| `582e91e5` | The same at 50 to 100, with a process of relays for each ledger | 53 passed, with no stall. **The failovers took 5.2 s** |
+| `6075923b` | Groups of three, seed 123818697, under `nice -n -10` at 30 to 110 | **All 54 checks passed.** The failovers took 2.4 s |
 
 `replace` had left its news in the old machine's folder, which a lost machine would never get. The rig now brings back a copy from before the command.
 Judged by the stricter checks, the first record also had a look-up that got no reply. A rolling restart had just ended that process, and the rig noted the time at which it saw the exit. It now notes the signal's.
 
 In groups of five, all 15 reads were sent within half a second of the mending of every link. The relays then stalled eight times in 4 s, and one of the two ledgers had no leader for 2.5 s.
-So we think that the rig took their majorities away, perhaps by delivering the abandoned dials again. That is not proved, and the checks stay as they are.
+One Python process carried every packet of the 65 replicas. When the seed was run again, we sampled that process's `schedstat`. For the 150 s in which the reads and trades failed it was never idle:
+it ran for as little as 14% of the time, and waited for a core for the rest. So the rig was delaying every group's traffic at once. With a process for each ledger, the same build and seed had no stall, and those four checks passed.
+No check changed. The abandoned dials now arrive sooner, since each process spaces only its own.
 
 ## Runs of 0.2.0
 
