@@ -1,7 +1,7 @@
 # Checks that were changed after they failed
 
 **Problem.** Before 0.2.0, 18 checks were changed after a failing run, and three with no failure recorded. Such a change can hide a bug.
-We compared each with the promise that it tests. One that was weaker was restored, or replaced with one that demands the promise, but for the three in bold.
+We compared each with the promise that it tests. One that was weaker was restored, or replaced with one that demands the promise, but for those in bold.
 
 ## Those that were weaker
 
@@ -21,7 +21,7 @@ We compared each with the promise that it tests. One that was weaker was restore
 | closing-trade | The simulator waited 3 s after healing, for leaders to forget wrong clocks | It trades as soon as the network is at rest. **Within 3 s of a wrong clock's mending, that trade may be found too near,** and one at 3 s must settle | The wait hid [two bugs](bugs/closing-trade.md). No ledger can know in the same instant that a distant clock is mended |
 | `FailoverTest`'s pauses | 4 s apart | 2 s apart | It passes |
 | The browser's wait | 60 s | **Still 60 s** | No promise gives a time for a page. It has not been tried at 30 s again |
-| Chaos's logs | 2 MiB | **Still 2 MiB,** which the manual now says | They grew eightfold when each batch began to fill a page of 4 KiB. Whether they compact as often as before has not been measured |
+| Chaos's logs | 2 MiB | 256 KiB | They had grown eightfold when each batch began to fill a page of 4 KiB. It passes without that |
 
 ## Those that were not
 
@@ -48,8 +48,7 @@ Promise 2 excuses only an outage that outlasts the ladder's margins, but both ch
 | `BriefOutageTest` | Each of the deepest route's seven ledgers is paused, cut off or without power for 3 s from the last cut-off, with the cash root's clocks a second slow | All 21 refunds are in time. An outage of a whole descent is caught |
 | The simulator's seeds | Each that demands deadlines ends with an outage of up to 3 s, among 20 hurried trades | No outcome was late |
 | The outside check | Only outages near a deadline that add up to over 3 s excuse it. Three of 2.9 s are staged | None was late. One record that had held 13,729 outcomes to their deadline now holds 21,525 |
-
-The chaos checker still excuses any outage in a party's last ten seconds.
+| Chaos | Only outages in a party's last ten seconds that add up to over 3 s excuse it | None was late |
 
 ## One check that changed since
 

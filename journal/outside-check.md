@@ -207,14 +207,18 @@ Each is a single run on one machine, whose 32 cores were shared with builds and 
 | `582e91e5` | Groups of five, the same seed, at 40 to 140 | 49 passed. **46 outcomes were late, 138 funded trades expired, 24 reads as they stand were refused, one of them of a decided trade, and the failovers took 3.9 s.** The relays stalled 82 times |
 | `582e91e5` | The same at 50 to 100, with a process of relays for each ledger | 53 passed, with no stall. **The failovers took 5.2 s** |
 | `6075923b` | Groups of three, seed 123818697, under `nice -n -10` at 30 to 110 | **All 54 checks passed.** The failovers took 2.4 s |
+| `6075923b` | Groups of five, seed 805771632, likewise at 50 to 120 | 52 passed. **Three outcomes were booked up to 1 s late, and one read as it stands was refused.** The relays stalled 97 times or more |
 
 `replace` had left its news in the old machine's folder, which a lost machine would never get. The rig now brings back a copy from before the command.
 Judged by the stricter checks, the first record also had a look-up that got no reply. A rolling restart had just ended that process, and the rig noted the time at which it saw the exit. It now notes the signal's.
 
 In groups of five, all 15 reads were sent within half a second of the mending of every link. The relays then stalled eight times in 4 s, and one of the two ledgers had no leader for 2.5 s.
-One Python process carried every packet of the 65 replicas. When the seed was run again, we sampled that process's `schedstat`. For the 150 s in which the reads and trades failed it was never idle:
+One Python process carried every packet of the 65 replicas. When the seed was run again, we sampled that process's `schedstat`. Through the three minutes in which the reads and trades failed it was never idle:
 it ran for as little as 14% of the time, and waited for a core for the rest. So the rig was delaying every group's traffic at once. With a process for each ledger, the same build and seed had no stall, and those four checks passed.
 No check changed. The abandoned dials now arrive sooner, since each process spaces only its own.
+
+The stalls came back at `6075923b`. The late outcomes followed the cash root's brief pause, when for 5 s each process of relays ran for 1% or 2% of the time and waited for a core for over 80%. The read fell in such a spell after the cut of every link.
+`nice` had done nothing, because Linux shares processors between sessions first. The whole run had one share, and so had each detached node of the tests beside it. The later runs had a session of their own, with its `/proc/self/autogroup` at -10.
 
 ## Runs of 0.2.0
 
