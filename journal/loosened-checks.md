@@ -23,6 +23,15 @@ We compared each with the promise that it tests. One that was weaker was restore
 | The browser's wait | 60 s | **Still 60 s** | No promise gives a time for a page. It has not been tried at 30 s again |
 | Chaos's logs | 2 MiB | 256 KiB | They had grown eightfold when each batch began to fill a page of 4 KiB. It passes without that |
 
+## Two tests of known issues
+
+Each was written to fail, and was replaced with a weaker one when its bug was fixed. Neither original passes.
+
+| The original | What is demanded now | What is left |
+|---|---|---|
+| With syncs of 900 ms, a resting group commits within 3 s of its leader's death | At every moment of its beat, it commits within 2.25 s and two syncs. If a client is waiting, within 0.4 s and two syncs | With syncs over 375 ms, a group that nobody calls can take over 3 s: at 900 ms, up to 3.1 s to elect and 4.0 s to commit. To meet the original, every idle group would have to beat twice as often |
+| With the cash root's clocks 4 s ahead, a trade with 10 s settles | Up to 1.4 s either way it settles, and a refund through seven failovers is in time. From 1.6 s it is refused, and one with 30 s settles | Past the ladder's second of skew, that trade is promised only to be refused or in time. It [cannot safely be settled](bugs/skew-makes-late.md#fix) |
+
 ## Those that were not
 
 | Check | Change | Why it stays |

@@ -35,7 +35,7 @@ If it answers at once it answers alike, and in the unmended run it must refuse, 
 
 ## Test
 
-In `PacingTest`, `anOutageThatHasJustEndedIsNoReasonToPutOffAnUrgentSale` and the one after it. In `FailoversInTurnTest`, `nearDeadlinesAreTakenAgainSoonAfterTheClocksAreMended` and the one after it.
+In `PacingTest`, `anOutageThatHasJustEndedIsNoReasonToPutOffAnUrgentSale` and the one after it. In `SkewTest`, `nearDeadlinesAreTakenAgainSoonAfterTheClocksAreMended` and the one after it.
 `nearDeadlinesAreTakenAsSoonAsTheClocksAreMended` is expected to fail. The simulator now trades [as soon as the network is at rest](../loosened-checks.md).
 
 ## Cost

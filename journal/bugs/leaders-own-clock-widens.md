@@ -22,4 +22,4 @@ A ledger widened its descent though no two ledgers' times were over a second apa
 
 ## Test
 
-`FailoversInTurnTest.aLeadersOwnWrongClockWidensNothing`, and the two after it.
+`SkewTest.aLeadersOwnWrongClockWidensNothing`, and the two after it.

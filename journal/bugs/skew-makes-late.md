@@ -21,8 +21,7 @@ We did not make the near trade settle. The cash root cannot tell that it is 4 s 
 
 ## Test
 
-In `FailoversInTurnTest`: `aTradeSettlesOrIsRefusedThoughTheCashRootsClocksAreSecondsOut`, `soIsItWhenTheCashRootsClocksAreWrong`, `aPartyWhoseOwnClocksAreSlowStillHearsInTimeThatItHasExpired` and `nearDeadlinesAreTakenAgainSoonAfterTheClocksAreMended`.
-The first replaces one that demanded that the near trade settle.
+`SkewTest`, and `FailoversInTurnTest.soIsItWhenTheCashRootsClocksAreWrong`. They [replace one](../loosened-checks.md#two-tests-of-known-issues) that demanded that the near trade settle.
 
 ## Cost
 

@@ -21,4 +21,4 @@ A voter could answer before its sync, since every start spends its vote. But aft
 
 `FailoversInTurnTest.survivorsWithSlowDisksElectALeaderWithinThreeSeconds` and `whenWorkIsWaitingTheirLeaderServesAfterTwoSyncs`, and `SlowGroupTest.aCandidateLeadsOnlyOnceItsOwnVoteIsSynced`.
 
-The first had demanded a committed entry within 3 s. Its group is at rest and takes 1.7 s to miss its leader, so two syncs of 900 ms cannot fit. It now demands the election within 3 s. The second demands the entry within 2.2 s when a client is waiting.
+The first [had demanded more](../loosened-checks.md#two-tests-of-known-issues). `aRestingGroupServesAgainAfterItsBeatAndTwoSyncs` now bounds the first commit.

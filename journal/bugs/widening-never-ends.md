@@ -18,4 +18,4 @@ After a question goes unanswered, the next goes to every replica.
 
 ## Test
 
-`FailoversInTurnTest.aWideningEndsThoughTheParentChangedItsLeaderUnheard`.
+`SkewTest.aWideningEndsThoughTheParentChangedItsLeaderUnheard`.

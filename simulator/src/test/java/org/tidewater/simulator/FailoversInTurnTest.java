@@ -11,7 +11,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
@@ -102,6 +101,17 @@ class FailoversInTurnTest {
     refundThroughFailovers(sim, sell(sim), Failure.PAUSE, false, () -> setRoundTrip(sim, 400));
   }
 
+  /** A descent is widened by round trips, and those that wait for no sync are quick. */
+  @Test
+  @ExpectedToFail(value = "sudden-slowness", withExceptions = Violation.class)
+  void aRefundIsBookedByTheDeadlineWhenEveryDiskHasLongBeenSlow() {
+    Simulation sim = deepest(0);
+    sim.cluster().machines().forEach(machine -> sim.faults().slowDisk(machine, 150_000));
+    sim.runFor(60_000);
+    Scripts.choosePath(sim, false);
+    refundThroughFailovers(sim, sellAtTheLastMoment(sim), Failure.PAUSE, false, () -> {});
+  }
+
   @ParameterizedTest
   @CsvSource({"120, true", "120, false", "250, true", "250, false", "400, true", "400, false"})
   void farApartTheNearestDeadlineThatIsTakenIsKept(int roundTripMillis, boolean bids) {
@@ -114,7 +124,17 @@ class FailoversInTurnTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"-8000, true", "-4000, true", "-4000, false", "3000, true", "3000, false"})
+  @CsvSource({
+    "-8000, true",
+    "-4000, true",
+    "-4000, false",
+    "3000, true",
+    "3000, false",
+    "-1400, false",
+    "-1000, true",
+    "1000, false",
+    "1400, true"
+  })
   void soIsItWhenTheCashRootsClocksAreWrong(int errorMillis, boolean bids) {
     Simulation sim = deepest(0);
     shiftClocks(sim, TopologyBuilder.CENTRAL_BANK, errorMillis);
@@ -123,140 +143,7 @@ class FailoversInTurnTest {
     refundThroughFailovers(sim, sellAtTheLastMoment(sim), Failure.PAUSE, bids, () -> {});
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {-4_000, 4_000})
-  void aTradeSettlesOrIsRefusedThoughTheCashRootsClocksAreSecondsOut(int errorMillis) {
-    Simulation sim = deepest(0);
-    shiftClocks(sim, TopologyBuilder.CENTRAL_BANK, errorMillis);
-
-    Deal near = sell(sim);
-    Deal far = sell(sim, 30_000);
-    sim.runFor(30_000);
-
-    assertThat(near.deliverer().refusal()).contains(Refusal.DEADLINE_TOO_NEAR);
-    assertThat(far.isSettled()).isTrue();
-  }
-
-  @Test
-  void aPartyWhoseOwnClocksAreSlowStillHearsInTimeThatItHasExpired() {
-    Simulation sim = deepest(0);
-    shiftClocks(sim, "fund", -8_000);
-
-    Deal trade = sim.agreeTrade("fund", "bob", 2 * QUANTITY, PRICE, sim.deadlineIn(40_000));
-    sim.clients().instruct(trade);
-    sim.runFor(40_000);
-
-    assertThat(trade.deliverer().outcome()).contains(Status.EXPIRED);
-  }
-
-  @Test
-  void nearDeadlinesAreTakenAgainSoonAfterTheClocksAreMended() {
-    Simulation sim = deepest(0);
-    shiftClocks(sim, TopologyBuilder.CENTRAL_BANK, -4_000).forEach(Fault::heal);
-    sim.runFor(1_000);
-
-    Deal trade = sell(sim);
-    sim.finish();
-
-    assertThat(trade.isSettled()).isTrue();
-  }
-
-  /** No new leader knows its descent until the one above it does. */
-  @Test
-  void soAreTheyWhenTheClocksAreMendedByARestartOfEveryLedger() {
-    Simulation sim = deepest(0);
-    shiftClocks(sim, "fund", -4_000);
-    sim.cluster().machines().forEach(SimulatedMachine::cutPower);
-    sim.heal();
-    sim.runFor(1_500);
-
-    Deal trade = sell(sim);
-    sim.finish();
-
-    assertThat(trade.isSettled()).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(value = "closing-trade", withExceptions = AssertionError.class)
-  void nearDeadlinesAreTakenAsSoonAsTheClocksAreMended() {
-    Simulation sim = deepest(0);
-    shiftClocks(sim, TopologyBuilder.CENTRAL_BANK, -4_000).forEach(Fault::heal);
-
-    Deal trade = sell(sim);
-    sim.finish();
-
-    assertThat(trade.isSettled()).isTrue();
-  }
-
-  /** Each jump looks like a suspension, after which a leader has only its own clock to go by. */
-  @Test
-  void aLeadersOwnWrongClockWidensNothing() {
-    Simulation sim = deepest(0);
-    Deal trade = sim.agreeTrade("fund", "bob", QUANTITY, PRICE, sim.deadlineIn(30_000));
-    sim.clients().instruct(trade.deliverer());
-    sim.runFor(100);
-
-    SimulatedMachine leader = sim.leader("fund");
-    for (int millis = 0; millis < 10_500; millis += 5) {
-      sim.faults().shiftClock(leader, 2_000);
-      sim.runFor(5);
-    }
-    sim.runFor(1_000);
-    sim.clients().instruct(trade.receiver());
-    sim.finish();
-
-    assertThat(trade.isSettled()).isTrue();
-  }
-
-  /** No two clocks are ever over a second apart, but two comparisons of different ages say two. */
-  @Test
-  void norDoesAParentsClockThatMovesWithinTheLaddersSkew() {
-    Simulation sim = deepest(0);
-    shiftClocks(sim, "fund", 1_000);
-    shiftClocks(sim, "alice", 1_000).forEach(Fault::heal);
-
-    sim.faults().kill(sim.leader("fund"));
-
-    assertNeverWidens(sim);
-  }
-
-  /** A shift is a brief suspension, which a later step must not count again. */
-  @Test
-  void norDoesAStepAfterABriefSuspension() {
-    Simulation sim = deepest(0);
-    shiftClocks(sim, "fund", 900);
-
-    sim.faults().stepClocks(sim.group("fund"), 3_600_000);
-
-    assertNeverWidens(sim);
-  }
-
-  private static void assertNeverWidens(Simulation sim) {
-    for (int millis = 0; millis < 12_000; millis += 50) {
-      sim.runFor(50);
-      assertThat(sim.cluster().books(sim.ledger("fund")).wideningMillis()).isZero();
-    }
-  }
-
-  @Test
-  void aWideningEndsThoughTheParentChangedItsLeaderUnheard() {
-    Simulation sim = deepest(0);
-    List<Fault> skew = shiftClocks(sim, TopologyBuilder.CENTRAL_BANK, -4_000);
-    assertThat(sim.cluster().books(sim.ledger("fund")).wideningMillis()).isPositive();
-    Fault cut = sim.faults().cut(sim.ledger("alice"), sim.ledger("fund"));
-    Fault pause = sim.faults().pause(sim.leader("alice"));
-    sim.runFor(5_000);
-    pause.heal();
-    skew.forEach(Fault::heal);
-    sim.runFor(5_000);
-
-    cut.heal();
-    sim.runFor(3_000);
-
-    assertThat(sim.cluster().books(sim.ledger("fund")).wideningMillis()).isZero();
-  }
-
-  private static List<Fault> shiftClocks(Simulation sim, String ledger, int errorMillis) {
+  static List<Fault> shiftClocks(Simulation sim, String ledger, int errorMillis) {
     List<Fault> faults =
         sim.group(ledger).stream().map(one -> sim.faults().shiftClock(one, errorMillis)).toList();
     sim.runFor(60_000);
@@ -280,6 +167,22 @@ class FailoversInTurnTest {
     assertThat(sim.cluster().replicas(sim.ledger("bob")))
         .hasSize(2)
         .allMatch(replica -> replica.status().leader().orElse(dead) != dead);
+  }
+
+  /** At every moment of its beat. With syncs of up to 375 ms, that is within three seconds. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 375, 900})
+  void aRestingGroupServesAgainAfterItsBeatAndTwoSyncs(int syncMillis) {
+    for (int phaseMillis = 0; phaseMillis < 2_000; phaseMillis += 250) {
+      Simulation sim = Simulation.start(Layout.of(TopologyBuilder.ofInstitutions("bob")), 1);
+      sim.runFor(15_000 + phaseMillis);
+      sim.group("bob").forEach(machine -> sim.faults().slowDisk(machine, 1_000 * syncMillis));
+      sim.faults().cutPower(sim.leader("bob"));
+
+      sim.runFor(2_250 + 2 * syncMillis);
+
+      assertThat(sim.cluster().leader(sim.ledger("bob"))).isPresent();
+    }
   }
 
   /** No leader can serve sooner than one sync for the votes, and one for its first entry. */
@@ -329,7 +232,7 @@ class FailoversInTurnTest {
     return sell(sim, ONE_ATTEMPT_MILLIS);
   }
 
-  private static Deal sell(Simulation sim, long termMillis) {
+  static Deal sell(Simulation sim, long termMillis) {
     Deal trade = sim.agreeTrade("fund", "bob", QUANTITY, PRICE, sim.deadlineIn(termMillis));
     sim.clients().instruct(trade);
     return trade;
