@@ -17,6 +17,9 @@ Packed ledgers share their queues, so all would lose their leaders together.
 
 Elections [follow the round trip](thirty-terms.md#fix).
 
+At `2c1d88f3` we repeated `scenario margins` once, with its 45 replicas on four cores of a machine at a load average of about 35. Capacity was 1,967 a second. At three times that, the slowest of 720 writes took 71 ms, and nobody was told late.
+The failure had come in one run of several, so one run that passes shows little.
+
 ## Test
 
 `SlowGroupTest.aLeaderWhoseAnswersTurnSlowKeepsTheLead`.

@@ -24,7 +24,16 @@ Buyers have [a window of their own](buying-branch-expires.md), in which each tha
 | A fifth | 247, and 599 never taken | 69, and 533 never taken |
 
 The last two rows are overloads, and have [that limit](slow-spell-refuses.md).
-With the fix, `taskset -c 28-31 ./tidewater scenario brief-stall` passed on four cores of a machine at a load average of 40 to 50: capacity was 2,170 a second, and all 32,544 trades settled. We did not repeat the runs that had failed, so the model is our only evidence that this was their cause.
+With the fix, `taskset -c 28-31 ./tidewater scenario brief-stall` passed on four cores of a machine at a load average of 40 to 50: capacity was 2,170 a second, and all 32,544 trades settled.
+
+At `2c1d88f3` we repeated the two runs that had lost most, once each, on eight cores of a machine at a load average of 30 to 60. Nobody was told late.
+
+| Options | Before: capacity; lost | Now: capacity; lost | Last slow trade, after the stall |
+|---|---|---|---|
+| Two compiler threads | 31,068; 7,046 | 20,580; 0 of 308,700 | 7.8 s |
+| Both trap limits at 1 | 22,095; 417 | 10,483; 0 of 157,250 | 8.8 s |
+
+Capacity was lower and the losses had not come in every run, so the model is still the better evidence of their cause.
 
 ## Test
 

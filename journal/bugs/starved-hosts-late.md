@@ -24,7 +24,10 @@ taskset -c 29-31 python3 -m outside run FOLDER --seed 680220860 --seconds 75
 ## Fix
 
 The first cause is fixed, as a run with delayed traffic [shows](thirty-terms.md#fix). Starvation that lasts, so that even the quickest round trips are slow, now [widens the descent](failovers-exceed-ladder.md).
-The third is [sudden slowness](sudden-slowness.md), and is open. The run above has not been repeated since.
+The third is [sudden slowness](sudden-slowness.md), and is open.
+
+At `2c1d88f3` the same command, on three cores of a machine at a load average of 35 to 65, told none of 7,900 outcomes late, and all 481 funded trades that it could judge settled.
+Of 7,118 trades and transfers in all, 2,202 expired, each in a way that the check allows. The run still failed its limit on failovers: seven took 7.3 s, against 3. That is longer than a descent, so an outcome could have been late.
 
 ## Test
 
