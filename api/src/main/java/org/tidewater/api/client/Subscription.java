@@ -28,6 +28,9 @@ public final class Subscription implements AutoCloseable {
   /** Numbers jump at a restore, to the time in microseconds. */
   private static final long LEAST_AFTER_A_RESTORE = 1_000_000_000_000_000L;
 
+  /** By then a replica has proved its books fresh or hung up, so one with no event is idle. */
+  private static final long OVERLAP_MILLIS = 5_000;
+
   private static final int MAX_LINE_BYTES = 4 << 10;
   private static final ObjectReader OUTCOME = Json.MAPPER.readerFor(Outcome.class);
 
@@ -36,6 +39,10 @@ public final class Subscription implements AutoCloseable {
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private volatile long last;
   private @Nullable Stream stream;
+
+  /** The last stream goes on until the next has an event, which can take a busy replica seconds. */
+  private @Nullable Stream former;
+
   private int failedAttempts;
 
   Subscription(Session session, long after, Consumer<Outcome> listener) {
@@ -82,15 +89,34 @@ public final class Subscription implements AutoCloseable {
    * first.
    */
   void followSession() {
-    if (stream != null && stream.replica != session.current()) {
-      drop();
-      open();
+    if (stream == null || stream.replica == session.current()) {
+      return;
     }
+    if (former == null && stream.begun) {
+      former = stream;
+      stream = null;
+    }
+    drop();
+    if (former != null && former.replica == session.current()) {
+      stream = former;
+      former = null;
+    }
+    open();
   }
 
   private void drop() {
     Stream dropped = stream;
     stream = null;
+    hangUp(dropped);
+  }
+
+  private void dropFormer() {
+    Stream dropped = former;
+    former = null;
+    hangUp(dropped);
+  }
+
+  private static void hangUp(@Nullable Stream dropped) {
     if (dropped != null) {
       dropped.connection.close(new IOException("no longer needed"));
     }
@@ -99,6 +125,7 @@ public final class Subscription implements AutoCloseable {
   private void release() {
     session.subscriptions().remove(this);
     drop();
+    dropFormer();
   }
 
   private void fail(Throwable cause) {
@@ -115,6 +142,9 @@ public final class Subscription implements AutoCloseable {
     /** The events of one piece, which share a parser. */
     private final ByteBuf documents = Unpooled.buffer();
 
+    private boolean begun;
+    private long seen = last;
+
     Stream(int replica, Connection connection) {
       this.replica = replica;
       this.connection = connection;
@@ -122,8 +152,18 @@ public final class Subscription implements AutoCloseable {
 
     @Override
     void onBegun(HttpHeaders headers) {
+      begun = true;
       failedAttempts = 0;
+      if (former != null) {
+        session.later(this::takeOver, OVERLAP_MILLIS);
+      }
       session.answered(replica, headers);
+    }
+
+    private void takeOver() {
+      if (this == stream) {
+        dropFormer();
+      }
     }
 
     @Override
@@ -149,6 +189,7 @@ public final class Subscription implements AutoCloseable {
           }
         }
         documents.clear();
+        takeOver();
       }
     }
 
@@ -168,6 +209,9 @@ public final class Subscription implements AutoCloseable {
 
     @Override
     public void onLost(Throwable cause, boolean sent) {
+      if (this == former) {
+        dropFormer();
+      }
       if (this != stream) {
         return;
       }
@@ -182,12 +226,15 @@ public final class Subscription implements AutoCloseable {
 
     private void deliver(Outcome outcome) {
       try {
-        if (outcome.event() != last + 1
-            && outcome.event() <= Math.max(last, LEAST_AFTER_A_RESTORE)) {
-          throw new IllegalStateException("event " + outcome.event() + " followed event " + last);
+        if (outcome.event() != seen + 1
+            && outcome.event() <= Math.max(seen, LEAST_AFTER_A_RESTORE)) {
+          throw new IllegalStateException("event " + outcome.event() + " followed event " + seen);
         }
-        listener.accept(outcome);
-        last = outcome.event();
+        seen = outcome.event();
+        if (seen > last) {
+          listener.accept(outcome);
+          last = seen;
+        }
       } catch (RuntimeException e) {
         fail(e);
       }

@@ -22,11 +22,15 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -149,6 +153,41 @@ class ClientPatienceTest {
             });
 
     assertThat(client.events(0, 1)).succeedsWithin(Duration.ofSeconds(40));
+  }
+
+  @Test
+  void aStreamThatMovesToTheLeaderGoesOnUntilTheLeaderHasAnEvent() throws Exception {
+    List<CompletableFuture<Channel>> streams =
+        List.of(new CompletableFuture<>(), new CompletableFuture<>());
+    LedgerClient client =
+        serve(
+            new ClientOptions(
+                Duration.ofMinutes(1), Duration.ofMinutes(1), true, OptionalInt.empty()),
+            (replica, path, channel) -> {
+              String hint = "tidewater-leader: 1\r\ntidewater-replica: " + replica + "\r\n";
+              if (path.contains("stream")) {
+                say(channel, 0, OK + hint + "transfer-encoding: chunked\r\n\r\n");
+                streams.get(replica).complete(channel);
+              }
+            });
+    BlockingQueue<Long> heard = new LinkedBlockingQueue<>();
+    var _ = client.follow(0, outcome -> heard.add(outcome.event()));
+    Channel leader = streams.getLast().join();
+    Channel follower = streams.getFirst().join();
+
+    say(follower, 0, event(1));
+    assertThat(heard.poll(30, SECONDS)).isEqualTo(1);
+
+    say(leader, 0, event(1) + event(2));
+    assertThat(heard.poll(30, SECONDS)).isEqualTo(2);
+    assertThat(follower.closeFuture().await(30, SECONDS)).isTrue();
+  }
+
+  private static String event(int number) {
+    String text =
+        "data: {\"event\":%d,\"reference\":\"r\",\"status\":\"settled\",\"finished_at\":\"%s\"}\n\n"
+            .formatted(number, Instant.EPOCH);
+    return Integer.toHexString(text.length()) + "\r\n" + text + "\r\n";
   }
 
   /** The shorter is gathered, and then does not fit while it is read. */
