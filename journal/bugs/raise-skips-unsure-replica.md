@@ -2,11 +2,11 @@
 
 ## Found by
 
-Our own reading.
+Our own reading, and the tester of the operator's tools.
 
 ## How it showed
 
-A process that could not hear its peers answered `limits/prepare` with 503, since it could not learn its other ledgers' limits. The command raised the limit and exited 0.
+A process that could not hear its peers answered `limits/prepare` with 503, since it could not learn its other ledgers' limits. The command raised the limit and exited 0. A lagging replica answers an issued token likewise. Its next start was then refused, though `health` had given 200.
 
 ## Cause
 
@@ -14,14 +14,14 @@ It took every failure but a refusal of the value for a replica that is down.
 
 ## Fix
 
-It goes on only if that replica does not give its status either.
+It passes over only a replica that gives no reply, and names one that cannot tell. Our first fix asked for that replica's status instead, which an issued token does not get either. `health` now checks the heap, as `/v1/ready` does.
 
 Two bare `POST limits/raise` at once, at different processes, can still overcommit a shared heap. That breaks no promise: the manual says that this call checks one replica, and to send `limits/prepare` to each first, which keeps the room.
 
 ## Test
 
-`PackedProcessesTest.aRaiseIsRefusedWhileARunningReplicaCannotCheckItButNotOnceThatIsDown`.
+`PackedProcessesTest.aRaiseIsRefusedWhileARunningReplicaCannotCheckItButNotOnceThatIsDown`, and `SmallHeapHealthTest`.
 
 ## Cost
 
-A memory raise waits for a shared process that is cut off or catching up, unless it is stopped. One that cannot even check an issued token counts as down.
+A memory raise may have to wait for a replica that is cut off or catching up, unless that is stopped.

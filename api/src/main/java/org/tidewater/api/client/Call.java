@@ -48,6 +48,7 @@ final class Call<T> implements Exchange {
   private int failedAttempts;
   private boolean inFlight;
   private boolean inDoubt;
+  private boolean replied;
   private boolean waitsOutOverload = true;
 
   Call(Session session, Session.Lane lane, String path, byte @Nullable [] body, ObjectReader json) {
@@ -204,6 +205,7 @@ final class Call<T> implements Exchange {
     }
     replica = session.current();
     inFlight = true;
+    replied = false;
     FullHttpRequest request = session.request(path, body);
     // Only the replica can word a file's rows, and only the ledger can keep moves in order.
     if (inDoubt && (lane == Session.Lane.FILES || path.equals(LedgerClient.MOVES))) {
@@ -213,6 +215,7 @@ final class Call<T> implements Exchange {
   }
 
   private void refused(ApiError error, long retryAfterMillis) {
+    replied = true;
     inDoubt |= error.code() == ErrorCode.UNKNOWN_OUTCOME;
     if (error.code() == ErrorCode.REFERENCE_CONFLICT && !earlierBodies.isEmpty()) {
       // The reference is taken, so this can only show whether that was by an earlier try.
@@ -267,7 +270,7 @@ final class Call<T> implements Exchange {
 
   private void fail(ApiError error) {
     stopTimer();
-    result.completeExceptionally(new ApiException(qualified(error)));
+    result.completeExceptionally(new ApiException(qualified(error), replied));
   }
 
   private void stopTimer() {

@@ -5,9 +5,15 @@ import org.jspecify.annotations.Nullable;
 /** Carries an {@link ApiError}. It is an answer and not a bug, so it has no stack trace. */
 public final class ApiException extends RuntimeException {
   private final ApiError error;
+  private final boolean replied;
 
   public ApiException(ApiError error) {
+    this(error, false);
+  }
+
+  public ApiException(ApiError error, boolean replied) {
     super(error.toString(), null, false, false);
+    this.replied = replied;
     this.error = error;
   }
 
@@ -23,6 +29,11 @@ public final class ApiException extends RuntimeException {
       }
     }
     return null;
+  }
+
+  /** Whether a replica refused a call's last try, and was not silent or out of reach. */
+  public boolean wasReplied() {
+    return replied;
   }
 
   public ApiError error() {

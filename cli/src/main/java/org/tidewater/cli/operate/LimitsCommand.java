@@ -64,18 +64,19 @@ public final class LimitsCommand extends LedgerCommand {
         try {
           client.operator().prepareRaise(Json.name(Limit.MEMORY_MIB), memoryMib).join();
         } catch (CompletionException e) {
-          if (!isDown(client, e)) {
-            throw e;
+          if (e.getCause() instanceof ApiException refusal && refusal.wasReplied()) {
+            throw refusal.error().retry() ? unsure(replica, refusal) : e;
           }
         }
       }
     }
   }
 
-  /** One that runs, and cannot learn its other ledgers' limits, is just as unavailable. */
-  private static boolean isDown(LedgerClient replica, CompletionException failure) {
-    return failure.getCause() instanceof ApiException refusal
-        && refusal.error().code().httpStatus() > ErrorCode.INTERNAL_ERROR.httpStatus()
-        && replica.status(false).handle((_, silence) -> silence != null).join();
+  private static ApiException unsure(int replica, ApiException refusal) {
+    return new ApiException(
+        ErrorCode.UNAVAILABLE,
+        null,
+        "nothing was raised, since replica %d runs but cannot check its heap: %s; try again, or stop it first"
+            .formatted(replica, refusal.error().message()));
   }
 }

@@ -93,6 +93,9 @@ class PackedProcessesTest {
 
   @Test
   void aRaiseIsRefusedWhileARunningReplicaCannotCheckItButNotOnceThatIsDown() throws Exception {
+    Path issued = folder.resolve("ops.json");
+    String issue = "credential issue ops --role operator --out %s --ledger %s";
+    assertThat(run(issue.formatted(issued, ledgers.getFirst())).exitCode()).isZero();
     NodeProcess deaf = network.processes().getLast();
     deaf.kill();
     Path config = deaf.home().resolve("node.json");
@@ -108,6 +111,10 @@ class PackedProcessesTest {
     }
 
     assertThat(run(raise).err()).contains("its limit cannot be learned now");
+    assertThat(
+            CommandRun.of(List.of("limits", "--raise=memory_mib=1000", "--profile=" + issued))
+                .err())
+        .contains("replica 2 runs but cannot check its heap");
 
     deaf.kill();
     assertThat(run(raise).exitCode()).isZero();

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.api.json.Outcome;
@@ -153,6 +154,7 @@ public final class ReadEndpoints {
   }
 
   public static void health(Request request, Reply reply) {
-    HealthChecks.answer(request.caller().ledger().whyNotReady(), reply);
+    ApiError trouble = request.caller().ledger().whyNotReady();
+    HealthChecks.answer(trouble != null ? trouble : HealthChecks.whyHeapIsTooSmall(), reply);
   }
 }

@@ -30,10 +30,18 @@ public final class HealthChecks {
   /** Any answer shows that the loop is turning, since it is the loop that answers. */
   public static void serve(HttpRequest head, Router router, Reply reply) {
     answer(
-        head.uri().equals(LIVE_PATH) || (router.isReady() && Heap.holds(HeapClaims.OWN.totalMib()))
+        head.uri().equals(LIVE_PATH) || (router.isReady() && whyHeapIsTooSmall() == null)
             ? null
             : NOT_READY,
         reply);
+  }
+
+  /** Null unless a raise that was asked elsewhere has outgrown it. */
+  public static @Nullable ApiError whyHeapIsTooSmall() {
+    long totalMib = HeapClaims.OWN.totalMib();
+    return Heap.holds(totalMib)
+        ? null
+        : ApiError.of(ErrorCode.UNAVAILABLE, null, Heap.whyTooSmall(totalMib));
   }
 
   public static void answer(@Nullable ApiError trouble, Reply reply) {
