@@ -14,12 +14,14 @@ The squeeze left five eighths of the limit to connections, but their need does n
 
 ## Fix
 
-A node with under 48 MiB refuses to start, and names the option. Of the limit, 40 MiB are set aside for connections, and indexes get three eighths of the rest. The room for requests follows the smaller of the heap and the direct memory.
+From a limit of 48 MiB, 40 MiB are set aside for connections, and indexes get three eighths of the rest. The room for requests follows the smaller of the heap and the direct memory. Those 40 MiB are an allowance, and no proven bound.
+
+Below 48 MiB the halt remains, and the node warns of it at its start. We first had it refuse to start. But 0.2.0 lets an operator set any limit, and promises only a halt that loses nothing, and a quiet ledger runs well on 16 MiB.
 
 ## Test
 
-`ShortOfMemoryTest` demands the refusal at 5 MiB, and runs its index case at the least limit that starts.
+`ShortOfMemoryTest` demands at 5 MiB that the nodes warn, serve or halt, and lose nothing. Its index case, which allows no halt, runs at 48 MiB.
 
 ## Cost
 
-A process that sets a lower limit must raise it. With none set, the limit is the heap's.
+From 48 MiB, indexes have 15 MiB less than before.

@@ -94,8 +94,8 @@ class PackedProcessesTest {
   @Test
   void aRaiseIsRefusedWhileARunningReplicaCannotCheckItButNotOnceThatIsDown() throws Exception {
     Path issued = folder.resolve("ops.json");
-    String issue = "credential issue ops --role operator --out %s --ledger %s";
-    assertThat(run(issue.formatted(issued, ledgers.getFirst())).exitCode()).isZero();
+    String issue = "credential issue ops --role operator --out " + issued;
+    assertThat(run(issue + " --ledger " + ledgers.getFirst()).exitCode()).isZero();
     NodeProcess deaf = network.processes().getLast();
     deaf.kill();
     Path config = deaf.home().resolve("node.json");

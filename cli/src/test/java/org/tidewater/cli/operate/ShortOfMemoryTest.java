@@ -2,7 +2,6 @@ package org.tidewater.cli.operate;
 
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,9 +9,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -81,14 +82,7 @@ class ShortOfMemoryTest {
 
     for (int batch = 0; ; batch++) {
       assertThat(batch).isLessThan(1_000);
-      String prefix = "r" + batch + "-";
-      Instant soon = Instant.now().plusSeconds(9);
-      List<InstructionRequest> receipts =
-          IntStream.range(0, 1_000)
-              .mapToObj(n -> InstructionRequest.receive(prefix + n, soon).leg(EURO, 1, "main"))
-              .map(receipt -> receipt.hold(true).build())
-              .toList();
-      if (alder.offer(receipts).join().stream().anyMatch(ShortOfMemoryTest::isForMemory)) {
+      if (alder.offer(receipts(batch)).join().stream().anyMatch(ShortOfMemoryTest::isForMemory)) {
         break;
       }
     }
@@ -98,9 +92,56 @@ class ShortOfMemoryTest {
   }
 
   @Test
-  void aProcessWithTooLittleDirectMemoryForItsConnectionsRefusesToStart() {
-    assertThatThrownBy(() -> start("-XX:MaxDirectMemorySize=5m"))
-        .hasMessageContaining("this process has 5; put -XX:MaxDirectMemorySize=48m");
+  void withTooLittleForItsConnectionsAProcessWarnsAndServesOrHaltsAndLosesNothing()
+      throws Exception {
+    LedgerClient alder = start("-XX:MaxDirectMemorySize=5m");
+    alder.open("main").join();
+    assertThat(network.processes().getFirst().log())
+        .content()
+        .contains("has 5 MiB of direct memory", "-XX:MaxDirectMemorySize=48m");
+
+    List<String> acknowledged = new ArrayList<>();
+    boolean refused = false;
+    for (int batch = 0; !refused && !hasHalted(); batch++) {
+      assertThat(batch).isLessThan(1_000);
+      List<InstructionRequest> receipts = receipts(batch);
+      var answer = alder.offer(receipts);
+      Polling.KEEN.await(
+          () -> answer.isDone() || hasHalted() ? Optional.empty() : Optional.of("an answer"));
+      if (answer.state() == Future.State.SUCCESS) {
+        refused = answer.resultNow().stream().anyMatch(ShortOfMemoryTest::isForMemory);
+        if (answer.resultNow().getLast().error() == null) {
+          acknowledged.add(receipts.getLast().reference());
+        }
+      }
+    }
+
+    for (NodeProcess process : halted()) {
+      assertThat(process.log()).content().contains("halted", "direct buffer memory");
+    }
+    for (NodeProcess process : network.processes()) {
+      process.kill();
+    }
+    startWith("-XX:MaxDirectMemorySize=48m");
+    assertThat(acknowledged).isNotEmpty().allSatisfy(reference -> alder.lookUp(reference).join());
+  }
+
+  private boolean hasHalted() {
+    return !halted().isEmpty();
+  }
+
+  private List<NodeProcess> halted() {
+    return network.processes().stream()
+        .filter(process -> process.state() == NodeProcess.State.CRASHED)
+        .toList();
+  }
+
+  private static List<InstructionRequest> receipts(int batch) {
+    Instant soon = Instant.now().plusSeconds(9);
+    return IntStream.range(0, 1_000)
+        .mapToObj(n -> InstructionRequest.receive("r" + batch + "-" + n, soon).leg(EURO, 1, "main"))
+        .map(receipt -> receipt.hold(true).build())
+        .toList();
   }
 
   private void assertAnotherLedgerTakesWork() throws IOException {
@@ -114,12 +155,16 @@ class ShortOfMemoryTest {
     network =
         LocalNetwork.create(
             folder, shape, Packing.toFit(shape, 3, 1, Traffic.even(shape)), Settings.DEFAULT);
+    startWith(option);
+    return connector.client(network.profile(new LedgerName("alder")));
+  }
+
+  private void startWith(String option) throws IOException, InterruptedException {
     for (NodeProcess process : network.processes()) {
       Path options = process.home().resolve(NetworkFolder.JVM_OPTIONS);
       Files.writeString(options, "-Xms64m\n-Xmn32m\n" + option + "\n", StandardOpenOption.APPEND);
     }
     network.startAndAwait(_ -> {});
-    return connector.client(network.profile(new LedgerName("alder")));
   }
 
   private InstructionRequest block(String reference, Map<String, Long> shares) {

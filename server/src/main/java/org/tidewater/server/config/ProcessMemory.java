@@ -93,7 +93,7 @@ public final class ProcessMemory {
 
   private boolean isIndexFull(Use use) {
     return charge(use.directBytes(), directBytes, OTHER_INDEXES_PERCENT)
-        > (directLimitBytes - DirectMemory.CONNECTIONS_BYTES) / 8 * INDEX_EIGHTHS;
+        > DirectMemory.besideConnections(directLimitBytes) / 8 * INDEX_EIGHTHS;
   }
 
   private static long charge(long ownBytes, long allBytes, int othersPercent) {

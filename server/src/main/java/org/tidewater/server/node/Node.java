@@ -41,7 +41,7 @@ public final class Node implements AutoCloseable {
     NodeConfig config = ConfigFiles.readNode(configFile);
     NamedFiles.check(config, configFile);
     ListenNames.check(config, configFile);
-    DirectMemory.requireEnough(configFile);
+    DirectMemory.warnIfLittle();
     // Before recovery, which could run out of heap; and after it, since limits may have been
     // raised.
     long ledgers = config.loops().stream().mapToLong(loop -> loop.ledgers().size()).sum();

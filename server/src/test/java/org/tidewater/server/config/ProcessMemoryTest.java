@@ -54,6 +54,15 @@ class ProcessMemoryTest {
     assertThat(index("small", 8)).isEqualTo(Shortage.INSTRUCTIONS);
   }
 
+  @Test
+  void aLimitTooSmallForBusyConnectionsStillHasRoomForAnIndex() {
+    ProcessMemory small = new ProcessMemory(314, 16 << 20);
+    LedgerName quiet = new LedgerName("quiet");
+
+    assertThat(small.shortageWith(quiet, new Use(10, 0, 6 << 20, false))).isNull();
+    assertThat(small.shortageWith(quiet, new Use(10, 0, 7 << 20, false))).isNotNull();
+  }
+
   /** Returns how many MiB they then hold together. */
   private int fillFiftyUntil(Shortage shortage) {
     for (int mib = 1; ; mib++) {

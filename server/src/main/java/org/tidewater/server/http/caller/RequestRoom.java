@@ -8,10 +8,9 @@ public final class RequestRoom {
   /** A body takes several times its size once it is read, and the room may fill twice over. */
   private static final int PARTS_OF_THE_HEAP = 24;
 
-  /** One for the process, as its loops share a heap. Bodies and replies wait in direct memory. */
+  /** One for the process, as its loops share a heap. */
   public static final RequestRoom SHARED =
-      new RequestRoom(
-          Math.min(Runtime.getRuntime().maxMemory(), DirectMemory.ownBytes()) / PARTS_OF_THE_HEAP);
+      new RequestRoom(DirectMemory.ownBytesForRequests() / PARTS_OF_THE_HEAP);
 
   static final long LITTLE_BYTES = 64 << 10;
 
