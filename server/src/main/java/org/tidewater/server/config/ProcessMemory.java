@@ -52,6 +52,7 @@ public final class ProcessMemory {
   private final long heapMib;
   private final long directLimitBytes;
   private final Map<LedgerName, Use> ledgers = new HashMap<>();
+  private final Map<LedgerName, Long> shares = new HashMap<>();
   private long usedBytes;
   private long sharedBytes;
   private long limitsMib;
@@ -70,11 +71,13 @@ public final class ProcessMemory {
     Use before = ledgers.getOrDefault(ledger, Use.NONE);
     ledgers.put(ledger, use);
     usedBytes += use.usedBytes() - before.usedBytes();
-    sharedBytes += use.sharedBytes() - before.sharedBytes();
     limitsMib += use.limitMib() - before.limitMib();
     copyBytes += use.copyBytes() - before.copyBytes();
     directBytes += use.directBytes() - before.directBytes();
-    long percent = use.limitMib() == Limits.NO_MEMORY_LIMIT ? percentFull(use) : 0;
+    long roomBytes = (Heap.heldMib(heapMib) - limitsMib) << 20;
+    long othersBytes = noteShare(ledger, use, roomBytes);
+    long percent =
+        use.limitMib() == Limits.NO_MEMORY_LIMIT ? percentFull(use, othersBytes, roomBytes) : 0;
     if (percent >= 100) {
       return Shortage.EXPECTS;
     }
@@ -84,20 +87,31 @@ public final class ProcessMemory {
     return percent >= Memory.ACCOUNTS_PERCENT ? Shortage.ACCOUNTS : null;
   }
 
-  private long percentFull(Use use) {
-    long roomBytes = (Heap.heldMib(heapMib) - limitsMib) << 20;
+  /**
+   * Returns the sum of the others' shares. A ledger can grow after it is refused, as when a date
+   * opens, so its share is capped, or it would yet stop them all.
+   */
+  private long noteShare(LedgerName ledger, Use use, long roomBytes) {
+    long share =
+        Math.min(use.sharedBytes(), Math.max(0, roomBytes) / 100 * Memory.ACCOUNTS_PERCENT);
+    sharedBytes += share - shares.getOrDefault(ledger, 0L);
+    shares.put(ledger, share);
+    return sharedBytes - share;
+  }
+
+  private static long percentFull(Use use, long othersBytes, long roomBytes) {
     return roomBytes <= 0
         ? 100
-        : 100 * charge(use.sharedBytes(), sharedBytes, OTHERS_PERCENT) / roomBytes;
+        : 100 * charge(use.sharedBytes(), othersBytes, OTHERS_PERCENT) / roomBytes;
   }
 
   private boolean isIndexFull(Use use) {
-    return charge(use.directBytes(), directBytes, OTHER_INDEXES_PERCENT)
+    return charge(use.directBytes(), directBytes - use.directBytes(), OTHER_INDEXES_PERCENT)
         > DirectMemory.besideConnections(directLimitBytes) / 8 * INDEX_EIGHTHS;
   }
 
-  private static long charge(long ownBytes, long allBytes, int othersPercent) {
-    return ownBytes + (allBytes - ownBytes) * othersPercent / 100;
+  private static long charge(long ownBytes, long othersBytes, int othersPercent) {
+    return ownBytes + othersBytes * othersPercent / 100;
   }
 
   /** The heap is sized for the ledgers and either files or frozen ledgers, but not for both. */

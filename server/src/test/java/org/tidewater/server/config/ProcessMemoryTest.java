@@ -28,7 +28,15 @@ class ProcessMemoryTest {
   void theLedgerThatFillsAProcessIsRefusedBeforeOneThatHoldsLittle() {
     assertThat(use("full", 101)).isEqualTo(Shortage.EXPECTS);
     assertThat(use("small", 1)).isNull();
-    assertThat(use("parent", 10)).isEqualTo(Shortage.ACCOUNTS);
+    assertThat(use("parent", 10)).isNull();
+  }
+
+  @Test
+  void norAreOthersStoppedWhenItsDatedSalesThenGrowItAndItsParents() {
+    assertThat(use("full", 104)).isEqualTo(Shortage.EXPECTS);
+    assertThat(use("bank", 9)).isNull();
+    assertThat(use("root", 9)).isNull();
+    assertThat(use("small", 1)).isNull();
   }
 
   @Test
