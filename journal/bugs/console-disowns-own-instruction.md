@@ -16,9 +16,11 @@ Chromium sends a POST again by itself when a kept connection dies, and the page 
 
 A repeat is of this press if the form drew its reference, or if a look-up just before found it unused.
 
+The tester of that fix had the browser's second copy meet a replica with no leader, and the next press was called a repeat again. So the console now takes a 503 `unavailable` or a 429 for a doubt, on any write.
+
 ## Test
 
-`ConsoleDoubtTest.aPressThatTheBrowserSentTwiceIsNotCalledARepeat`.
+`ConsoleDoubtTest.aPressThatTheBrowserSentTwiceIsNotCalledARepeat`, and the test after it.
 
 ## Cost
 

@@ -121,6 +121,20 @@ class ConsoleDoubtTest extends ConsoleFixture {
   }
 
   @Test
+  void norIsItCalledRefusedIfItsSecondCopyFoundNoLeader() {
+    desk("cut");
+    startInstruction("Sell", "cut-off", "cut/main");
+    intercept("/instructions$", "send().then(() => " + NO_LEADER + ")");
+    browser.click("#instruct", "Instruct");
+    browser.sees("#instruct", "No leader", "cut-off", "may still take effect");
+
+    browser.click("#instruct", "Instruct");
+
+    browser.sees("#detail", "cut-off", "Pending");
+    assertThat(browser.find("#instruct").isDisplayed()).isFalse();
+  }
+
+  @Test
   void aPointBeforeThreeDigitsIsNotGuessedAt() {
     desk("points");
     startInstruction("Sell", "pointed", "points/main");
@@ -208,7 +222,7 @@ class ConsoleDoubtTest extends ConsoleFixture {
   void aCancelThatFailsIsToldEvenIfAnotherInstructionIsOpen() {
     open("silent", "first");
     sell("second", "silent/main", 1);
-    intercept("/cancel", "gate.then(() => " + NO_LEADER + ")");
+    intercept("/cancel", "gate.then(() => " + NO_LEADER.replace("unavailable", "frozen") + ")");
     cancel();
     browser.click("#instructions", "second");
     browser.sees("#detail", "second");

@@ -12,9 +12,12 @@ export class ApiError extends Error {
     Object.assign(this, { code, field, reason: message, problems });
   }
 
-  /** Whether a write that failed so may have acted, or may yet. */
+  /**
+   * Whether a write that failed so may have acted, or may yet. A browser sends a request again by itself if its
+   * connection is reset, so an answer that was given without the books may be to the second copy of a write that acted.
+   */
   get inDoubt() {
-    return this.code === 'unknown_outcome' || this.code === 'unreachable';
+    return ['unknown_outcome', 'unreachable', 'unavailable', 'overloaded'].includes(this.code);
   }
 }
 
