@@ -1,14 +1,14 @@
 # Checks that were changed after they failed
 
 **Problem.** Before 0.2.0, 18 checks were changed after a failing run, and three with no failure recorded. Such a change can hide a bug.
-We compared each with the promise that it tests. One that was weaker was restored, or replaced with one that demands the promise, but for those in bold.
+We compared each with the promise that it tests. One that was weaker was restored, or replaced with one that demands the promise, but for any in bold.
 
 ## Those that were weaker
 
 | Check | What it had become | What it is now | Why |
 |---|---|---|---|
 | recovery-judge | Forgetting counted from the end of the sync, not of the turn | Whatever a replica has told a peer also counts, from the moment that it leaves | Forgetting is harmless unless somebody relied on it |
-| clock-fault-longer | A fault of a whole ledger's clocks excused 8 s more | No step of a clock excuses anything | The log no longer follows one. The outside check has not been run with such steps since |
+| clock-fault-longer | A fault of a whole ledger's clocks excused 8 s more | No step of a clock excuses anything | The log no longer follows one. The outside check [passes with such steps](outside-check.md#runs-of-030) |
 | one-slow-sync | A leader had to outlast syncs of 130 ms, not 700 | Those stay. No payment may wait as long as a sync of 700 ms, and at a follower it may cause no election | For 300 ms such a sync cannot be told from a hung disk, whose leader must be replaced by then |
 | period-not-begun | A refused statement was excused when most clocks were behind | The excuse is gone | The log no longer follows those clocks |
 | as-it-stands | A look-up as it stands had to succeed only while every link was cut | Every read as it stands must succeed, and not with a 429, unless its own replica or its ledger's majority has failed | It is promised to need no other ledger. A run now judges about 6,500 reads, where it judged 1,858 |

@@ -208,6 +208,8 @@ Each is a single run on one machine, whose 32 cores were shared with builds and 
 | `582e91e5` | The same at 50 to 100, with a process of relays for each ledger | 53 passed, with no stall. **The failovers took 5.2 s** |
 | `6075923b` | Groups of three, seed 123818697, under `nice -n -10` at 30 to 110 | **All 54 checks passed.** The failovers took 2.4 s |
 | `6075923b` | Groups of five, seed 805771632, likewise at 50 to 120 | 52 passed. **Three outcomes were booked up to 1 s late, and one read as it stands was refused.** The relays stalled 97 times or more |
+| `eb1d72cd` | The same, with priority over the other work, at 40 to 70 | **All 54 checks passed,** with no stall. The failovers took 2.3 s |
+| `eb1d72cd` | Groups of three with `--wrong-clocks`, seed 123818697, with that priority | **All 54 checks passed.** Clocks were stepped nine times, by 43 to 892 s and only once ahead: three times at a root, and four times at a whole ledger |
 
 `replace` had left its news in the old machine's folder, which a lost machine would never get. The rig now brings back a copy from before the command.
 Judged by the stricter checks, the first record also had a look-up that got no reply. A rolling restart had just ended that process, and the rig noted the time at which it saw the exit. It now notes the signal's.
