@@ -17,13 +17,21 @@ To the group that is the same as an honest outage, and refunds have followed the
 A step of over a minute past the time that is carried, or past the log after a start, is a leap. The leader asks its parents first (`NeighbourClocks`), and does not leap while all that answer are over a minute behind.
 A running group goes on from the time that it carries, and one that has just started waits. A parent that is itself over a minute behind this log is ignored.
 
-What is left has no fix within the promises. Take a group that starts an hour after it stopped while its parents are silent, and one that starts at once with its clocks an hour ahead. Their disks, clocks and messages are the same,
-and the first must run its timers and pass on claims. The same holds if the parents share the error. An error of under a minute is followed too, since stopping would cost more than the error does.
+While every parent is silent, a ledger that has restarted whole serves no client. So only a child can be waiting for it, and it leaps only once some child's time is as late (`ChildClocks`). Any one will do, so no child can hold up another.
+We first thought that such a ledger had to follow its clocks, since it cannot tell their error from an outage. It cannot, but with no neighbour and no client nobody is the worse for its waiting.
+
+Three cases are left. In each, two histories show the ledger the same clocks, disks and messages, and in one of them waiting or keeping the earlier time would be wrong.
+
+| The log follows a wrong time if | The history that looks the same |
+|---|---|
+| A neighbour that it asks shares the error | An honest outage of both |
+| It serves clients, and no parent answers. It is then new, was vouched for, or has seen the step last ten minutes | Its machines were frozen for that long, by a pause that no clock of theirs counted. It would go on backdating its clients' work |
+| The error is under a minute | The parent's clocks are that far behind. Waiting would stop every restart that met such a parent, for longer than the error could |
 
 ## Test
 
-`LogTimeTest.clocksThatAreAheadAtAStartDoNotTakeTheLogWithThem` and the three tests after it. `KnownIssuesTest.aGroupThatStartedAloneWithItsClocksAheadHasTheRightTimeOnceTheyDo`, in `replica`, shows what is left, and is expected to fail.
+`LogTimeTest.clocksThatAreAheadAtAStartDoNotTakeTheLogWithThem` and the tests after it. `KnownIssuesTest.rootsThatStartedWithAllTheirClocksAheadHaveTheRightTimeOnceTheyDo`, in `replica`, shows what is left, and is expected to fail.
 
 ## Cost
 
-After a start, a first entry waits one round trip to a parent, or 1 s if none answers. A ledger whose only parent's clocks are behind by over a minute, and by less than its own outage, waits for them to be put right, or for [its operator's word](parents-clock-stops-ledger.md).
+After a start, a first entry waits one round trip to a parent, or if none answers, 1 s and a round trip to a child. With no neighbour at all, its timers wait. A ledger whose only parent's clocks are behind by over a minute, and by less than its own outage, waits for them to be put right, or for [its operator's word](parents-clock-stops-ledger.md).

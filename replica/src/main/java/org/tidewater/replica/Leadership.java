@@ -197,10 +197,11 @@ final class Leadership {
     if (guard.needsEntry() && isIdle() && confirmation.isWhole()) {
       logFindings();
     }
+    boolean serving = guard.isOpen() && !ledger.recovery().awaitsParent();
     if (ledger.recovery().isServing()) {
-      due = Math.min(due, neighbourClocks.step(nowMillis));
+      due = Math.min(due, neighbourClocks.step(serving, nowMillis));
     }
-    raft.setOpen(guard.isOpen() && !ledger.recovery().awaitsParent() && raft.clock().hasTime());
+    raft.setOpen(serving && raft.clock().hasTime());
     if (!guard.isOpen()) {
       return due;
     }

@@ -3,6 +3,7 @@ package org.tidewater.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.replica.answer.Answer;
@@ -41,15 +42,16 @@ class KnownIssuesTest {
 
   @Test
   @ExpectedToFail(value = "clocks-stay-ahead", withExceptions = AssertionError.class)
-  void aGroupThatStartedAloneWithItsClocksAheadHasTheRightTimeOnceTheyDo() {
+  void rootsThatStartedWithAllTheirClocksAheadHaveTheRightTimeOnceTheyDo() {
     Rig rig = Orders.funded(Rig.network(1));
-    rig.group(Rig.CSD).forEach(Machine::kill);
-    for (Machine machine : rig.group(Rig.RESERVE)) {
+    List<Machine> roots =
+        Stream.concat(rig.group(Rig.CSD).stream(), rig.group(Rig.RESERVE).stream()).toList();
+    for (Machine machine : roots) {
       machine.clockErrorMillis = 3_600_000;
       machine.restartWith(machine.disk);
     }
     rig.run(5_000);
-    rig.group(Rig.RESERVE).forEach(machine -> machine.clockErrorMillis = 0);
+    roots.forEach(machine -> machine.clockErrorMillis = 0);
     rig.run(30_000);
 
     assertThat(rig.leader(Rig.RESERVE).replica().inspect().nowMillis())

@@ -118,6 +118,71 @@ class LogTimeTest {
     assertThat(network.wallMillis() - logMillis(network.leader(Rig.RESERVE))).isBetween(0L, 1_000L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aParentThatOnlyADetourReachesStillHoldsALeapBack(boolean atAStart) {
+    Rig network = Orders.funded(Rig.network(1));
+    Orders.expectInVain(network, Rig.SELLER, "open", HOUR / 2);
+    network.run(5_000);
+    List<Machine> group = network.group(Rig.SELLER);
+    Machine cutOff = network.leader(Rig.SELLER);
+    network.drop =
+        frame -> frame.touches(cutOff) && !frame.from().ledger().equals(frame.to().ledger());
+    if (atAStart) {
+      restart(group, HOUR);
+    } else {
+      group.forEach(machine -> machine.driftTo(HOUR));
+    }
+    network.run(10_000);
+
+    assertThat(network.leader(Rig.SELLER)).isEqualTo(cutOff);
+    assertThat(logMillis(cutOff)).isLessThan(network.wallMillis());
+  }
+
+  @Test
+  void aRootThatStartsAloneWithItsClocksAheadHasTheRightTimeOnceTheyDo() {
+    Rig network = Orders.funded(Rig.network(1));
+    network.group(Rig.CSD).forEach(Machine::kill);
+    restart(network.group(Rig.RESERVE), HOUR);
+    network.run(5_000);
+    assertThat(logMillis(network.leader(Rig.RESERVE))).isLessThan(network.wallMillis());
+
+    network.group(Rig.RESERVE).forEach(machine -> machine.clockErrorMillis = 0);
+    network.run(5_000);
+    assertThat(network.leader(Rig.RESERVE).replica().vouchForClocks())
+        .as("a word for clocks that its processes do not believe yet")
+        .isFalse();
+    network.run(SteadyClock.PROBATION_MILLIS);
+    assertThat(network.wallMillis() - logMillis(network.leader(Rig.RESERVE))).isBetween(0L, 1_000L);
+  }
+
+  @Test
+  void afterAnOutageAChildBearsTheTimeOutWhileTheParentIsSilent() {
+    Rig network = Orders.funded(Rig.network(1));
+    network.group(Rig.CSD).forEach(Machine::kill);
+    network.group(Rig.RESERVE).forEach(Machine::kill);
+    network.run(120_000);
+    long startMillis = network.wallMillis();
+    restart(network.group(Rig.RESERVE), 0);
+
+    Machine at = network.leader(Rig.RESERVE);
+    assertThat(network.runUntil(() -> logMillis(at) >= startMillis)).isLessThan(1_100);
+  }
+
+  @Test
+  void aLedgerThatHearsNobodyAfterItsStartTakesNoLeapEvenAsAParentReturns() {
+    Rig network = Orders.funded(Rig.network(1));
+    Orders.expectInVain(network, Rig.SELLER, "open", HOUR / 2);
+    network.drop = frame -> !frame.from().ledger().equals(frame.to().ledger());
+    restart(network.group(Rig.SELLER), HOUR);
+    network.run(10_000);
+    long healMillis = network.nowMillis;
+    network.drop = frame -> frame.is(LinkFrame.Time.class) && network.nowMillis < healMillis + 700;
+    network.run(10_000);
+
+    assertThat(logMillis(network.leader(Rig.SELLER))).isLessThan(network.wallMillis());
+  }
+
   @Test
   void aLastingStepAheadIsNotFollowedWhileAParentContradictsIt() {
     Rig network = Orders.funded(Rig.network(1));

@@ -196,8 +196,12 @@ public final class LogClock {
 
   /** Whether this machine's clock has stepped unbelieved, or is far from the agreed time. */
   public boolean isOwnClockWrong() {
-    long errorMillis = estimateMillis() - clock.shownMillis();
-    return clock.isStepDoubted() || Math.abs(errorMillis) > ALARMING_MILLIS;
+    return !isShown(estimateMillis()) || clock.isStepDoubted();
+  }
+
+  /** Whether this machine's own clock, believed or not, is near that time. */
+  public boolean isShown(long millis) {
+    return Math.abs(millis - clock.shownMillis()) <= ALARMING_MILLIS;
   }
 
   private boolean isFresh(Reading reading, long nowMillis) {

@@ -120,6 +120,11 @@ public final class LinkEnd {
     return paths.awaitAnswer(nowMillis);
   }
 
+  /** Sends the probes of other paths that are due, and returns when more will be. */
+  long stepPaths(long nowMillis) {
+    return paths.step(nowMillis);
+  }
+
   /** Sends to the replica that last spoke for the neighbour, if any has. */
   public void sendToLeader(LinkFrame frame) {
     if (leader != Vote.NOBODY) {

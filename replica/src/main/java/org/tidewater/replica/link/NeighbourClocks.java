@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import org.tidewater.ledger.Ledger;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.consensus.LogClock;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.port.Observer;
@@ -14,7 +15,8 @@ import org.tidewater.replica.wire.LinkFrame;
 /**
  * A leader's comparison of its agreed time with its parents', or the other root's. A group cannot
  * tell by itself that most of its clocks are wrong, or that they have just been put right. So its
- * log leaps ahead, as after an outage, only if no parent that answers contradicts that.
+ * log leaps ahead, as after an outage, only if no parent that answers contradicts that. While all
+ * are silent it needs a child's word, unless it has clients to serve.
  */
 public final class NeighbourClocks {
   private static final int CALM_MILLIS = 10_000;
@@ -76,6 +78,7 @@ public final class NeighbourClocks {
   private final DescentGauge gauge;
   private final Observer observer;
   private final List<Parent> parents;
+  private final ChildClocks children;
   private long askedMillis;
 
   /** The {@link LogClock#settingMillis setting} with which the parents have been compared. */
@@ -87,6 +90,7 @@ public final class NeighbourClocks {
   /** Since when the group's own clocks have not sufficed to tell the time. */
   private long unsureSinceMillis = NEVER;
 
+  private long servingSinceMillis = NEVER;
   private boolean warned;
 
   public NeighbourClocks(
@@ -107,11 +111,17 @@ public final class NeighbourClocks {
             .filter(ledger.config()::trusts)
             .map(name -> new Parent(links.to(name), uplink.noncesFor(name)))
             .toList();
+    this.children = new ChildClocks(ledger, links, uplink);
     this.askedMillis = nowMillis;
   }
 
-  /** Returns when more is due. Asking in any turn would tell a parent when there is work here. */
-  public long step(long nowMillis) {
+  /**
+   * Returns when more is due. Asking in any turn would tell a parent when there is work here.
+   *
+   * @param serving whether the ledger's books wait for no parent, so that it takes clients' work
+   */
+  public long step(boolean serving, long nowMillis) {
+    servingSinceMillis = serving ? Math.min(servingSinceMillis, nowMillis) : NEVER;
     OptionalLong leap = clock.leapMillis();
     if (leap.isPresent() && isBorneOut(leap.getAsLong(), nowMillis)) {
       clock.accept(leap.getAsLong());
@@ -121,6 +131,7 @@ public final class NeighbourClocks {
     }
     unsureSinceMillis = NEVER;
     warned = false;
+    children.forget();
     parents.forEach(parent -> parent.offsetMillis = NEVER);
     gauge.noteGroup(raft.lastTripMillis(), nowMillis);
     passNewsOn(nowMillis);
@@ -186,8 +197,9 @@ public final class NeighbourClocks {
         contradicted |= itsMillis >= ledger.nowMillis() - LogClock.LEAP_MILLIS;
       }
     }
+    boolean unaided = Math.max(unsureSinceMillis, servingSinceMillis) <= nowMillis - SILENCE_MILLIS;
     return ledger.nowMillis() >= leastMillis
-        || (!contradicted && unsureSinceMillis <= nowMillis - SILENCE_MILLIS);
+        || (!contradicted && (unaided || children.bearOut(leapMillis, nowMillis)));
   }
 
   /** Not before each parent has had its time to bear the leap out. */
@@ -209,15 +221,20 @@ public final class NeighbourClocks {
     }
   }
 
-  /** Follows the group's clocks on an operator's word. Returns false if they show no one time. */
+  /**
+   * Follows the group's clocks on an operator's word, if they go by what this machine shows its
+   * operator. Returns whether the log now does.
+   */
   public boolean overrule() {
-    clock
-        .leapMillis()
-        .ifPresent(leapMillis -> {
-          observer.warn(ledger.config().name() + ": an operator has vouched for its clocks");
-          clock.accept(leapMillis);
-        });
-    return raft.agreedMillis().isPresent();
+    OptionalLong leap = clock.leapMillis();
+    if (leap.isEmpty()) {
+      return raft.agreedMillis().isPresent();
+    } else if (!clock.isShown(leap.getAsLong())) {
+      return false;
+    }
+    observer.warn(ledger.config().name() + ": an operator has vouched for its clocks");
+    clock.accept(leap.getAsLong());
+    return true;
   }
 
   private long enquire(long nowMillis) {
@@ -227,24 +244,41 @@ public final class NeighbourClocks {
         boolean open = unsureSinceMillis != NEVER && !parent.answered;
         parent.end.broadcast(
             open ? new LinkFrame.TimeQuery(parent.nonce) : parent.query(nowMillis));
+        if (open) {
+          parent.end.seekLeader(nowMillis);
+        }
+      }
+      if (unsureSinceMillis <= nowMillis - SILENCE_MILLIS && servingSinceMillis == NEVER) {
+        children.ask();
       }
       unsureSinceMillis = Math.min(unsureSinceMillis, nowMillis);
       askedMillis = nowMillis;
     }
-    return askedMillis + HURRIED_MILLIS;
+    // The links themselves may not be running yet.
+    return parents.stream()
+        .mapToLong(parent -> parent.end.stepPaths(nowMillis))
+        .reduce(askedMillis + HURRIED_MILLIS, Math::min);
   }
 
   /** One that waits to leap says where to, since two roots may be waiting for each other. */
   public void receive(LinkEnd from, int replica, LinkFrame.TimeQuery query) {
-    told.put(from, replica);
+    LedgerName asker = from.link().neighbour();
+    // A parent asks only for the time, and the descent would tell it of the other tree.
+    boolean fromAbove = ledger.config().trusts(asker) && !asker.equals(ledger.config().otherRoot());
+    if (!fromAbove) {
+      told.put(from, replica);
+    }
     OptionalLong agreed = raft.agreedMillis();
     noticeOwnMove();
     (agreed.isPresent() ? agreed : clock.leapMillis())
         .ifPresent(millis ->
-            from.reply(replica, new LinkFrame.Time(query.nonce(), millis, gauge.descent())));
+            from.reply(
+                replica,
+                new LinkFrame.Time(query.nonce(), millis, fromAbove ? null : gauge.descent())));
   }
 
   public void receive(LinkEnd from, LinkFrame.Time answer, long nowMillis) {
+    children.receive(from.link().neighbour(), answer, nowMillis);
     for (Parent parent : parents) {
       if (!parent.end.equals(from)) {
         continue;

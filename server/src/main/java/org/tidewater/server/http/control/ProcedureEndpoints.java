@@ -74,7 +74,8 @@ public final class ProcedureEndpoints {
       throw new ApiException(
           ErrorCode.UNAVAILABLE,
           null,
-          "this replica does not lead, or its group's clocks disagree with each other");
+          "this replica does not lead, or its group's clocks disagree or have just been set;"
+              + " if they have, restart the replicas");
     }
     reply.ok(new Done(true));
   }
