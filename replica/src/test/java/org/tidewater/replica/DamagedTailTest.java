@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.config.Tuning;
 import org.tidewater.replica.wire.PeerMessage;
@@ -55,6 +57,29 @@ class DamagedTailTest {
   void aDamagedLastBatchIsReportedAndNoWordCoversItUntilPeersHaveMadeItGood(Damage damage) {
     loseTheLeaderAndDamageAnAcknowledgedBatch(damage);
     assertThat(holder.warnings).anyMatch(text -> text.contains("ends in a bad batch"));
+    assertNoWordCoversItUntilPeersHaveMadeItGood();
+    behind.cutPower();
+    holder.restartWith(holder.disk);
+    assertThat(holder.replica().vouchForDisk()).isTrue();
+  }
+
+  /** The client is answered only once a later batch calls the write committed. */
+  @ParameterizedTest
+  @EnumSource
+  void soIsDamageToEitherBatchOfAWriteThatItsClientWasToldOf(Damage damage) {
+    rig.commit(leader, Orders.open("main"));
+    behind.paused = true;
+    byte[] before = holder.disk.get(log());
+
+    assertThat(rig.submit(leader, writes().toArray(Command.Request[]::new)))
+        .isInstanceOf(Answer.Ok.class);
+    loseTheLeaderAndDamageWhatFollows(before, damage);
+
+    assertThat(holder.warnings).anyMatch(text -> text.contains("must come from peers"));
+    assertNoWordCoversItUntilPeersHaveMadeItGood();
+  }
+
+  private void assertNoWordCoversItUntilPeersHaveMadeItGood() {
     assertThat(holder.replica().vouchForDisk()).isFalse();
     holder.restartWith(holder.disk);
     assertThat(holder.replica().vouchForDisk()).as("after another start").isFalse();
@@ -64,9 +89,6 @@ class DamagedTailTest {
     leader.start();
     rig.assertAgreed(Rig.CSD);
     assertThat(Orders.has(holder.replica().inspect(), "kept99")).isTrue();
-    behind.cutPower();
-    holder.restartWith(holder.disk);
-    assertThat(holder.replica().vouchForDisk()).isTrue();
   }
 
   @Test
@@ -94,18 +116,26 @@ class DamagedTailTest {
   private void loseTheLeaderAndDamageAnAcknowledgedBatch(Damage damage) {
     rig.commit(leader, Orders.open("main"));
     behind.paused = true;
-    String log = holder.disk.named("wal-").getLast();
-    byte[] before = holder.disk.get(log);
+    byte[] before = holder.disk.get(log());
     long index = leader.status().lastIndex();
     // Or the holder would note the commit, and the entry's batch would not be its last.
     rig.drop = frame -> frame.is(PeerMessage.OnDisk.class);
-    leader
-        .replica()
-        .submit(
-            IntStream.range(0, 200).mapToObj(i -> Orders.issue("kept" + i, Orders.SHARE)).toList(),
-            _ -> {});
+    leader.replica().submit(writes(), _ -> {});
     rig.runUntil(() -> leader.status().appliedIndex() > index);
     rig.drop = _ -> false;
+    loseTheLeaderAndDamageWhatFollows(before, damage);
+  }
+
+  private static List<Command.Request> writes() {
+    return IntStream.range(0, 200).mapToObj(i -> Orders.issue("kept" + i, Orders.SHARE)).toList();
+  }
+
+  private String log() {
+    return holder.disk.named("wal-").getLast();
+  }
+
+  private void loseTheLeaderAndDamageWhatFollows(byte[] before, Damage damage) {
+    String log = log();
     leader.cutPower();
     holder.cutPower();
     behind.paused = false;

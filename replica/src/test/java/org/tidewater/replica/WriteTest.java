@@ -33,17 +33,20 @@ class WriteTest {
 
   @Test
   void aTurnsBatchesShareOneSyncForTheirEntryAndOneForItsCommit() {
-    long index = leader.status().lastIndex();
-    long syncs = leader.host.stats().syncs();
+    // No segment is half full, so no spare one is being made.
+    Rig roomy = new Rig(1, 3, new Tuning(1 << 20, 4 << 20, 64, 200), Rig.CSD).settled();
+    Machine at = roomy.leader(Rig.CSD);
+    long index = at.status().lastIndex();
+    int syncs = at.disk.syncs;
     List<Answer<List<Result>>> answers = new ArrayList<>();
     for (int i = 0; i < 20; i++) {
-      leader.replica().submit(List.of(Orders.open("a" + i), Orders.open("b" + i)), answers::add);
+      at.replica().submit(List.of(Orders.open("a" + i), Orders.open("b" + i)), answers::add);
     }
-    rig.runUntil(() -> answers.size() == 20);
+    roomy.runUntil(() -> answers.size() == 20);
 
     assertThat(answers).containsOnly(new Answer.Ok<>(List.of(Result.DONE, Result.DONE)));
-    assertThat(leader.status().lastIndex()).isEqualTo(index + 1);
-    assertThat(leader.host.stats().syncs()).isEqualTo(syncs + 2);
+    assertThat(at.status().lastIndex()).isEqualTo(index + 1);
+    assertThat(at.disk.syncs).isEqualTo(syncs + 2);
   }
 
   @ParameterizedTest
@@ -206,13 +209,13 @@ class WriteTest {
   void aSpareWithNoClientAppliesInBatchesAndKeepsUpOnceOneLooks() {
     rig.run(5_000);
     List<Integer> steps = stepsTakenByFollowers(() -> {});
-    assertThat(steps.getFirst()).isBetween(3, 8);
+    assertThat(steps.getFirst()).as("once in each 500 ms").isBetween(7, 8);
     assertThat(steps.getLast()).as("the one that confirms each entry").isEqualTo(80);
 
     List<Machine> followers = rig.followers(leader.ledger());
-    assertThat(
-            stepsTakenByFollowers(() -> followers.forEach(at -> at.replica().keepUp())).getFirst())
-        .isGreaterThan(15);
+    steps = stepsTakenByFollowers(() -> followers.forEach(at -> at.replica().keepUp()));
+    assertThat(steps.getFirst()).as("once in each 250 ms").isGreaterThanOrEqualTo(16);
+    assertThat(steps.getLast()).isEqualTo(80);
     rig.run(300);
     assertThat(followers).allMatch(at -> at.status().appliedIndex() == leader.status().lastIndex());
   }
