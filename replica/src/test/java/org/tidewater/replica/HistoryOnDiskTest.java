@@ -382,6 +382,26 @@ class HistoryOnDiskTest {
   }
 
   @Test
+  void postingsThatRotBeforeTheyAreReadBackAreMendedAndHaltNothing() {
+    long sealed = postingsAt(leader).end();
+    int writes = 0;
+    while (postingsAt(leader).end() == sealed) {
+      rig.commit(leader, Orders.issue("fresh" + writes++, Orders.SHARE));
+    }
+    String file = leader.disk.named("postings-").getLast();
+    leader.disk.flipBit(file, leader.disk.get(file).length - 100);
+
+    Orders.write(rig, leader, "later", COUNT);
+
+    awaitWarning(leader, "replaced from a peer");
+    assertWhole(leader, 2 * COUNT + writes);
+  }
+
+  private static Extent postingsAt(Machine machine) {
+    return machine.replica().inspect().extents().getLast();
+  }
+
+  @Test
   void filesGoOnceTheirTimeHasPassed() {
     List<String> first =
         List.of(

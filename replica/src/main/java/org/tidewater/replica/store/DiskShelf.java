@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.tape.Extent;
@@ -31,6 +33,9 @@ import org.tidewater.replica.port.Disk;
 public final class DiskShelf implements Shelf {
   /** Small pages make small files, so that rolling and deleting can be made common. */
   private static final int PAGE_BYTES_PER_PAGE_IN_A_FILE = 16;
+
+  /** More zeros than pad a page of postings, as a rule. */
+  private static final byte[] BLANK = new byte[64];
 
   private final Disk disk;
   private final LedgerName ledger;
@@ -262,13 +267,30 @@ public final class DiskShelf implements Shelf {
         try (Disk.File file = disk.open(fileName(series, from))) {
           long fileBytes = file.size();
           for (long page = from; page < Math.min(end, endOfFile(from)); page++) {
-            if (find(file, fileBytes, series, page) == null) {
+            if (find(file, fileBytes, series, page) != null) {
+              continue;
+            }
+            if (series != Series.POSTINGS || !wasWritten(file, fileBytes, page)) {
               throw new IOException("the disk lost a write to " + fileName(series, page));
             }
+            // No entry reads a posting, so one that has only rotted can wait for a peer's.
+            lost.compareAndSet(null, new Extent(series, page, page + 1));
           }
         }
       }
     }
+  }
+
+  /** What never reached the disk reads as zeros, or lies past the file's end. */
+  private boolean wasWritten(Disk.File file, long fileBytes, long page) throws IOException {
+    if (fileBytes < offset(page) + pageBytes) {
+      return false;
+    }
+    byte[] bytes = file.read(offset(page), pageBytes);
+    return IntStream.iterate(0, at -> at < pageBytes, at -> at + BLANK.length)
+        .noneMatch(at ->
+            Arrays.equals(
+                bytes, at, Math.min(pageBytes, at + BLANK.length), BLANK, 0, BLANK.length));
   }
 
   /** Deletes the files that lie wholly before what a durable snapshot names. */
