@@ -14,7 +14,7 @@ Nothing outside the data directories knew of them.
 
 ## Fix
 
-Each process keeps the position of the last request that it has applied in `known/`, beside `node.json` (`Marks`), and gives it in its greetings. While no log reaches every mark, no replica votes (`Rejoin`),
+Each process keeps the position of the last request or outcome that it has applied in `known/`, beside `node.json` (`Marks`), and gives it in its greetings. While no log reaches every mark, no replica votes (`Rejoin`),
 until a right directory is back or an operator vouches. Nothing leaves the ledger, so no parent learns of local work. [The first version](marks-stop-only-clients.md) had five holes.
 
 If `known/` goes back too, no fix is possible within the promises. Take two runs, one with a local move that is then rolled back on every machine, and one without. Privacy demands that the neighbours saw the same bytes in both, and the machines

@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.answer.ReplicaStatus.Phase;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.wire.Frame;
@@ -149,15 +151,11 @@ class OldDirectoriesTest {
 
   @Test
   void aRestoreGoesOnAndTheDisksThatItReplacedAreThenOld() throws IOException {
-    ByteArrayOutputStream backup = new ByteArrayOutputStream();
-    Rig.<Backup>valueOf(rig.await(group.getFirst().replica()::backUp)).writeTo(backup);
+    MemoryDisk restored = restoredFromNow();
     work();
     restart(machine -> machine.disk);
     restart(machine -> machine.disk);
     List<MemoryDisk> replaced = group.stream().map(machine -> machine.disk).toList();
-    MemoryDisk restored = new MemoryDisk();
-    new BackupReader(new ByteArrayInputStream(backup.toByteArray()))
-        .restore(Rig.ledger(Rig.SELLER), restored);
 
     restart(machine -> machine.equals(group.getLast()) ? restored : new MemoryDisk());
     assertThat(rig.leader(Rig.SELLER).replica().inspect().isFrozen()).isFalse();
@@ -166,6 +164,83 @@ class OldDirectoriesTest {
 
     restart(machine -> replaced.get(group.indexOf(machine)));
     assertWithheld();
+  }
+
+  @Test
+  void aDiskFromTheHistoryThatWasGivenUpIsNeverSplicedIn() {
+    restart(machine -> machine.disk);
+    for (int i = 0; i < 12; i++) {
+      rig.commit(rig.leader(Rig.SELLER), Orders.open("given-up" + i));
+    }
+    Machine returner = rig.leader(Rig.SELLER);
+    MemoryDisk former = returner.disk;
+    restart(this::oldDisk);
+    group.forEach(machine -> machine.replica().vouchForDisk());
+    rig.settled();
+    work();
+
+    restart(machine -> machine.equals(returner) ? former : machine.disk);
+
+    assertThat(returner.status().phase()).isEqualTo(Phase.DIVERGED);
+    assertThat(rig.leader(Rig.SELLER).replica().inspect().accounts(null, null, 99))
+        .anyMatch(path -> path.value().equals("local"))
+        .noneMatch(path -> path.value().startsWith("given-up"));
+  }
+
+  @Test
+  void aRestoreThatIsBehindGivesNothingUp() throws IOException {
+    MemoryDisk restored = restoredFromNow();
+    Orders.trade(rig, "trade");
+    Orders.awaitStatus(rig, Rig.SELLER, "trade", Status.SETTLED);
+    rig.run(5_000);
+    List<MemoryDisk> traded = group.stream().map(machine -> machine.disk.backup()).toList();
+    work();
+    List<MemoryDisk> right = group.stream().map(machine -> machine.disk).toList();
+    restart(machine -> machine.equals(group.getLast()) ? restored : new MemoryDisk());
+    assertThat(rig.leader(Rig.SELLER).replica().inspect().isFrozen()).isTrue();
+
+    restart(machine -> traded.get(group.indexOf(machine)));
+    assertWithheld();
+    restart(machine -> right.get(group.indexOf(machine)));
+    assertServes();
+  }
+
+  @Test
+  void aMarkFromBeforeARestoreStopsNothingAfterIt() throws IOException {
+    MemoryDisk restored = restoredFromNow();
+    restart(machine -> machine.disk);
+    restart(machine -> machine.disk);
+    work();
+    Machine crashed = group.getFirst();
+    rig.drop = frame -> frame.touches(crashed) && !frame.is(Frame.Hello.class);
+    restart(machine -> machine.equals(group.getLast()) ? restored : new MemoryDisk());
+    rig.commit(rig.leader(Rig.SELLER), Orders.open("since"));
+    rig.drop = _ -> false;
+
+    restart(machine -> machine.disk);
+
+    assertServes();
+  }
+
+  @Test
+  void anOutcomeThatATimerBroughtIsMarkedToo() {
+    Orders.expectInVain(rig, Rig.SELLER, "due", 20_000);
+    rig.run(2_000);
+    List<MemoryDisk> open = group.stream().map(machine -> machine.disk.backup()).toList();
+    Orders.awaitStatus(rig, Rig.SELLER, "due", Status.EXPIRED);
+
+    restart(machine -> open.get(group.indexOf(machine)));
+
+    assertWithheld();
+  }
+
+  private MemoryDisk restoredFromNow() throws IOException {
+    ByteArrayOutputStream backup = new ByteArrayOutputStream();
+    Rig.<Backup>valueOf(rig.await(group.getFirst().replica()::backUp)).writeTo(backup);
+    MemoryDisk restored = new MemoryDisk();
+    new BackupReader(new ByteArrayInputStream(backup.toByteArray()))
+        .restore(Rig.ledger(Rig.SELLER), restored);
+    return restored;
   }
 
   private void work() {

@@ -100,19 +100,29 @@ final class AppliedLog {
   }
 
   private void apply(Entry entry) {
+    long outcomes = ledger.outcomeCount();
     EntryBody.apply(
         entry.body(),
         ledger,
         (submission, results) -> {
           lastBatchIndex = entry.index();
-          mark = results.isEmpty() || mark.isAfter(entry.position()) ? mark : entry.position();
+          if (!results.isEmpty()) {
+            raiseMark(entry.position());
+          }
           listener.applied(submission, results);
         });
+    if (ledger.outcomeCount() != outcomes) {
+      raiseMark(entry.position());
+    }
     lineage = lineage.advance(applied, entry.position());
     applied = entry.position();
     commitTerm = raft.term();
     digest = ledger.digest();
     crossCheck.applied(applied, digest);
+  }
+
+  private void raiseMark(Position work) {
+    mark = work.isAfter(mark) ? work : mark;
   }
 
   /** Whether the running digest is still what the last entry left, which is what peers confirm. */
@@ -177,18 +187,9 @@ final class AppliedLog {
     return ledger;
   }
 
-  /** The last entry with a client's request that it has applied, in this life or an earlier one. */
+  /** The last entry with a request or an outcome that it has applied, in this life or before. */
   Position mark() {
     return mark;
-  }
-
-  boolean hasForkedFromMark() {
-    return Fork.isShownBy(applied, lineage, mark);
-  }
-
-  /** For a group that goes on without that entry, which would otherwise stop its next start. */
-  void dropMark() {
-    mark = Position.START;
   }
 
   Position applied() {

@@ -3,6 +3,7 @@ package org.tidewater.replica.member;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.consensus.RaftContext;
@@ -257,12 +258,6 @@ public final class GroupMember {
     if (stage == Stage.RUNNING && !copies.isAwaited(now())) {
       caughtUp = true;
       observer.notice(config.name() + ": caught up at index " + index);
-      if (log.mark().isAfter(raft().last()) || log.hasForkedFromMark()) {
-        observer.warn(
-            "%s: goes on without entry %d, which it once applied"
-                .formatted(config.name(), log.mark().index()));
-        log.dropMark();
-      }
     }
   }
 
@@ -395,20 +390,23 @@ public final class GroupMember {
 
   /** Returns false if the disk is known to be damaged: nobody's word brings back what it lost. */
   public boolean vouch() {
-    if (isGroupOld()) {
-      observer.warn(config.name() + ": an operator has given up the writes that its disks lack");
-      rejoin.waive();
-      return true;
-    }
     if (rejoin.isVoting()) {
       return true;
     }
-    if (context.store().isDoubted()) {
+    if (isGroupOld()) {
+      observer.warn(config.name() + ": an operator has given up the writes that its disks lack");
+      rejoin.waive();
+    } else if (context.store().isDoubted()) {
       observer.warn(config.name() + ": refused an operator's word, since this disk is damaged");
       return false;
+    } else {
+      Position lacked = rejoin.vouch();
+      String loss = lacked == null ? "" : ", though it lacks entry " + lacked.index();
+      observer.warn(config.name() + ": an operator has vouched for this disk" + loss);
     }
-    observer.warn(config.name() + ": an operator has vouched for this disk");
-    rejoin.vouch();
+    if (stage == Stage.RUNNING) {
+      raft().start(rejoin.highestTerm());
+    }
     return true;
   }
 
@@ -474,15 +472,9 @@ public final class GroupMember {
   }
 
   private ReplicaStanding standing() {
+    boolean restored = ledger().recovery().stage() == Recovery.Stage.FROM_BACKUP;
     return new ReplicaStanding(
-        raft().term(), raft().last(), raft().leader(), rejoin.isVoting(), log.mark(), books());
-  }
-
-  private ReplicaStanding.Books books() {
-    if (!ledger().recovery().isServing()) {
-      return ReplicaStanding.Books.RESTORED;
-    }
-    return log.hasForkedFromMark() ? ReplicaStanding.Books.FORKED : ReplicaStanding.Books.ORDINARY;
+        raft().term(), raft().last(), raft().leader(), rejoin.isVoting(), log.mark(), restored);
   }
 
   private final class Greetings implements Sessions.Listener {

@@ -1,8 +1,6 @@
 package org.tidewater.replica.rejoin;
 
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -19,11 +17,15 @@ import org.tidewater.replica.wire.ReplicaStanding;
  *
  * <p>Every disk may be old, and no neighbour hears of local work. So each process also keeps a
  * <em>mark</em> apart from its disk. While no log reaches a mark nobody votes, and with no leader
- * the ledger logs nothing and tells its neighbours nothing.
+ * the ledger logs nothing and tells its neighbours nothing. A group that goes on all the same does
+ * so in a far later term, so its log is past every mark, and no position names two entries.
  */
 public final class Rejoin {
   /** A standing older than this does not show that a peer is there to copy from. */
   private static final int FRESH_MILLIS = 1_000;
+
+  /** More elections than a history that is given up can have had after its last mark. */
+  private static final int TERMS_SKIPPED = 1_000;
 
   private record Report(ReplicaStanding standing, long heardMillis) {}
 
@@ -54,7 +56,8 @@ public final class Rejoin {
     }
     reports.put(peer, new Report(standing, nowMillis));
     highestTerm = Math.max(highestTerm, standing.term());
-    lacked = !voting && !waived && reports.size() == size - 1 ? markBeyondEveryLog() : null;
+    Position unreached = !voting && reportsSuffice() ? leapPastMarks() : null;
+    lacked = waived || isMajorityVoting() || best().restored() ? null : unreached;
     if (reportsSuffice() && lacked == null) {
       // Any sufficient set is safe, and nobody may still hold the end of an earlier set's log.
       Position best = standings().map(ReplicaStanding::last).max(Position::compareTo).orElseThrow();
@@ -67,25 +70,30 @@ public final class Rejoin {
     return reports.size() == size - 1 || isMajorityVoting();
   }
 
-  /** A majority that votes has been past this check, or was vouched for. */
-  private @Nullable Position markBeyondEveryLog() {
-    List<ReplicaStanding> all = Stream.concat(Stream.of(own.get()), standings()).toList();
-    ReplicaStanding best = Collections.max(all, Comparator.comparing(ReplicaStanding::last));
-    Position mark = Collections.max(all.stream().map(ReplicaStanding::mark).toList());
-    boolean lacks =
-        switch (best.books()) {
-          case ORDINARY -> mark.isAfter(best.last());
-          case RESTORED -> false;
-          case FORKED -> true;
-        };
-    return lacks && !isMajorityVoting() ? mark : null;
+  /** Returns the latest mark, if no log that it knows of reaches that. */
+  private @Nullable Position leapPastMarks() {
+    Position mark = withOwn().map(ReplicaStanding::mark).max(Position::compareTo).orElseThrow();
+    if (!mark.isAfter(best().last())) {
+      return null;
+    }
+    highestTerm = Math.max(highestTerm, mark.term() + TERMS_SKIPPED);
+    return mark;
   }
 
+  private ReplicaStanding best() {
+    return withOwn().max(Comparator.comparing(ReplicaStanding::last)).orElseThrow();
+  }
+
+  private Stream<ReplicaStanding> withOwn() {
+    return Stream.concat(Stream.of(own.get()), standings());
+  }
+
+  /** Each has then been past the check of marks, or was vouched for. */
   private boolean isMajorityVoting() {
     return standings().filter(ReplicaStanding::voting).count() > size / 2;
   }
 
-  /** A request that was applied, and that no disk of the group holds; or null. */
+  /** An entry that was applied, and that no disk of the group holds; or null. */
   public @Nullable Position lacked() {
     return voting ? null : lacked;
   }
@@ -119,8 +127,10 @@ public final class Rejoin {
     goal = null;
   }
 
-  public void vouch() {
+  /** Returns a mark that shows the operator's word to be wrong, or null. */
+  public @Nullable Position vouch() {
     voting = true;
+    return leapPastMarks();
   }
 
   public boolean isVoting() {

@@ -7,16 +7,8 @@ import org.tidewater.replica.log.Position;
  *
  * @param leader the leader that it knows of, or {@link Vote#NOBODY}
  * @param voting false while it has not made up for a disk that may be old
- * @param mark the last request that its process has applied, whatever its disk now holds
+ * @param mark the last work that its process has applied, whatever its disk now holds
+ * @param restored its books are as read from a backup, so an operator gives up all that came later
  */
 public record ReplicaStanding(
-    int term, Position last, int leader, boolean voting, Position mark, Books books) {
-  /** What is known of its books beyond where their log ends. */
-  public enum Books {
-    ORDINARY,
-    /** From a backup, and an operator has given up all that came later. */
-    RESTORED,
-    /** They went on without the entry of its mark, so they are from another history. */
-    FORKED
-  }
-}
+    int term, Position last, int leader, boolean voting, Position mark, boolean restored) {}

@@ -74,8 +74,7 @@ class SuccessiveLossesTest {
   }
 
   private static ReplicaStanding standing(Position last, boolean voting) {
-    return new ReplicaStanding(
-        1, last, Vote.NOBODY, voting, Position.START, ReplicaStanding.Books.ORDINARY);
+    return new ReplicaStanding(1, last, Vote.NOBODY, voting, Position.START, false);
   }
 
   private boolean votesWith(Position last) {
