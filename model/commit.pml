@@ -27,6 +27,12 @@
 #ifndef TERMS
 #define TERMS 3
 #endif
+
+/* With this every entry is synced as it comes, and only digests commit, so that five fit three terms. */
+#ifndef DIGESTS_ONLY
+#define DIGESTS_ONLY 0
+#endif
+
 #define MAJORITY (SIZE / 2 + 1)
 
 /* A log of up to two entries is the number 8 * first + second, and 0 is no entry. */
@@ -71,12 +77,13 @@ inline take(from, n) {
   part = prefix(written[from], n);
   if :: from > term[me] -> enter(me, from) :: else fi;
   if :: !extends(log[me], part) -> log[me] = part :: else fi;
-  if :: me != 0 -> disk[me] = log[me] :: else fi
+  if :: me != 0 || DIGESTS_ONLY -> disk[me] = log[me] :: else fi
 }
 
 inline write() {
   printf("> %d writes an entry\n", me);
   log[me] = log[me] + (log[me] -> term[me] : 8 * term[me]);
+  if :: DIGESTS_ONLY -> disk[me] = log[me] :: else fi;
   written[term[me]] = log[me]
 }
 
@@ -117,7 +124,7 @@ active [SIZE] proctype Replica() {
   :: d_step { leads[me] && length(log[me]) < 2 && !watched -> write(); watched = log[me] }
   :: d_step { disk[me] != log[me] -> printf("> %d syncs\n", me); disk[me] = log[me] }
   :: d_step { disk[me] != log[me] -> printf("> %d loses power\n", me); log[me] = disk[me]; leads[me] = false }
-  :: d_step { me != 0 && isOpen && holds && (hasSynced || !with(LEADER_SYNCS_FIRST)) ->
+  :: d_step { me != 0 && !DIGESTS_ONLY && isOpen && holds && (hasSynced || !with(LEADER_SYNCS_FIRST)) ->
        printf("> %d gives its word\n", me); words = words | 1 << me }
   :: d_step { me == 0 && isOpen && holds && (hasSynced || !with(OWN_SYNC_FIRST)) &&
               counted >= (with(A_MAJORITY) -> MAJORITY : 2) -> apply() }
