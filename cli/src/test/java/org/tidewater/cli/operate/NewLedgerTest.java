@@ -2,6 +2,8 @@ package org.tidewater.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,7 +41,15 @@ class NewLedgerTest {
           NetworkFolder.deleteTree(replica.dataDirectory());
           replica.start();
         }
-        assertWaitsForParents();
+        assertRefusedWith("gone back in time");
+
+        replicas.forEach(NodeProcess::kill);
+        for (NodeProcess replica : replicas) {
+          NetworkFolder.deleteTree(replica.dataDirectory());
+          deleteMarks(replica);
+          replica.start();
+        }
+        assertRefusedWith("waits for its parents");
       } finally {
         network.stop();
       }
@@ -56,18 +66,26 @@ class NewLedgerTest {
           NetworkFolder.deleteTree(replica.home().resolve(Known.FOLDER));
           replica.start();
         }
-        assertWaitsForParents();
+        assertRefusedWith("waits for its parents");
       } finally {
         network.stop();
       }
     }
   }
 
-  private void assertWaitsForParents() throws Exception {
+  private static void deleteMarks(NodeProcess replica) throws IOException {
+    try (var marks = Files.newDirectoryStream(replica.home().resolve(Known.FOLDER), "*.marks")) {
+      for (Path file : marks) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  private void assertRefusedWith(String words) throws Exception {
     CommandRun refused =
         new Polling(LocalNetwork.START_TIMEOUT)
-            .poll(() -> open("3"), run -> run.exitCode() == 0 || run.err().contains("parents"));
-    assertThat(refused.err()).contains("waits for its parents");
+            .poll(() -> open("3"), run -> run.exitCode() == 0 || run.err().contains(words));
+    assertThat(refused.err()).contains(words);
   }
 
   private CommandRun open(String seconds) {
