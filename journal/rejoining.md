@@ -83,3 +83,14 @@ The code of `1af77bd`, just before its last rebase, passed these simulator seeds
 
 Seven parts of the change were removed in turn, and the module's tests caught six. The miss was that a replaced machine's answer voids a whole set, which now has a test.
 The change was meant to shrink the code, and added 55 lines.
+
+## Four suspicions, judged by reading
+
+None was reproduced.
+
+| Suspicion | Judgement |
+|---|---|
+| A read error in a segment of the log refuses the start, though the peers are sound | True. The start changes nothing and the ledger goes on, and an empty disk brings the replica back. Taking the error for damage would write the newest segment again without that page, so a passing fault would become a loss |
+| A segment that has grown can be cut at a batch's end unseen | Only the newest, since each other's length is in its successor. That is an old disk, which every start allows for |
+| An append of 1 MiB outlasts the wait for a receipt on a slow link | A receipt now answers part of a frame too, so the connection stays |
+| A link between ledgers has too many bytes in flight | At most 65,536 messages are unacknowledged, and silence brings a question, not a resend |
