@@ -25,6 +25,15 @@ We ran it again once replicas [confirmed their books](confirming-the-books.md) b
 
 The processor time is the same within the noise. The median wait is about 47 ms longer, or 22%, and longer in every run. We did not time the changes one by one.
 
+And again with marks written in each turn, entries weighed by their blocks, and the new liens.
+
+| Build | CPU a trade, ms | Median wait, ms | p99 wait, ms |
+|---|---|---|---|
+| `a0f63cd2` | 0.288, 0.272, 0.270 | 215, 242, 209 | 378, 348, 322 |
+| `b15e615a` | 0.330, 0.305, 0.311 | 274, 265, 265 | 437, 406, 429 |
+
+A trade now takes 14% more processor time, and its median wait is 50 ms longer. Both are outside the spread of the release's runs.
+
 This load is about half the rate that those cores hold, so it says nothing of the peak.
 
 ## Availability
@@ -35,6 +44,7 @@ Each bug's page gives its own cost. The largest are these.
 - A replica that is out of touch with its leader refuses issued tokens, and is not ready.
 - Short trades of funds, and of ledgers with desks, always pause.
 - On a small heap, requests get 429 sooner.
-- A restarted ledger whose only parent's clocks are over a minute behind logs nothing until they are mended.
+- A restarted ledger whose only parent's clocks are over a minute behind logs nothing until they are mended, or an operator vouches for its own.
+- A ledger whose disks are all old or empty stands still, timers and claims too, until an operator acts.
 - Distant or skewed networks refuse near deadlines, and overloaded ones refuse purchases too.
 - A client's new connection costs two more handshakes, and up to half a second if both other replicas hang.
