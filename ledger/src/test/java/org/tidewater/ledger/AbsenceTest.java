@@ -210,6 +210,19 @@ class AbsenceTest {
     assertThat(sales).extracting(Handle::status).containsOnly(SETTLED);
   }
 
+  @Test
+  void aPaymentWhoseReceiverIsVeryLateStillGetsItsTryAmongLowerBids() {
+    SmallBids bids = new SmallBids(net);
+    Split all = split(EURO, SmallBids.BALANCE);
+    Order.Settle receipt = Orders.receipt(all, net.in(70_000));
+    Handle late = net.instruct("beta", receipt.deferred(net.nowMillis + 30_000, false));
+    Handle high = net.instruct("alpha", Orders.payment(all, late, 9));
+
+    bids.pass(45_000);
+
+    assertThat(high.status()).isEqualTo(SETTLED);
+  }
+
   private static List<String> sentInAStall(String seller, boolean sharesAccount) {
     AbsenceTest test = new AbsenceTest();
     TestNetwork net = test.net;

@@ -62,6 +62,24 @@ class KnownWaitsTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "tiny-lien-takes-large-trades-turn",
+      withExceptions = AssertionError.class)
+  void aTinyLienDoesNotTakeALargePaymentsTurnAmongBids() {
+    SmallBids bids = new SmallBids(net);
+    bids.pass(1_000);
+    Handle large = pay(SmallBids.BALANCE, 60_000);
+    for (int round = 0; round < 5; round++) {
+      Order.Settle receipt = Orders.receipt(split(EURO, 1), net.in(HOUR_MILLIS));
+      Handle absent = net.instruct("beta", receipt.deferred(0, true));
+      net.instruct("alpha", Orders.payment(split(EURO, 1), absent, 1));
+      bids.pass(10_000);
+    }
+
+    assertThat(large.status()).isNotEqualTo(SHORT);
+  }
+
   private Handle pay(long cents, long termMillis) {
     Handle receiver = net.instruct("beta", Orders.receipt(split(EURO, cents), net.in(termMillis)));
     net.run();

@@ -71,9 +71,12 @@ final class Party implements Holder.Owner {
       lien().takeFirm();
     } else if (row.isShadowed()) {
       lien().asks();
-    } else if (context.nowMillis() < row.restsUntilMillis() || skipsRetry()) {
+    } else if (context.nowMillis() < row.restsUntilMillis()) {
       setTimer(Math.min(row.restsUntilMillis(), expiryMillis));
       lien().rests();
+    } else if (skipsRetry()) {
+      setTimer(Math.min(row.restsUntilMillis(), expiryMillis));
+      lien().skips();
     } else if (parties.waits().takeTurn(row)) {
       begin();
     } else if (!row.isRefusedPayer()) {

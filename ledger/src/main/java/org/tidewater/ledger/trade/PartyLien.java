@@ -44,6 +44,11 @@ record PartyLien(Parties parties, PartyRow row) {
     }
   }
 
+  /** It keeps its lien however long it has been refused, so that lower locks leave it a try. */
+  void skips() {
+    weaken(Strength.SOFT);
+  }
+
   /** Once a party waits only for its counterparty, it may not hold others up for long. */
   void asks() {
     if (row.priority() > 0) {
