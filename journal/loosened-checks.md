@@ -15,12 +15,12 @@ We compared each with the promise that it tests. One that was weaker was restore
 | free-leg-allowed | With a cheater about, an expired party could gain a leg of any deal for which anybody had sent `SETTLED` | An honest ledger must have settled that very leg there, and the party's ledger must have raised `LEGS_DIFFER` | The promise is that the outcome stands, nothing is paid and an alarm is raised. To forbid the gain would [unbalance the omnibus](limits.md) |
 | buyers-bank | That bottleneck was left out of four tests of overload, and held to 60% of capacity | It is held to 90%, and is back in the two tests of stalls. A flood of a buying branch stands in for the other two | It hid [a bug](bugs/buying-branch-expires.md) |
 | doomed-attempt | Deleted with its feature | Both are back | It hid [a bug](bugs/doomed-attempt.md) |
-| release-warm-up | `due-at-once --release` warmed up with 30,000 releases | No warm-up | A real process gets none. The scenario missed its rate even with it, and has not been run since. Every trade of those runs settled in time, so that is a matter of speed |
+| release-warm-up | `due-at-once --release` warmed up with 30,000 releases | No warm-up | A real process gets none. The scenario missed its rate even with it. Without it, [one crowd in four did not all settle](#a-cold-release) |
 | stray-markers | The scan of files ignored a marker that was no ledger's | Any marker but the ledger's own fails. The scan drops the trailer of each page of the log, so it also finds a name that a page cuts | [The explanation is now shown](#stray-markers) |
 | relay-dials | The relays dropped dials that were given up during a cut | They arrive after the cut again, 10 ms apart | It was the relays that stalled under them, and the product should still meet them |
 | closing-trade | The simulator waited 3 s after healing, for leaders to forget wrong clocks | It trades as soon as the network is at rest. **Within 3 s of a wrong clock's mending, that trade may be found too near,** and one at 3 s must settle | The wait hid [two bugs](bugs/closing-trade.md). No ledger can know in the same instant that a distant clock is mended |
 | `FailoverTest`'s pauses | 4 s apart | 2 s apart | It passes |
-| The browser's wait | 60 s | **Still 60 s** | No promise gives a time for a page. It has not been tried at 30 s again |
+| The browser's wait | 60 s | **Still 60 s** | No promise gives a time for a page. All the console's tests pass at 30 s, but one of them takes 25 s on a busy or a quiet machine, which leaves too little |
 | Chaos's logs | 2 MiB | 256 KiB | They had grown eightfold when each batch began to fill a page of 4 KiB. It passes without that |
 
 ## Two tests of known issues
@@ -42,6 +42,19 @@ Each was written to fail, and was replaced with a weaker one when its bug was fi
 | planned-repeats | A simulated run waits for the repeats that it planned | The closing read was being compared with a later write |
 | driver-resends | The driver resends sales that it had dropped | It offers more work, and excuses none |
 | refitted-tests | Tests of secrets, the console and metrics follow the product | They demand the same of new formats and words |
+
+## A cold release
+
+`due-at-once --release --seed 145128103` with no warm-up, on eight cores that other work shared. Every run missed its rate, and none had a trade half done or a party told late. These are the crowds among all institutions:
+
+| Commit | Capacity a second | Crowd | Settled | In |
+|---|---|---|---|---|
+| `01ac556f` | 29,984 | 149,917 | **89,153** | 15.6 s |
+| `01ac556f` | 10,478 | 52,391 | All | 8.0 s |
+| `a0f63cd2` | 14,697 | 73,484 | All | 13.2 s |
+
+All three settled 5,600 to 6,500 a second. The crowd is sized by a capacity that varied threefold, and at that rate the first could not finish in its time.
+So we think that this is [a slow spell](bugs/slow-spell-refuses.md) and nothing new. That is not proved: 0.2.0 has not met so large a crowd cold, and no run had cores of its own.
 
 ## Stray markers
 
