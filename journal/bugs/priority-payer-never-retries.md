@@ -14,11 +14,11 @@ A refused payer [skips a retry](absent-payments-starve-a-trade.md) while its fun
 
 ## Fix
 
-A payer that skips a retry keeps a soft lien until its next. That does not keep out bids of its own or a higher priority, which can still do the same.
+A payer that skips a retry keeps a soft lien until its next. Bids of a higher priority can still do the same.
 
 ## Test
 
-`AbsenceTest.aPaymentWhoseReceiverIsVeryLateStillGetsItsTryAmongLowerBids`. The case of equal priorities has none.
+`AbsenceTest.aPaymentWhoseReceiverIsVeryLateStillGetsItsTryAmongLowerBids`. `KnownWaitsTest.aPaymentWhoseReceiverIsVeryLateGetsItsTryAmongBidsOfItsOwnPriority` passes too, and `andAmongBidsOfAHigherOne` is expected to fail.
 
 ## Cost
 

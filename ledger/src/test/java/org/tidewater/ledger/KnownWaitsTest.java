@@ -5,6 +5,7 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 import static org.tidewater.ledger.command.Status.EXPIRED;
+import static org.tidewater.ledger.command.Status.SETTLED;
 import static org.tidewater.ledger.command.Status.SHORT;
 
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,32 @@ class KnownWaitsTest {
     }
 
     assertThat(large.status()).isNotEqualTo(SHORT);
+  }
+
+  @Test
+  void aPaymentWhoseReceiverIsVeryLateGetsItsTryAmongBidsOfItsOwnPriority() {
+    assertThat(veryLatePaymentAmongBidsOf(1).status()).isEqualTo(SETTLED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "priority-payer-never-retries", withExceptions = AssertionError.class)
+  void andAmongBidsOfAHigherOne() {
+    assertThat(veryLatePaymentAmongBidsOf(2).status()).isEqualTo(SETTLED);
+  }
+
+  private Handle veryLatePaymentAmongBidsOf(int priority) {
+    SmallBids bids = new SmallBids(net);
+    Order.Settle receipt = Orders.receipt(split(EURO, SmallBids.BALANCE), net.in(70_000));
+    Handle late = net.instruct("beta", receipt.deferred(net.nowMillis + 30_000, false));
+    Handle payment = net.instruct("alpha", Orders.payment(split(EURO, SmallBids.BALANCE), late, 1));
+    bids.pass(70_000, priority);
+    return payment;
+  }
+
+  @Test
+  @ExpectedToFail(value = "earmark-lapses-under-retries", withExceptions = AssertionError.class)
+  void aPurchaseSettlesAmongFortyAbsentPaymentsOnASlowRoute() {
+    assertThat(new ContestRules(new Contest(10_376).play()).breaches()).isEmpty();
   }
 
   private Handle pay(long cents, long termMillis) {

@@ -7,7 +7,7 @@ import static org.tidewater.ledger.TestNetwork.split;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Order;
 
-/** Bids of priority 0 that find no seller, so that a little of alpha's cash is always locked. */
+/** Bids that find no seller, so that a little of alpha's cash is always locked. */
 record SmallBids(TestNetwork net) {
   static final long BALANCE = 100;
   private static final long APART_MILLIS = 125;
@@ -18,10 +18,14 @@ record SmallBids(TestNetwork net) {
   }
 
   void pass(long millis) {
+    pass(millis, 0);
+  }
+
+  void pass(long millis, int priority) {
     for (long left = millis; left > 0; left -= APART_MILLIS) {
       Order.Settle sale = Orders.sale(split(SHARE, 1), net.in(3_600_000), 0);
       Handle absent = net.instruct("beta", sale.deferred(0, true));
-      net.instruct("alpha", Orders.purchase(split(EURO, 1), absent, 0));
+      net.instruct("alpha", Orders.purchase(split(EURO, 1), absent, priority));
       net.pass(APART_MILLIS);
     }
   }
