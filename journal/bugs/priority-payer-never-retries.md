@@ -14,11 +14,11 @@ A refused payer [skips a retry](absent-payments-starve-a-trade.md) while its fun
 
 ## Fix
 
-A payer that skips a retry keeps a soft lien until its next. Bids of a higher priority can still do the same.
+A payer that skips a retry keeps a soft lien until its next. Bids of a higher priority can still do the same. So can lower ones that are about to expire, which pass a soft lien, as the tester of this fix showed.
 
 ## Test
 
-`AbsenceTest.aPaymentWhoseReceiverIsVeryLateStillGetsItsTryAmongLowerBids`. `KnownWaitsTest.aPaymentWhoseReceiverIsVeryLateGetsItsTryAmongBidsOfItsOwnPriority` passes too, and `andAmongBidsOfAHigherOne` is expected to fail.
+`AbsenceTest.aPaymentWhoseReceiverIsVeryLateStillGetsItsTryAmongLowerBids`. `KnownWaitsTest.aPaymentWhoseReceiverIsVeryLateGetsItsTryAmongBidsOfItsOwnPriority` passes too, and the two after it are expected to fail.
 
 ## Cost
 

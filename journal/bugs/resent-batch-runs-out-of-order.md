@@ -28,4 +28,5 @@ If a batch repeats an older move, and a new move ahead of it needs those funds, 
 
 ## A repeat within the batch
 
-The first fix counted a move twice if its batch held it twice, so a refused move could still spend what one behind it had brought. Each reference now counts at its first place: `RefusedMeansNotDoneTest.aMoveThatIsRepeatedInItsBatchCountsOnce`.
+The first fix counted a move twice if its batch held it twice, so a refused move could still spend what one behind it had brought. Counting it at its first place was wrong too, as the tester of that fix showed: it may have been booked at its second.
+It now counts as credited at its last place and debited at its first: `RefusedMeansNotDoneTest.aMoveThatIsRepeatedInItsBatchCountsOnce`, and the test after it.

@@ -83,21 +83,27 @@ class KnownWaitsTest {
 
   @Test
   void aPaymentWhoseReceiverIsVeryLateGetsItsTryAmongBidsOfItsOwnPriority() {
-    assertThat(veryLatePaymentAmongBidsOf(1).status()).isEqualTo(SETTLED);
+    assertThat(veryLatePaymentAmongBidsOf(1, HOUR_MILLIS).status()).isEqualTo(SETTLED);
   }
 
   @Test
   @ExpectedToFail(value = "priority-payer-never-retries", withExceptions = AssertionError.class)
   void andAmongBidsOfAHigherOne() {
-    assertThat(veryLatePaymentAmongBidsOf(2).status()).isEqualTo(SETTLED);
+    assertThat(veryLatePaymentAmongBidsOf(2, HOUR_MILLIS).status()).isEqualTo(SETTLED);
   }
 
-  private Handle veryLatePaymentAmongBidsOf(int priority) {
+  @Test
+  @ExpectedToFail(value = "priority-payer-never-retries", withExceptions = AssertionError.class)
+  void andAmongLowerBidsThatAreAboutToExpire() {
+    assertThat(veryLatePaymentAmongBidsOf(0, 13_000).status()).isEqualTo(SETTLED);
+  }
+
+  private Handle veryLatePaymentAmongBidsOf(int priority, long termMillis) {
     SmallBids bids = new SmallBids(net);
     Order.Settle receipt = Orders.receipt(split(EURO, SmallBids.BALANCE), net.in(70_000));
     Handle late = net.instruct("beta", receipt.deferred(net.nowMillis + 30_000, false));
     Handle payment = net.instruct("alpha", Orders.payment(split(EURO, SmallBids.BALANCE), late, 1));
-    bids.pass(70_000, priority);
+    bids.pass(70_000, priority, termMillis);
     return payment;
   }
 

@@ -18,12 +18,12 @@ record SmallBids(TestNetwork net) {
   }
 
   void pass(long millis) {
-    pass(millis, 0);
+    pass(millis, 0, 3_600_000);
   }
 
-  void pass(long millis, int priority) {
+  void pass(long millis, int priority, long termMillis) {
     for (long left = millis; left > 0; left -= APART_MILLIS) {
-      Order.Settle sale = Orders.sale(split(SHARE, 1), net.in(3_600_000), 0);
+      Order.Settle sale = Orders.sale(split(SHARE, 1), net.in(termMillis), 0);
       Handle absent = net.instruct("beta", sale.deferred(0, true));
       net.instruct("alpha", Orders.purchase(split(EURO, 1), absent, priority));
       net.pass(APART_MILLIS);

@@ -64,7 +64,9 @@ public final class LimitsCommand extends LedgerCommand {
         try {
           client.operator().prepareRaise(Json.name(Limit.MEMORY_MIB), memoryMib).join();
         } catch (CompletionException e) {
-          if (e.getCause() instanceof ApiException refusal && refusal.wasReplied()) {
+          // One that was sent the request is running, though it has not answered in time.
+          if (e.getCause() instanceof ApiException refusal
+              && (refusal.wasReplied() || refusal.error().isInDoubt())) {
             throw refusal.error().retry() ? unsure(replica, refusal) : e;
           }
         }

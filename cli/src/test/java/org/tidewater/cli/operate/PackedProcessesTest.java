@@ -120,6 +120,15 @@ class PackedProcessesTest {
     assertThat(run(raise).exitCode()).isZero();
   }
 
+  @Test
+  void norIsOnePassedOverThatOutlastsAShortTimeout() {
+    network.processes().subList(0, 2).forEach(NodeProcess::kill);
+
+    assertThat(
+            run("limits --raise memory_mib=1000 --timeout 2 --ledger " + ledgers.getFirst()).err())
+        .contains("replica 2 runs but cannot check its heap");
+  }
+
   private OperatorClient operator(Connector connector, LedgerName ledger, int replica)
       throws IOException {
     return connector

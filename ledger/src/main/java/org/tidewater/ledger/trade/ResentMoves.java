@@ -27,12 +27,15 @@ public final class ResentMoves {
   ResentMoves(List<Command> batch, Predicate<Command.Instruct> isBooked) {
     fromBehind = new BigInteger[batch.size()];
     Map<Holding, BigInteger> gained = new LinkedHashMap<>();
-    // A repeat within the batch moves nothing.
+    // A move that the batch repeats was booked at one of its places. To be safe, it counts as
+    // credited at the last and debited at the first.
+    Map<Reference, Integer> lastPlaces = new LinkedHashMap<>();
     Map<Reference, Integer> firstPlaces = new LinkedHashMap<>();
     for (int place = 0; place < batch.size(); place++) {
       Command.Instruct instruct = moveIn(batch.get(place));
       if (instruct != null && isBooked.test(instruct)) {
         firstPlaces.putIfAbsent(instruct.reference(), place);
+        lastPlaces.put(instruct.reference(), place);
       }
     }
     for (int place = batch.size() - 1; place >= 0; place--) {
@@ -41,9 +44,11 @@ public final class ResentMoves {
       if (instruct != null && instruct.order() instanceof Order.Move move) {
         Holding from = new Holding(move.from(), move.leg().asset());
         fromBehind[place] = gained.getOrDefault(from, BigInteger.ZERO);
-        if (firstPlaces.getOrDefault(instruct.reference(), -1) == place) {
-          BigInteger units = BigInteger.valueOf(move.leg().amount().units());
+        BigInteger units = BigInteger.valueOf(move.leg().amount().units());
+        if (lastPlaces.getOrDefault(instruct.reference(), -1) == place) {
           gained.merge(new Holding(move.to(), move.leg().asset()), units, BigInteger::add);
+        }
+        if (firstPlaces.getOrDefault(instruct.reference(), -1) == place) {
           gained.merge(from, units.negate(), BigInteger::add);
         }
       }

@@ -300,6 +300,23 @@ class RefusedMeansNotDoneTest extends WithClient {
   }
 
   @Test
+  void andMayHaveBeenBookedOnlyAtItsSecondPlace() throws IOException {
+    client.open(List.of("c", "d")).join();
+    client.issue(SupplyRequest.of("i", "a", SHARES, 1)).join();
+    MoveRequest pay = MoveRequest.of("pay", "b", "c", SHARES, 1);
+    List<MoveRequest> moves =
+        List.of(
+            pay,
+            MoveRequest.of("on", "c", "d", SHARES, 1),
+            MoveRequest.of("fill", "a", "b", SHARES, 1),
+            pay);
+    client.move(moves).join();
+
+    assertThat(resend("moves/batch", Json.MAPPER.writeValueAsString(Map.of("items", moves))))
+        .contains("unknown_outcome");
+  }
+
+  @Test
   void aCheckRefusesTwoSpellingsOfOneReference() throws Exception {
     String rows = row("Z\u00fcrich", "a", "") + row("Zu\u0308rich", "a", "");
 
