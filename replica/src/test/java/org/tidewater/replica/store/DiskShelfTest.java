@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Page;
@@ -15,6 +16,7 @@ import org.tidewater.ledger.tape.Series;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.MemoryDisk;
 import org.tidewater.replica.Rig;
+import org.tidewater.replica.port.Disk;
 
 /** Which missing pages count as a lost write. */
 class DiskShelfTest {
@@ -51,6 +53,17 @@ class DiskShelfTest {
     assertThat(other.find(Series.POSTINGS, 0)).isNull();
     disk.rename(file.replace("csd", "seller"), file.replace("postings", "outcomes"));
     assertThat(shelf.find(Series.OUTCOMES, 0)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(value = "rotten-padded-page-halts-host", withExceptions = AssertionError.class)
+  void butNotOneOfPostingsThatHasRottedAndEndsInPadding() throws IOException {
+    write(0);
+    try (Disk.File file = disk.open(disk.list().getFirst())) {
+      file.write(Page.HEADER_BYTES, ByteBuffer.wrap(new byte[] {1}));
+    }
+
+    assertThatCode(shelf.takeUnsynced()::syncAll).doesNotThrowAnyException();
   }
 
   private void write(long number) {

@@ -6,6 +6,7 @@ import static org.tidewater.ledger.config.Limits.NO_MEMORY_LIMIT;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.Shortage;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.ProcessMemory.Use;
@@ -36,6 +37,15 @@ class ProcessMemoryTest {
     assertThat(use("full", 104)).isEqualTo(Shortage.EXPECTS);
     assertThat(use("bank", 9)).isNull();
     assertThat(use("root", 9)).isNull();
+    assertThat(use("small", 1)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(value = "long-route-stops-packed-network", withExceptions = AssertionError.class)
+  void norWhenItHasFourAncestorsInTheProcess() {
+    use("full", 104);
+    IntStream.range(0, 4).forEach(ancestor -> use("above-" + ancestor, 9));
+
     assertThat(use("small", 1)).isNull();
   }
 
