@@ -1,4 +1,4 @@
-# A rotten page of postings with long padding halts its host
+# A rotten page of postings with long padding halted its host
 
 ## Found by
 
@@ -10,12 +10,16 @@ Three bytes rotted in a new page that ended in 125 bytes of padding. The process
 
 ## Cause
 
-[The read-back](bad-postings-page-halts-host.md) takes 64 zeros for a write that the disk lost.
+[The read-back](bad-postings-page-halts-host.md) took 64 zeros for a write that the disk lost.
 
 ## Fix
 
-None yet.
+The shelf notes how many runs of 64 zeros each new page of postings had when it was written. Only a page that reads back with more is a lost write.
 
 ## Test
 
-`DiskShelfTest.butNotOneOfPostingsThatHasRottedAndEndsInPadding` is expected to fail.
+`DiskShelfTest.aPageOfPostingsThatHasRottedAndEndsInPaddingIsNotALostWrite`, and `zerosThatRunOnIntoThePaddingAreALostWrite` for the other side.
+
+## Cost
+
+A map entry for each padded page until the next sync of history.

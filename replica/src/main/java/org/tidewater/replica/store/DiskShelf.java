@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -34,7 +35,7 @@ public final class DiskShelf implements Shelf {
   /** Small pages make small files, so that rolling and deleting can be made common. */
   private static final int PAGE_BYTES_PER_PAGE_IN_A_FILE = 16;
 
-  /** More zeros than pad a page of postings, as a rule. */
+  /** Less than any disk writes at once. */
   private static final byte[] BLANK = new byte[64];
 
   private final Disk disk;
@@ -47,6 +48,9 @@ public final class DiskShelf implements Shelf {
 
   /** Of the thread that writes. */
   private final List<Extent> unsynced = new ArrayList<>();
+
+  /** How many blanks pad each unsynced page of postings that has any. Of the same thread. */
+  private final Map<Long, Long> unsyncedBlanks = new HashMap<>();
 
   /** For each tape, the file before which all have been deleted. Of the thread that discards. */
   private final Map<Series, Long> firstFiles = new EnumMap<>(Series.class);
@@ -93,6 +97,10 @@ public final class DiskShelf implements Shelf {
       throw new UncheckedIOException(e);
     }
     noteUnsynced(series, page);
+    long blanks = series == Series.POSTINGS ? blanksIn(bytes) : 0;
+    if (blanks > 0) {
+      unsyncedBlanks.put(page, blanks);
+    }
   }
 
   /** Pages are mostly written in order, so each tape's make one run. */
@@ -225,17 +233,20 @@ public final class DiskShelf implements Shelf {
 
   /** What has been written since the last call, to be made durable on any thread. */
   public Unsynced takeUnsynced() {
-    Unsynced taken = new Unsynced(List.copyOf(unsynced));
+    Unsynced taken = new Unsynced(List.copyOf(unsynced), Map.copyOf(unsyncedBlanks));
     unsynced.clear();
+    unsyncedBlanks.clear();
     return taken;
   }
 
   /** Pages that a crash could still lose. */
   public final class Unsynced {
     private final List<Extent> pages;
+    private final Map<Long, Long> blanks;
 
-    private Unsynced(List<Extent> pages) {
+    private Unsynced(List<Extent> pages, Map<Long, Long> blanks) {
       this.pages = pages;
+      this.blanks = blanks;
     }
 
     /** Throws unless they are now durable, but for any that a snapshot has since let go. */
@@ -279,18 +290,19 @@ public final class DiskShelf implements Shelf {
         }
       }
     }
+
+    /** What never reached the disk lies past the file's end, or reads as more zeros than it had. */
+    private boolean wasWritten(Disk.File file, long fileBytes, long page) throws IOException {
+      return fileBytes >= offset(page) + pageBytes
+          && blanksIn(file.read(offset(page), pageBytes)) <= blanks.getOrDefault(page, 0L);
+    }
   }
 
-  /** What never reached the disk reads as zeros, or lies past the file's end. */
-  private boolean wasWritten(Disk.File file, long fileBytes, long page) throws IOException {
-    if (fileBytes < offset(page) + pageBytes) {
-      return false;
-    }
-    byte[] bytes = file.read(offset(page), pageBytes);
-    return IntStream.iterate(0, at -> at < pageBytes, at -> at + BLANK.length)
-        .noneMatch(at ->
-            Arrays.equals(
-                bytes, at, Math.min(pageBytes, at + BLANK.length), BLANK, 0, BLANK.length));
+  private static long blanksIn(byte[] page) {
+    int size = BLANK.length;
+    return IntStream.range(0, page.length / size)
+        .filter(at -> Arrays.equals(page, at * size, (at + 1) * size, BLANK, 0, size))
+        .count();
   }
 
   /** Deletes the files that lie wholly before what a durable snapshot names. */

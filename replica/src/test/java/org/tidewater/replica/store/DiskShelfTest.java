@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Page;
@@ -56,18 +56,33 @@ class DiskShelfTest {
   }
 
   @Test
-  @ExpectedToFail(value = "rotten-padded-page-halts-host", withExceptions = AssertionError.class)
-  void butNotOneOfPostingsThatHasRottedAndEndsInPadding() throws IOException {
+  void aPageOfPostingsThatHasRottedAndEndsInPaddingIsNotALostWrite() throws IOException {
     write(0);
     try (Disk.File file = disk.open(disk.list().getFirst())) {
       file.write(Page.HEADER_BYTES, ByteBuffer.wrap(new byte[] {1}));
     }
 
     assertThatCode(shelf.takeUnsynced()::syncAll).doesNotThrowAnyException();
+    assertThat(shelf.takeLost()).isEqualTo(new Extent(Series.POSTINGS, 0, 1));
+  }
+
+  @Test
+  void zerosThatRunOnIntoThePaddingAreALostWrite() throws IOException {
+    write(0, 2 * Disk.PAGE_BYTES);
+    try (Disk.File file = disk.open(disk.list().getFirst())) {
+      file.write(Disk.PAGE_BYTES, ByteBuffer.allocate(Disk.PAGE_BYTES));
+    }
+
+    assertThatThrownBy(shelf.takeUnsynced()::syncAll).hasMessageContaining("lost a write");
   }
 
   private void write(long number) {
+    write(number, 0);
+  }
+
+  private void write(long number, int filledBytes) {
     byte[] page = new byte[Limits.DEFAULT.pageBytes()];
+    Arrays.fill(page, 0, filledBytes, (byte) 7);
     ByteBuffer.wrap(page).put((byte) 1).putLong(number);
     Page.seal(page);
     shelf.write(Series.POSTINGS, number, page);
