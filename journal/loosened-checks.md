@@ -77,3 +77,16 @@ Promise 2 excuses only an outage that outlasts the ladder's margins, but both ch
 The outside check let a look-up name a leg to come only once it was overdue, and 93 failed it after [decided-lookup-fails](bugs/decided-lookup-fails.md) was fixed.
 The API had always promised an answer as soon as one leg is booked, so the check demanded that bug. It now accepts such an answer if the look-up first waited its second for the other leg,
 and fails a `not_fresh` once a leg has been booked for 4 s. That finds the bug eleven times in the sample record of 0.2.0.
+
+## An unheard parent
+
+The simulator gave a ledger 3 s from healing to end its `parent_unheard` alarm, even if the parent had no leader in that time. In seed 70031763 at `94b7cd8c`, only one of the cash root's disks had its newest entries,
+so it [waited 3 s for a second opinion](../docs/replication.md) before it gave copies. It had a leader at 3.11 s, and 90 ms later the oracle failed the other root, which asks every 300 ms. No promise was broken.
+
+| Every group is whole | The alarm had to end | It now must end |
+|---|---|---|
+| Within 1.5 s of healing | By 3 s | The same |
+| From 1.5 to 4.5 s | By 3 s, or at once if that had passed | 1.5 s later: a new leader waits a second for its own parents, and is asked every 300 ms |
+| Later | At once | By 6 s, or at once if that has passed |
+
+A first proposal waited with no bound, and was turned down. `OracleTest.catchesAParentThatStaysUnheard` fails a silent parent in each row, and bounds each wait.

@@ -14,14 +14,17 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.simulator.cheat.Interception;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Deal;
+import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.world.OneWayWire;
 import org.tidewater.simulator.world.Violation;
 import org.tidewater.simulator.world.Violation.Promise;
@@ -130,6 +133,33 @@ class OracleTest {
     sim.runUntilSent("bob", Message.Lock.class);
     intercept("bob-custodian", _ -> new LinkFrame.Synced(0, 0));
     assertBreaks(Promise.PROGRESS, sim::finish);
+  }
+
+  @Test
+  void allowsTheAlarmUntilALateParentHasHadTimeToAnswer() {
+    sim.after(3_500, restartBobWhileHisBankIsDown()::heal);
+    sim.oracle().awaitRecovery(3_000);
+    assertThat(sim.health("bob").alarms()).isEmpty();
+    sim.finish();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3100", "3500, 5300", "60000, 6200"})
+  void catchesAParentThatStaysUnheard(int backAfterMillis, int longestWaitMillis) {
+    sim.after(backAfterMillis, restartBobWhileHisBankIsDown()::heal);
+    intercept("bob-bank", _ -> new LinkFrame.Synced(0, 0));
+    long healedMillis = sim.world().timeline().wallMillis();
+    sim.oracle().awaitRecovery(3_000);
+    assertThat(sim.world().timeline().wallMillis() - healedMillis).isLessThan(longestWaitMillis);
+    assertBreaks(Promise.CONSERVATION, sim::heal);
+  }
+
+  private Fault restartBobWhileHisBankIsDown() {
+    Fault outage = sim.faults().cutPower(sim.ledger("bob-bank"));
+    sim.faults().cutPower(sim.ledger("bob")).heal();
+    sim.runFor(5_000);
+    assertThat(sim.health("bob").alarms()).containsOnlyKeys(Alarm.PARENT_UNHEARD);
+    return outage;
   }
 
   private OneWayWire wireFromBob() {

@@ -29,6 +29,12 @@ final class LeftoverJudge {
   /** More than any error that a majority of one ledger's clocks is given. */
   private static final long DRAGGED_CLOCK_MILLIS = 60_000;
 
+  /** A group whose newest entries are on one disk waits 3 s for a second opinion, then copies. */
+  private static final long REGROUPING_MILLIS = 4_500;
+
+  /** A new leader waits a second for its own parents, and its children ask every 300 ms. */
+  private static final long HEARING_MILLIS = 1_500;
+
   private final Cluster cluster;
   private final ClientHistory history;
   private final Trust trust;
@@ -39,11 +45,15 @@ final class LeftoverJudge {
     this.trust = trust;
   }
 
-  /** A ledger whose parent was away until just now has a right to its alarm. */
+  /** A ledger whose parent was away, or had no leader, until just now has a right to its alarm. */
   void awaitRecovery(long limitMillis) {
+    long endMillis = cluster.world().timeline().wallMillis() + limitMillis;
+    var _ = cluster.pollUntil(cluster::isWhole, REGROUPING_MILLIS);
+    long leftMillis = endMillis - cluster.world().timeline().wallMillis();
     var _ =
         cluster.pollUntil(
-            () -> cluster.isWhole() && hearParents() && leftOver().isEmpty(), limitMillis);
+            () -> cluster.isWhole() && hearParents() && leftOver().isEmpty(),
+            Math.max(leftMillis, HEARING_MILLIS));
   }
 
   private boolean hearParents() {

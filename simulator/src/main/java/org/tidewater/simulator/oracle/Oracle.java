@@ -73,7 +73,10 @@ public final class Oracle {
     ending.awaitRest();
   }
 
-  /** Runs a network that has just been healed until it is at rest, or for so long. */
+  /**
+   * Runs a network that has just been healed until it is at rest, or for so long. Only a group that
+   * is late to be whole can stretch that, and to no more than six seconds.
+   */
   public void awaitRecovery(long limitMillis) {
     ending.awaitRecovery(limitMillis);
   }
