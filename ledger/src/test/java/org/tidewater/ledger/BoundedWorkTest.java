@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
@@ -131,6 +132,33 @@ class BoundedWorkTest {
     assertStartsAFewAtATime(
         () -> (int) blocks.stream().filter(block -> block.status() == SETTLED).count());
     assertThat(plain.status()).isEqualTo(PENDING);
+  }
+
+  @Test
+  void blocksExpireAFewAtATime() {
+    openBlocksThatNeverTrade();
+    net.idle("alpha", 600_000);
+    assertTheyHaveEndedAFewAtATime();
+  }
+
+  @Test
+  @ExpectedToFail(value = "expiries-after-a-gap", withExceptions = AssertionError.class)
+  void andSoTheyDoAfterAGapInTheLog() {
+    openBlocksThatNeverTrade();
+    net.nowMillis = deadline.epochMillis();
+    net.idle("alpha", 10_000);
+    assertTheyHaveEndedAFewAtATime();
+  }
+
+  private void openBlocksThatNeverTrade() {
+    Order sale = Orders.sale(Orders.spread(SHARE, accounts, 1), deadline, 5);
+    IntStream.range(0, 400).forEach(_ -> net.instruct("alpha", sale));
+  }
+
+  /** The bound is the simulator's. */
+  private void assertTheyHaveEndedAFewAtATime() {
+    assertThat(net.health("alpha").openInstructions()).isZero();
+    assertThat(net.ledgers.get("alpha").mostWorkOfAnEntry()).isLessThan(330_000);
   }
 
   /** A payment if it has a ticket, and otherwise a receipt. */
