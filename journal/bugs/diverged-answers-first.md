@@ -14,15 +14,34 @@ Replicas compared digests after they had answered.
 
 ## Fix
 
-Nothing leaves until a majority has had the same digest (`Confirmation`): [how that was made cheap](../confirming-the-books.md). A replica in dispute gives no copy. Each table of balances has a checksum, which reads and snapshots verify.
+Nothing leaves until a majority has had the same digest (`Confirmation`): [how that was made cheap](../confirming-the-books.md). A replica in dispute gives no copy.
 
-What is left is damage to another table that is read before any entry depends on it. No peer can dispute what it never computes, so that needs a checksum in every table, or every read run on two replicas. Neither is built,
-and neither would see damage to the answer after its check. A copy is also given unconfirmed when its taker is the only peer left.
+No peer can dispute what it never computes, so damage that was only read, sent on or copied still went unseen. The ledger's flat tables now check themselves (`Damage`), and a failed check ends the process.
+
+| Guard | What has it | Verified |
+|---|---|---|
+| A checksum | Each row, account name, open order, message in an outbox, recent reference and unsealed page of history | At each read, snapshot and copy, and before a page is sealed |
+| A checksum | Each table of balances, and the spent tokens | When the whole table is read, as for any list of balances, snapshot or copy |
+| A parity bit a word, which sees one flipped bit but not two | The indexes, the order of accounts, the counts of cut-offs, recent credits, and what the journal remembers to shorten its lines | At each read |
+
+We first guarded rows, pages and indexes. A test that flips a bit in every element of every array of a ledger then found five more classes, and a table of balances that could hang a search.
+Taking the parity bit of the index of outcomes from its fingerprint doubled its needless page reads and failed `PageIndexTest`, so those bits are kept beside it.
+
+Still open:
+
+- **Plain Java objects**: limits, credentials, link positions, waiting lines, a block's resolved legs, and every table's own counters and references. They have no one place where they are written or read, so each field would need its own check,
+  and Java code cannot check a reference or an object's header at all. Running every read on two replicas would cover them. It is not built, and would not cover copies, or reads of the books as they stand.
+- **One figure read by its key**, which does not verify its table. A rehearsal, a waiter's cause or a posting's running balance can show a damaged balance until the next list of it or snapshot.
+- **An answer after its check**, which no check in the ledger can see. That needs memory that corrects its errors.
+- [A copy that no peer has confirmed](unconfirmed-copy.md).
 
 ## Test
 
-`ConfirmationTest`, `UnconfirmedBooksTest`, `FiguresTest` and `DivergenceTest.theOneThatDiffersGivesNoAnswerFirst`. `KnownIssuesTest.damageThatNoEntryHasMetIsNotRead`, in `replica`, shows what is left, and is expected to fail.
+`ConfirmationTest`, `UnconfirmedBooksTest`, `FiguresTest`, `DamagedMemoryTest` and `DivergenceTest.theOneThatDiffersGivesNoAnswerFirst`. `KnownIssuesTest.damageThatNoEntryHasMetIsNotRead`, in `replica`, changes a limit to show what is left, and is expected to fail.
 
 ## Cost
 
 A commit takes four packets, not two, and a follower that is counted on applies each entry at once. In a group of five it takes half a round trip more, and about twenty packets. Each account takes 8 more bytes.
+
+The later checks add 11 to 17% to the time to apply entries, and 2 to 3 KB of garbage a trade: 65 µs a trade became 72 and 77 in two runs of `experiments/ledger` (`full 1 40000 3`), with both builds side by side on a busy machine.
+A row takes 8 more bytes and a message in an outbox 4, within what they already count as. The index of outcomes keeps a thirty-second of its size on the heap. No stored format or digest changed.

@@ -1,13 +1,17 @@
 package org.tidewater.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.lang.reflect.Field;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.table.DamagedMemoryError;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.ReplicaStatus.Phase;
@@ -180,6 +184,42 @@ class ConfirmationTest {
         .isLessThan(4_000);
     rig.commit(leader, Orders.open("later"));
     assertThat(leader.warnings).anyMatch(text -> text.contains("no peer is there to confirm"));
+  }
+
+  @Test
+  void aDamagedTableEndsItsProcessAndIsNotCopied() throws ReflectiveOperationException {
+    Rig rig = Rig.alone(3);
+    Machine odd = rig.leader(Rig.CSD);
+    Machine gone = rig.followers(Rig.CSD).getFirst();
+    leftBehind(rig, rig.followers(Rig.CSD).getLast());
+    applyUnconfirmed(rig, odd, gone);
+    Object part = odd.replica().inspect();
+    for (String name : List.of("parts", "book", "accounts", "names", "pages")) {
+      Field field = part.getClass().getDeclaredField(name);
+      field.setAccessible(true);
+      part = field.get(part);
+    }
+    int firstLetter = 8;
+    ((byte[][]) part)[0][firstLetter] ^= 1;
+
+    assertThatThrownBy(() -> rig.run(10_000))
+        .isInstanceOf(DamagedMemoryError.class)
+        .hasStackTraceContaining("Copy.toParts");
+  }
+
+  @Test
+  @ExpectedToFail(value = "unconfirmed-copy", withExceptions = AssertionError.class)
+  void wrongBooksAreNotCopiedThoughTheOnlyPeerThatCouldDisputeThemIsGone() {
+    Rig rig = Rig.alone(3);
+    Machine odd = rig.leader(Rig.CSD);
+    Machine gone = rig.followers(Rig.CSD).getFirst();
+    Machine taker = leftBehind(rig, rig.followers(Rig.CSD).getLast());
+    openUnlogged(odd, "unlogged");
+    applyUnconfirmed(rig, odd, gone);
+    rig.run(10_000);
+
+    assertThat(taker.replica().inspect().accounts(null, null, 9))
+        .noneMatch(path -> path.value().equals("unlogged"));
   }
 
   /** It stays cut off, and will need a copy. */

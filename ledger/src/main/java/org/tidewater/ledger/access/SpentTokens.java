@@ -2,6 +2,7 @@ package org.tidewater.ledger.access;
 
 import java.util.Arrays;
 import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.table.Damage;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -11,6 +12,9 @@ final class SpentTokens {
 
   /** In rising order. */
   private long[] marks = {};
+
+  /** Only entries search the marks, so this is verified only as they are written out. */
+  private long sum;
 
   boolean contains(Grant grant) {
     return Arrays.binarySearch(marks, grant.tokenMark()) >= 0;
@@ -26,10 +30,12 @@ final class SpentTokens {
       marks = Arrays.copyOf(marks, marks.length + 1);
       System.arraycopy(marks, place, marks, place + 1, marks.length - place - 1);
       marks[place] = grant.tokenMark();
+      sum += grant.tokenMark();
     }
   }
 
   void write(ByteWriter out) {
+    Damage.check(Arrays.stream(marks).sum() == sum, "the list of spent tokens");
     out.writeInt(marks.length);
     Arrays.stream(marks).forEach(out::writeLong);
   }
@@ -37,5 +43,6 @@ final class SpentTokens {
   void restore(ByteReader in) {
     marks = new long[in.readCount()];
     Arrays.setAll(marks, _ -> in.readLong());
+    sum = Arrays.stream(marks).sum();
   }
 }

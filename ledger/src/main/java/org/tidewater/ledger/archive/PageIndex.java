@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.table.Damage;
 import org.tidewater.ledger.table.Digests;
 
 /**
@@ -129,6 +130,10 @@ final class PageIndex {
    */
   private static final class Table {
     private final ByteBuffer[] segments;
+
+    /** For each segment, the parity of each slot, which has no bit to spare for it. */
+    private final long[][] parities;
+
     private final int mask;
     private final long firstPage;
     private long lastPage;
@@ -136,6 +141,7 @@ final class PageIndex {
 
     Table(ByteBuffer[] segments, int capacity, long firstPage) {
       this.segments = segments;
+      this.parities = new long[segments.length][Math.min(capacity, SEGMENT_SLOTS) / Long.SIZE];
       this.mask = capacity - 1;
       this.firstPage = firstPage;
     }
@@ -155,6 +161,7 @@ final class PageIndex {
         int there = at(slot);
         if (Integer.compareUnsigned(there, homeless) < 0) {
           segments[slot >>> SEGMENT_BITS].putInt(offset(slot), homeless);
+          parities[slot >>> SEGMENT_BITS][parityWord(slot)] ^= parity(there ^ homeless) << slot;
           homeless = there;
         }
       }
@@ -180,7 +187,18 @@ final class PageIndex {
     }
 
     private int at(int slot) {
-      return segments[slot >>> SEGMENT_BITS].getInt(offset(slot));
+      int word = segments[slot >>> SEGMENT_BITS].getInt(offset(slot));
+      long kept = (parities[slot >>> SEGMENT_BITS][parityWord(slot)] >>> slot) & 1;
+      Damage.check(parity(word) == kept, "the index of outcomes");
+      return word;
+    }
+
+    private static long parity(int word) {
+      return Integer.bitCount(word) & 1;
+    }
+
+    private static int parityWord(int slot) {
+      return (slot & (SEGMENT_SLOTS - 1)) / Long.SIZE;
     }
 
     private static int offset(int slot) {

@@ -8,6 +8,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.table.Damage;
 import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Compact;
@@ -19,6 +20,8 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 final class AccountNames {
   static final int NONE = -1;
+
+  private static final String NAME = "an account's name";
 
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -69,9 +72,11 @@ final class AccountNames {
     long digest = digestOf(path);
     Index index = indexOf(digest);
     for (int at = index.first(digest); at != Index.END; at = index.next(digest, at)) {
+      int account = accountAt(index.slot(at));
+      Damage.check(addressOf(account) == index.slot(at), NAME);
       if (isAt(index.slot(at), path.value())) {
         lastPath = path;
-        lastAccount = accountAt(index.slot(at));
+        lastAccount = account;
         return lastAccount;
       }
     }
@@ -144,15 +149,27 @@ final class AccountNames {
   }
 
   byte[] bytes(int account) {
-    int address = (int) entries[account];
+    int address = addressOf(account);
     int from = start(address) + NAME_AT;
     return Arrays.copyOfRange(page(address), from, from + length(address));
   }
 
   void write(int account, ByteWriter out) {
-    int address = (int) entries[account];
+    int address = addressOf(account);
     Compact.writeNumber(length(address), out);
     out.writeRaw(page(address), start(address) + NAME_AT, length(address));
+  }
+
+  /** The hash code serves as the record's checksum. */
+  private int addressOf(int account) {
+    int address = (int) entries[account];
+    byte[] page = page(address);
+    int hash = 0;
+    for (int at = start(address) + NAME_AT, end = at + length(address); at < end; at++) {
+      hash = 31 * hash + Byte.toUnsignedInt(page[at]);
+    }
+    Damage.check(hash == hash(account) && accountAt(address) == account, NAME);
+    return address;
   }
 
   int hash(int account) {
@@ -160,7 +177,7 @@ final class AccountNames {
   }
 
   boolean is(int account, AccountPath path) {
-    return isAt((int) entries[account], path.value());
+    return isAt(addressOf(account), path.value());
   }
 
   private boolean isAt(int address, String name) {
@@ -169,7 +186,7 @@ final class AccountNames {
 
   /** Whether the account comes before the path, is at or under it (0), or comes after all that. */
   int compare(int account, AccountPath path) {
-    return compareAt((int) entries[account], path.value());
+    return compareAt(addressOf(account), path.value());
   }
 
   private int compareAt(int address, String path) {

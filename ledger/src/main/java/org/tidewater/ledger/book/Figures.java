@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.tidewater.ledger.context.Invariant;
+import org.tidewater.ledger.table.Damage;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.value.Amount;
@@ -22,12 +23,12 @@ final class Figures {
   // The first word is the number of rows, below the generation that may change the table.
   private static final int HEADER = 2;
 
-  /**
-   * The second is a checksum. No peer sees a figure that is only read, so none could dispute it.
-   */
+  /** The second is a checksum. */
   private static final int CHECK = 1;
 
   private static final long ODD = 0x9e3779b97f4a7c15L;
+
+  private static final String TABLE = "a table of figures";
 
   private static final int FIRST = 1;
   private static final int SECOND = 2;
@@ -122,15 +123,17 @@ final class Figures {
 
   /** Linear, so that a change moves the checksum without reading it from damaged numbers. */
   private static long weigh(long key, long first, long second) {
-    return (2 * key + 1) * (first + ODD * second);
+    return (2 * (key ^ (key >>> Integer.SIZE)) + 1) * (first + ODD * second);
   }
 
   private static void verify(long[] table) {
     long sum = 0;
+    int rows = 0;
     for (int row = HEADER; row < table.length; row += WIDTH) {
+      rows += table[row] == FREE ? 0 : 1;
       sum += weigh(table[row], table[row + FIRST], table[row + SECOND]);
     }
-    Invariant.check(sum == table[CHECK], "a table of figures is damaged in memory");
+    Damage.check(sum == table[CHECK] && rows == size(table), TABLE);
   }
 
   /** Adds an account's figures to a sum, as {@link #add} does. */
@@ -148,6 +151,8 @@ final class Figures {
 
   private long[] remove(long[] table, int row) {
     if (size(table) == 1) {
+      // The checksum goes with the table, and would take the only sign of damage with it.
+      Damage.check(table[CHECK] == 0, TABLE);
       return NONE;
     }
     // Moves back those that probed past the gap, so that no search stops short of them.
@@ -184,9 +189,11 @@ final class Figures {
 
   /** Where this key's row starts, or else the free one where it belongs. */
   private int find(long[] table, long key) {
-    int row = home(table, key);
+    int home = home(table, key);
+    int row = home;
     while (table[row] != key && table[row] != FREE) {
       row = next(table, row);
+      Damage.check(row != home, TABLE);
     }
     return row;
   }

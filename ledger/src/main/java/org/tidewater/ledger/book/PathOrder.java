@@ -5,6 +5,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.table.Damage;
 
 /**
  * The accounts in order of path, in runs that are replaced and never changed. A place is a run's
@@ -13,6 +14,7 @@ import org.tidewater.ledger.command.AccountPath;
 final class PathOrder {
   private static final int OFFSET_BITS = 8;
   private static final int LONGEST_RUN = 1 << OFFSET_BITS;
+  private static final int PARITY = Integer.MIN_VALUE;
 
   private final AccountNames names;
   private int[][] runs = {};
@@ -28,7 +30,11 @@ final class PathOrder {
   }
 
   int accountAt(int place) {
-    return runs[place >>> OFFSET_BITS][offset(place)];
+    return accountAt(place >>> OFFSET_BITS, offset(place));
+  }
+
+  private int accountAt(int run, int offset) {
+    return (int) Damage.checkParity(runs[run][offset], "the order of accounts") & ~PARITY;
   }
 
   int next(int place) {
@@ -75,8 +81,8 @@ final class PathOrder {
 
   /** The first place whose account passes a test that all later ones pass too. */
   private int first(IntPredicate test) {
-    int run = least(runCount, at -> test.test(runs[at][0])) - 1;
-    return run < 0 ? 0 : placeOf(run, least(runs[run].length, at -> test.test(runs[run][at])));
+    int run = least(runCount, at -> test.test(accountAt(at, 0))) - 1;
+    return run < 0 ? 0 : placeOf(run, least(runs[run].length, at -> test.test(accountAt(run, at))));
   }
 
   private static int least(int count, IntPredicate test) {
@@ -93,8 +99,9 @@ final class PathOrder {
   }
 
   void insert(int place, int account) {
+    int word = (int) Damage.withParity(account, PARITY);
     if (place == end() && (runCount == 0 || runs[runCount - 1].length == LONGEST_RUN)) {
-      insertRun(runCount, new int[] {account});
+      insertRun(runCount, new int[] {word});
       return;
     }
     int run = Math.min(place >>> OFFSET_BITS, runCount - 1);
@@ -102,7 +109,7 @@ final class PathOrder {
     int offset = place == end() ? old.length : offset(place);
     int[] longer = Arrays.copyOf(old, old.length + 1);
     System.arraycopy(old, offset, longer, offset + 1, old.length - offset);
-    longer[offset] = account;
+    longer[offset] = word;
     if (longer.length <= LONGEST_RUN) {
       runs[run] = longer;
     } else {

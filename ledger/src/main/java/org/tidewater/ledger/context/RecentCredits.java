@@ -1,10 +1,10 @@
 package org.tidewater.ledger.context;
 
-import java.util.Arrays;
 import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Salt;
+import org.tidewater.ledger.table.Words;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.wire.ByteReader;
@@ -49,7 +49,7 @@ public final class RecentCredits {
   private final Index index = new Index();
 
   /** The rows end to end, in an order that follows from the log alone. */
-  private long[] words = {};
+  private final Words words = new Words(0);
 
   private int usedWords;
   private int liveWords;
@@ -78,14 +78,15 @@ public final class RecentCredits {
     int last = offsetOf(leg.amount().units());
     int knownWidth = known == NONE ? 0 : widthOf(known);
     int row = last + GAP < knownWidth ? known : append(leg.asset(), last + GAP + 1, known);
-    words[row + TOTAL_BEFORE] = totalBefore;
+    words.set(row + TOTAL_BEFORE, totalBefore);
     for (int offset = 0; offset <= last; offset += CLASS_WIDTH) {
       int at = row + offset;
-      words[at + GAP] =
+      words.set(
+          at + GAP,
           offset + GAP < knownWidth
-              ? smooth(words[at + GAP], nowMillis - words[at + LATEST])
-              : UNKNOWN;
-      words[at + LATEST] = nowMillis;
+              ? smooth(words.get(at + GAP), nowMillis - words.get(at + LATEST))
+              : UNKNOWN);
+      words.set(at + LATEST, nowMillis);
     }
   }
 
@@ -100,7 +101,7 @@ public final class RecentCredits {
   public void returned(Asset asset) {
     int known = find(asset);
     int row = known != NONE ? known : append(asset, TOTAL_BEFORE + 1, NONE);
-    words[row + TOTAL_BEFORE] = UNKNOWN;
+    words.set(row + TOTAL_BEFORE, UNKNOWN);
   }
 
   /**
@@ -109,7 +110,7 @@ public final class RecentCredits {
    */
   public boolean couldPointToACredit(Leg leg) {
     int row = find(leg.asset());
-    return row != NONE && words[row + TOTAL_BEFORE] >= leg.amount().units();
+    return row != NONE && words.get(row + TOTAL_BEFORE) >= leg.amount().units();
   }
 
   /** The recent gap between credits that are not tiny beside this leg, or the largest long. */
@@ -118,7 +119,7 @@ public final class RecentCredits {
     int at = offsetOf(leg.amount().units() / COVER_PARTS);
     return row == NONE || widthOf(row) <= at + GAP
         ? UNKNOWN
-        : Math.max(words[row + at + GAP], nowMillis - words[row + at + LATEST]);
+        : Math.max(words.get(row + at + GAP), nowMillis - words.get(row + at + LATEST));
   }
 
   private static int offsetOf(long units) {
@@ -146,7 +147,7 @@ public final class RecentCredits {
       sum +=
           row == Rows.NONE
               ? 0
-              : words[row] + words[Math.min(row + Rows.WORDS_A_LINE, usedWords - 1)];
+              : words.touch(row) + words.touch(Math.min(row + Rows.WORDS_A_LINE, usedWords - 1));
     }
     assets.clear();
     return sum;
@@ -155,7 +156,7 @@ public final class RecentCredits {
   private int find(Asset asset) {
     long digest = digestOf(asset);
     for (int at = index.first(digest); at != Index.END; at = index.next(digest, at)) {
-      if (words[index.slot(at) + ASSET] == asset.packed()) {
+      if (words.get(index.slot(at) + ASSET) == asset.packed()) {
         return index.slot(at);
       }
     }
@@ -163,7 +164,7 @@ public final class RecentCredits {
   }
 
   private int widthOf(int row) {
-    return TOTAL_BEFORE + (int) words[row + LENGTH];
+    return TOTAL_BEFORE + (int) words.get(row + LENGTH);
   }
 
   /** Gives an asset a row at the end, with all that its old one said if it had one. */
@@ -171,19 +172,21 @@ public final class RecentCredits {
     int row = usedWords;
     usedWords += width;
     liveWords += width - (old == NONE ? 0 : widthOf(old));
-    if (usedWords > words.length) {
-      words = Arrays.copyOf(words, usedWords + usedWords / 2);
+    if (usedWords > words.length()) {
+      words.growTo(usedWords + usedWords / 2);
     }
     long digest = digestOf(asset);
     if (old == NONE) {
       assets++;
     } else {
-      System.arraycopy(words, old, words, row, widthOf(old));
-      words[old + ASSET] = MOVED;
+      for (int at = 0; at < widthOf(old); at++) {
+        words.set(row + at, words.get(old + at));
+      }
+      words.set(old + ASSET, MOVED);
       index.remove(digest, old);
     }
-    words[row + ASSET] = asset.packed();
-    words[row + LENGTH] = (long) width - TOTAL_BEFORE;
+    words.set(row + ASSET, asset.packed());
+    words.set(row + LENGTH, (long) width - TOTAL_BEFORE);
     index.add(digest, row);
     return row;
   }
@@ -191,10 +194,10 @@ public final class RecentCredits {
   void write(ByteWriter out) {
     out.writeInt(assets);
     for (int row = 0; row < usedWords; row += widthOf(row)) {
-      if (words[row + ASSET] != MOVED) {
-        out.writeLong(words[row + ASSET]).writeByte((int) words[row + LENGTH]);
+      if (words.get(row + ASSET) != MOVED) {
+        out.writeLong(words.get(row + ASSET)).writeByte((int) words.get(row + LENGTH));
         for (int at = TOTAL_BEFORE; at < widthOf(row); at++) {
-          out.writeLong(words[row + at]);
+          out.writeLong(words.get(row + at));
         }
       }
     }
@@ -204,7 +207,7 @@ public final class RecentCredits {
     for (int left = in.readCount(); left > 0; left--) {
       int row = append(Asset.read(in), TOTAL_BEFORE + in.readByte(), NONE);
       for (int at = TOTAL_BEFORE; at < widthOf(row); at++) {
-        words[row + at] = in.readLong();
+        words.set(row + at, in.readLong());
       }
     }
   }

@@ -2,6 +2,7 @@ package org.tidewater.ledger.link;
 
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import org.tidewater.ledger.table.Damage;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageCodec;
 import org.tidewater.protocol.message.MessageRun;
@@ -19,6 +20,9 @@ final class Outbox {
 
   /** Where each message starts, and then where the last one ends. */
   private int[] starts = new int[FEWEST];
+
+  /** Of each message. The running digest has it as it was made, and not as it is sent. */
+  private int[] checksums = new int[FEWEST];
 
   private int count;
 
@@ -42,14 +46,22 @@ final class Outbox {
     MessageCodec.write(message, bytes);
     if (++count == starts.length) {
       starts = Arrays.copyOf(starts, 2 * count);
+      checksums = Arrays.copyOf(checksums, 2 * count);
     }
     starts[count] = bytes.size();
+    byte[] written = bytes.copy(starts[count - 1], starts[count]);
+    checksums[count - 1] = Damage.checksum(written, 0, written.length);
   }
 
   MessageRun copy(int skipped, int limit) {
     int from = spent + skipped;
     int size = Math.min(limit, count - from);
-    return MessageRun.wrap(bytes.copy(starts[from], starts[from + size]), size);
+    byte[] run = bytes.copy(starts[from], starts[from + size]);
+    for (int i = from; i < from + size; i++) {
+      int checksum = Damage.checksum(run, starts[i] - starts[from], starts[i + 1] - starts[i]);
+      Damage.check(checksum == checksums[i], "a message in an outbox");
+    }
+    return MessageRun.wrap(run, size);
   }
 
   void drop(int oldest) {
@@ -64,10 +76,12 @@ final class Outbox {
     for (int i = 0; i <= count; i++) {
       starts[i] = starts[spent + i] - dropped;
     }
+    System.arraycopy(checksums, spent, checksums, 0, count);
     spent = 0;
     if (count == 0 && starts.length > MOST_KEPT) {
       bytes = new ByteWriter();
       starts = new int[FEWEST];
+      checksums = new int[FEWEST];
     }
   }
 }

@@ -1,7 +1,7 @@
 package org.tidewater.ledger.posting;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.table.Words;
 import org.tidewater.protocol.value.HashLock;
 
 /**
@@ -13,36 +13,36 @@ final class HashSlots {
   private static final int WORDS = 4;
 
   /** Zeros in an empty slot. No secret opens that hash. */
-  private final long[] words;
+  private final Words words;
 
   HashSlots(int slots) {
-    words = new long[WORDS * slots];
+    words = new Words(WORDS * slots);
   }
 
   boolean has(int slot, HashLock hash) {
     int at = WORDS * slot;
-    return words[at] == hash.word0()
-        && words[at + 1] == hash.word1()
-        && words[at + 2] == hash.word2()
-        && words[at + 3] == hash.word3();
+    return words.get(at) == hash.word0()
+        && words.get(at + 1) == hash.word1()
+        && words.get(at + 2) == hash.word2()
+        && words.get(at + 3) == hash.word3();
   }
 
   @Nullable HashLock get(int slot) {
     int at = WORDS * slot;
-    return (words[at] | words[at + 1] | words[at + 2] | words[at + 3]) == 0
+    return (words.get(at) | words.get(at + 1) | words.get(at + 2) | words.get(at + 3)) == 0
         ? null
-        : new HashLock(words[at], words[at + 1], words[at + 2], words[at + 3]);
+        : new HashLock(words.get(at), words.get(at + 1), words.get(at + 2), words.get(at + 3));
   }
 
   void set(int slot, HashLock hash) {
     int at = WORDS * slot;
-    words[at] = hash.word0();
-    words[at + 1] = hash.word1();
-    words[at + 2] = hash.word2();
-    words[at + 3] = hash.word3();
+    words.set(at, hash.word0());
+    words.set(at + 1, hash.word1());
+    words.set(at + 2, hash.word2());
+    words.set(at + 3, hash.word3());
   }
 
   void clear() {
-    Arrays.fill(words, 0);
+    words.clear();
   }
 }

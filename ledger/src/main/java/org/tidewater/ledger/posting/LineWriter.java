@@ -3,7 +3,6 @@ package org.tidewater.ledger.posting;
 import static org.tidewater.ledger.posting.LineFormat.SLOTS;
 
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
@@ -11,6 +10,7 @@ import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.table.Words;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.ledger.tape.Tape;
 import org.tidewater.protocol.value.Asset;
@@ -33,12 +33,12 @@ final class LineWriter {
   private final Tape tape;
   private final boolean booksBothLegs;
   private final ByteWriter line = new ByteWriter();
-  private final long[] parentPositions = new long[2];
+  private final Words parentPositions = new Words(2);
 
   /** Empty until wanted, as is the next. */
-  private long[] accounts = {};
+  private final Words accounts = new Words(0);
 
-  private long[] assets = {};
+  private final Words assets = new Words(0);
   private long sequence;
   private long timeMillis;
   private @Nullable ClientId client;
@@ -59,13 +59,13 @@ final class LineWriter {
     makeSlots();
     int accountSlot = slotOf(account.pathHash());
     int at = ACCOUNT_WORDS * accountSlot;
-    boolean known = accounts[at] == account.id() + 1L;
+    boolean known = accounts.get(at) == account.id() + 1L;
     // A balance that does not add up is spelt out, so an audit still finds it.
     boolean continued =
         known
-            && accounts[at + ASSET] == asset.packed()
-            && accounts[at + BALANCE] + amount == balance;
-    boolean newAsset = !continued && assets[slotOf(asset.packed())] != asset.packed();
+            && accounts.get(at + ASSET) == asset.packed()
+            && accounts.get(at + BALANCE) + amount == balance;
+    boolean newAsset = !continued && assets.get(slotOf(asset.packed())) != asset.packed();
     int flags = flags(nowMillis, amount, cause);
     int news =
         news(cause) | (known ? 0 : LineFormat.NEW_ACCOUNT) | (newAsset ? LineFormat.NEW_ASSET : 0);
@@ -75,8 +75,8 @@ final class LineWriter {
     }
     line.writeByte(accountSlot);
     if (!known) {
-      accounts[at] = account.id() + 1L;
-      accounts[at + CHILD_POSITION] = 0;
+      accounts.set(at, account.id() + 1L);
+      accounts.set(at + CHILD_POSITION, 0);
       account.writePath(line);
     }
     if (!continued) {
@@ -86,8 +86,8 @@ final class LineWriter {
     if (!continued) {
       Compact.writeNumber(balance, line);
     }
-    accounts[at + ASSET] = asset.packed();
-    accounts[at + BALANCE] = balance;
+    accounts.set(at + ASSET, asset.packed());
+    accounts.set(at + BALANCE, balance);
     writePosition(cause.parentPosition(), parentPositions, LineFormat.treeOf(asset));
     writePosition(cause.childPosition(), accounts, at + CHILD_POSITION);
     writeProof(cause.proof(), flags);
@@ -123,15 +123,15 @@ final class LineWriter {
   private void writeAsset(Asset asset, boolean isNew) {
     line.writeByte(slotOf(asset.packed()));
     if (isNew) {
-      assets[slotOf(asset.packed())] = asset.packed();
+      assets.set(slotOf(asset.packed()), asset.packed());
       asset.write(line);
     }
   }
 
-  private void writePosition(long position, long[] lasts, int at) {
+  private void writePosition(long position, Words lasts, int at) {
     if (position != 0) {
-      Compact.writeNear(position, lasts[at], line);
-      lasts[at] = position;
+      Compact.writeNear(position, lasts.get(at), line);
+      lasts.set(at, position);
     }
   }
 
@@ -182,16 +182,16 @@ final class LineWriter {
   }
 
   private void makeSlots() {
-    if (assets.length == 0) {
-      accounts = new long[ACCOUNT_WORDS * SLOTS];
-      assets = new long[SLOTS];
+    if (assets.length() == 0) {
+      accounts.growTo(ACCOUNT_WORDS * SLOTS);
+      assets.growTo(SLOTS);
     }
   }
 
   void beginCheckpoint() {
-    Arrays.fill(parentPositions, 0);
-    Arrays.fill(accounts, 0);
-    Arrays.fill(assets, 0);
+    parentPositions.clear();
+    accounts.clear();
+    assets.clear();
     client = null;
     proven.clear();
     recent = null;
@@ -224,21 +224,25 @@ final class LineWriter {
   void write(ByteWriter out) {
     out.writeLong(sequence).writeLong(timeMillis).writeNullable(proven.get(0), HashLock::write);
     out.writeNullable(client, ClientId::write).writeNullable(recent, RecentProofs::write);
-    out.writeLong(parentPositions[0]).writeLong(parentPositions[1]);
+    out.writeLong(parentPositions.get(0)).writeLong(parentPositions.get(1));
     out.writeList(
-        IntStream.range(0, assets.length)
+        IntStream.range(0, assets.length())
             .map(slot -> ACCOUNT_WORDS * slot)
-            .filter(at -> accounts[at] != 0)
+            .filter(at -> accounts.get(at) != 0)
             .boxed()
             .toList(),
         (at, to) -> {
-          book.account((int) accounts[at] - 1).path().write(to);
+          book.account((int) accounts.get(at) - 1).path().write(to);
           for (int word = 1; word < ACCOUNT_WORDS; word++) {
-            Compact.writeNumber(accounts[at + word], to);
+            Compact.writeNumber(accounts.get(at + word), to);
           }
         });
     out.writeList(
-        Arrays.stream(assets).filter(packed -> packed != 0).mapToObj(Asset::new).toList(),
+        IntStream.range(0, assets.length())
+            .mapToLong(assets::get)
+            .filter(packed -> packed != 0)
+            .mapToObj(Asset::new)
+            .toList(),
         Asset::write);
   }
 
@@ -257,16 +261,17 @@ final class LineWriter {
     }
     client = in.readNullable(ClientId::read);
     recent = in.readNullable(RecentProofs::read);
-    Arrays.setAll(parentPositions, _ -> in.readLong());
+    parentPositions.set(0, in.readLong());
+    parentPositions.set(1, in.readLong());
     for (int left = in.readCount(); left > 0; left--) {
       makeSlots();
       Account account = book.get(AccountPath.read(in));
       int at = ACCOUNT_WORDS * slotOf(account.pathHash());
-      accounts[at] = account.id() + 1L;
+      accounts.set(at, account.id() + 1L);
       for (int word = 1; word < ACCOUNT_WORDS; word++) {
-        accounts[at + word] = Compact.readNumber(in);
+        accounts.set(at + word, Compact.readNumber(in));
       }
     }
-    in.readList(Asset::read).forEach(asset -> assets[slotOf(asset.packed())] = asset.packed());
+    in.readList(Asset::read).forEach(asset -> assets.set(slotOf(asset.packed()), asset.packed()));
   }
 }

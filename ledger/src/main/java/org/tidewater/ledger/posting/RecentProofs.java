@@ -3,6 +3,7 @@ package org.tidewater.ledger.posting;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.tidewater.ledger.table.Damage;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -17,6 +18,7 @@ final class RecentProofs {
 
   private final HashSlots hashes = new HashSlots(LineFormat.SLOTS);
   private final byte[] references = new byte[REFERENCE_BYTES * LineFormat.SLOTS];
+  private final int[] checksums = new int[LineFormat.SLOTS];
 
   boolean has(HashLock hash) {
     return hashes.has(LineFormat.slotOf(hash), hash);
@@ -26,18 +28,30 @@ final class RecentProofs {
     int slot = LineFormat.slotOf(hash);
     hashes.set(slot, hash);
     references[REFERENCE_BYTES * slot] = 0;
+    checksums[slot] = checksumOf(slot);
   }
 
   /** Notes the reference for a hash that it has, and returns whether that is no change. */
   boolean repeats(HashLock hash, byte[] reference) {
-    int at = REFERENCE_BYTES * LineFormat.slotOf(hash);
+    int at = verifiedPlaceOf(hash);
     if (Arrays.equals(
         reference, 0, reference.length, references, at + 1, at + 1 + references[at])) {
       return true;
     }
     references[at] = (byte) (reference.length < REFERENCE_BYTES ? reference.length : 0);
     System.arraycopy(reference, 0, references, at + 1, references[at]);
+    checksums[LineFormat.slotOf(hash)] = checksumOf(LineFormat.slotOf(hash));
     return false;
+  }
+
+  private int verifiedPlaceOf(HashLock hash) {
+    int slot = LineFormat.slotOf(hash);
+    Damage.check(checksums[slot] == checksumOf(slot), "a recent reference");
+    return REFERENCE_BYTES * slot;
+  }
+
+  private int checksumOf(int slot) {
+    return Damage.checksum(references, REFERENCE_BYTES * slot, REFERENCE_BYTES);
   }
 
   void write(ByteWriter out) {
@@ -47,7 +61,7 @@ final class RecentProofs {
             .filter(Objects::nonNull)
             .toList(),
         (hash, to) -> {
-          int at = REFERENCE_BYTES * LineFormat.slotOf(hash);
+          int at = verifiedPlaceOf(hash);
           hash.write(to);
           to.writeBytes(Arrays.copyOfRange(references, at + 1, at + 1 + references[at]));
         });

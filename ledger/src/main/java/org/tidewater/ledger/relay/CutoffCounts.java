@@ -1,5 +1,7 @@
 package org.tidewater.ledger.relay;
 
+import org.tidewater.ledger.table.Words;
+
 /**
  * How many open locks have each cut-off, and how many of those are answered. Looking at 200,000
  * records would hold the loop for tens of milliseconds, and they share a few thousand cut-offs.
@@ -17,55 +19,57 @@ final class CutoffCounts {
    * Each cut-off plus one, so that zero is a free slot, then its locks above its answered ones. One
    * with no lock stays until a rebuild.
    */
-  private long[] words = new long[WIDTH * FEWEST_SLOTS];
+  private Words words = new Words(WIDTH * FEWEST_SLOTS);
 
   private int used;
 
   void add(long cutoffMillis, int moreLocks, int moreAnswered) {
     add(cutoffMillis + 1, ((long) moreLocks << Integer.SIZE) + moreAnswered);
-    if (used > words.length / WIDTH / 2) {
+    if (used > words.length() / WIDTH / 2) {
       rebuild();
     }
   }
 
   private void add(long key, long counts) {
-    int mask = words.length - 1;
+    int mask = words.length() - 1;
     int at = (WIDTH * (int) ((key * GOLDEN_RATIO) >>> 32)) & mask;
-    while (words[at + KEY] != key && words[at + KEY] != 0) {
+    while (words.get(at + KEY) != key && words.get(at + KEY) != 0) {
       at = (at + WIDTH) & mask;
     }
-    used += words[at + KEY] == 0 ? 1 : 0;
-    words[at + KEY] = key;
-    words[at + COUNTS] += counts;
+    used += words.get(at + KEY) == 0 ? 1 : 0;
+    words.set(at + KEY, key);
+    words.set(at + COUNTS, words.get(at + COUNTS) + counts);
   }
 
   private void rebuild() {
-    long[] old = words;
+    Words old = words;
     int live = 0;
-    for (int at = 0; at < old.length; at += WIDTH) {
-      live += old[at + COUNTS] != 0 ? 1 : 0;
+    for (int at = 0; at < old.length(); at += WIDTH) {
+      live += old.get(at + COUNTS) != 0 ? 1 : 0;
     }
-    words = new long[WIDTH * Math.max(FEWEST_SLOTS, Integer.highestOneBit(live) * 8)];
+    words = new Words(WIDTH * Math.max(FEWEST_SLOTS, Integer.highestOneBit(live) * 8));
     used = 0;
-    for (int at = 0; at < old.length; at += WIDTH) {
-      if (old[at + COUNTS] != 0) {
-        add(old[at + KEY], old[at + COUNTS]);
+    for (int at = 0; at < old.length(); at += WIDTH) {
+      if (old.get(at + COUNTS) != 0) {
+        add(old.get(at + KEY), old.get(at + COUNTS));
       }
     }
   }
 
   int locksBefore(long millis) {
     int count = 0;
-    for (int at = 0; at < words.length; at += WIDTH) {
-      count += words[at + KEY] - 1 < millis ? (int) (words[at + COUNTS] >> Integer.SIZE) : 0;
+    for (int at = 0; at < words.length(); at += WIDTH) {
+      count +=
+          words.get(at + KEY) - 1 < millis ? (int) (words.get(at + COUNTS) >> Integer.SIZE) : 0;
     }
     return count;
   }
 
   long earliestAnsweredMillis() {
     long earliest = Long.MAX_VALUE;
-    for (int at = 0; at < words.length; at += WIDTH) {
-      earliest = (int) words[at + COUNTS] > 0 ? Math.min(earliest, words[at + KEY] - 1) : earliest;
+    for (int at = 0; at < words.length(); at += WIDTH) {
+      earliest =
+          (int) words.get(at + COUNTS) > 0 ? Math.min(earliest, words.get(at + KEY) - 1) : earliest;
     }
     return earliest;
   }

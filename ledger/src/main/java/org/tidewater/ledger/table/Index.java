@@ -13,9 +13,10 @@ public final class Index {
 
   private static final int FEWEST = 8;
   private static final long TAG = -1L << Integer.SIZE;
+  private static final long PARITY = 1L << (Integer.SIZE - 1);
   private static final long FREE = 0;
 
-  /** With linear probing. Each is a tag above a slot plus one. */
+  /** With linear probing. Each is a tag, a parity bit, and a slot plus one. */
   private long[] entries = new long[FEWEST];
 
   private int size;
@@ -29,7 +30,7 @@ public final class Index {
   }
 
   public int slot(int at) {
-    return (int) entries[at] - 1;
+    return (int) (entries[at] & ~PARITY) - 1;
   }
 
   /** Only starts a load, so that the cache misses of a batch overlap. */
@@ -53,14 +54,14 @@ public final class Index {
   public void remove(long digest, int slot) {
     long entry = entry(digest, slot);
     int gap = home(entry);
-    while (entries[gap] != entry) {
+    while (checked(entries[gap]) != entry) {
       if (entries[gap] == FREE) {
         throw new IllegalStateException("a key is removed once");
       }
       gap = wrap(gap + 1);
     }
     // Moves back those that probed past the gap, so that no search stops short of them.
-    for (int next = wrap(gap + 1); entries[next] != FREE; next = wrap(next + 1)) {
+    for (int next = wrap(gap + 1); checked(entries[next]) != FREE; next = wrap(next + 1)) {
       if (wrap(next - home(entries[next])) >= wrap(next - gap)) {
         entries[gap] = entries[next];
         gap = next;
@@ -73,7 +74,7 @@ public final class Index {
   }
 
   private int seek(long digest, int from) {
-    for (int at = from; entries[at] != FREE; at = wrap(at + 1)) {
+    for (int at = from; checked(entries[at]) != FREE; at = wrap(at + 1)) {
       if (((entries[at] ^ digest) & TAG) == 0) {
         return at;
       }
@@ -93,14 +94,18 @@ public final class Index {
     long[] old = entries;
     entries = new long[capacity];
     for (long entry : old) {
-      if (entry != FREE) {
+      if (checked(entry) != FREE) {
         place(entry);
       }
     }
   }
 
   private static long entry(long digest, int slot) {
-    return (digest & TAG) | (slot + 1L);
+    return Damage.withParity((digest & TAG) | (slot + 1L), PARITY);
+  }
+
+  private static long checked(long entry) {
+    return Damage.checkParity(entry, "an index");
   }
 
   /** By the top bits, so that growing writes the new table from front to back. */

@@ -11,11 +11,13 @@ public abstract class Row {
   private final long[] words;
   private final int start;
   private final int slot;
+  private final int checksumAt;
 
   protected Row(Rows<?> rows, int slot) {
     this.words = rows.pageOf(slot);
     this.start = rows.startOf(slot);
     this.slot = slot;
+    this.checksumAt = rows.verify(slot);
   }
 
   public final int slot() {
@@ -27,9 +29,13 @@ public abstract class Row {
   }
 
   protected final void set(RowLayout.Field field, long value) {
-    int at = start + field.word();
-    words[at] =
-        (words[at] & ~(field.mask() << field.shift())) | ((value & field.mask()) << field.shift());
+    long others = words[start + field.word()] & ~(field.mask() << field.shift());
+    put(field.word(), others | ((value & field.mask()) << field.shift()));
+  }
+
+  private void put(int word, long value) {
+    words[checksumAt] += Rows.weigh(word, value - words[start + word]);
+    words[start + word] = value;
   }
 
   protected final boolean is(RowLayout.Field flag) {
@@ -81,10 +87,9 @@ public abstract class Row {
   }
 
   private void set(RowLayout.Wide field, long word0, long word1, long word2, long word3) {
-    int at = start + field.word();
-    words[at] = word0;
-    words[at + 1] = word1;
-    words[at + 2] = word2;
-    words[at + 3] = word3;
+    put(field.word(), word0);
+    put(field.word() + 1, word1);
+    put(field.word() + 2, word2);
+    put(field.word() + 3, word3);
   }
 }

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rows of one width, in pages of 64. A new row takes the lowest free slot, so the live rows stay
  * together and pages that empty are given back. A frozen copy shares the pages, and each is copied
- * when it is next used here.
+ * when it is next used here. A row's fields are followed by their checksum, which each new {@link
+ * Row} verifies.
  *
  * @param <A> the immutable object that a row may have beside its numbers
  */
@@ -22,9 +23,12 @@ public final class Rows<A> {
   private static final int PAGE_BITS = 6;
   private static final int PAGE_ROWS = 1 << PAGE_BITS;
 
+  private static final long ODD = 0x9e3779b97f4a7c15L;
+
   private static final long[] NO_WORDS = {};
   private static final Object[] NO_OBJECTS = {};
 
+  private final int fieldWords;
   private final int width;
   private long[][] pages = {};
   private @Nullable Object[][] objects = {};
@@ -33,6 +37,9 @@ public final class Rows<A> {
   /** For each page, a bit for each row that is in use. */
   private long[] used = {};
 
+  /** The same again, since a flipped bit would hide a row or bring one back. */
+  private long[] usedAgain = {};
+
   private final BitSet fullPages = new BitSet();
 
   /** No page before this one has room. */
@@ -40,8 +47,9 @@ public final class Rows<A> {
 
   private int size;
 
-  public Rows(int width) {
-    this.width = width;
+  public Rows(int fieldWords) {
+    this.fieldWords = fieldWords;
+    this.width = fieldWords == 0 ? 0 : fieldWords + 1;
   }
 
   public int size() {
@@ -58,13 +66,16 @@ public final class Rows<A> {
     if (pages[page].length == 0) {
       pages[page] = new long[PAGE_ROWS * width];
     }
-    int slot = page << PAGE_BITS | Long.numberOfTrailingZeros(~used[page]);
-    used[page] |= 1L << slot;
+    int slot = page << PAGE_BITS | Long.numberOfTrailingZeros(~usedIn(page));
+    flip(slot);
     if (used[page] == -1L) {
       fullPages.set(page);
     }
     size++;
     Arrays.fill(pageOf(slot), startOf(slot), startOf(slot) + width, 0);
+    if (width > 0) {
+      pageOf(slot)[startOf(slot) + fieldWords] = checksumOfZeros(slot);
+    }
     return slot;
   }
 
@@ -77,7 +88,7 @@ public final class Rows<A> {
     if (used[page] == -1L) {
       fullPages.clear(page);
     }
-    used[page] &= ~(1L << slot);
+    flip(slot);
     firstWithRoom = Math.min(firstWithRoom, page);
     size--;
     if (used[page] == 0 && page > 2 * (size >>> PAGE_BITS) + 1) {
@@ -88,16 +99,26 @@ public final class Rows<A> {
     }
   }
 
+  private void flip(int slot) {
+    used[slot >>> PAGE_BITS] ^= 1L << slot;
+    usedAgain[slot >>> PAGE_BITS] ^= 1L << slot;
+  }
+
+  private long usedIn(int page) {
+    Damage.check(used[page] == usedAgain[page], "a list of rows");
+    return used[page];
+  }
+
   public boolean has(int slot) {
     int page = slot >>> PAGE_BITS;
-    return page < used.length && (used[page] & (1L << slot)) != 0;
+    return page < used.length && (usedIn(page) & (1L << slot)) != 0;
   }
 
   /** The first slot in use from this one on, or {@link #NONE}. */
   public int next(int from) {
     long wanted = -1L << from;
     for (int page = from >>> PAGE_BITS; page < used.length; page++, wanted = -1L) {
-      if ((used[page] & wanted) != 0) {
+      if ((usedIn(page) & wanted) != 0) {
         return page << PAGE_BITS | Long.numberOfTrailingZeros(used[page] & wanted);
       }
     }
@@ -160,11 +181,12 @@ public final class Rows<A> {
 
   /** The rows as they are now, for any one thread to read. It costs a few bytes a page. */
   public Rows<A> freeze() {
-    Rows<A> frozen = new Rows<>(width);
+    Rows<A> frozen = new Rows<>(fieldWords);
     frozen.pages = pages.clone();
     frozen.objects = objects.clone();
     frozen.shared = new boolean[shared.length];
     frozen.used = used.clone();
+    frozen.usedAgain = usedAgain.clone();
     frozen.size = size;
     Arrays.fill(shared, true);
     return frozen;
@@ -178,6 +200,31 @@ public final class Rows<A> {
 
   int startOf(int slot) {
     return (slot & (PAGE_ROWS - 1)) * width;
+  }
+
+  /** Where in its page a row's checksum is, once that has been verified. */
+  int verify(int slot) {
+    long[] page = pages[slot >>> PAGE_BITS];
+    int start = startOf(slot);
+    // A row that has been removed may have lost its page.
+    if (page.length > 0) {
+      long sum = checksumOfZeros(slot);
+      for (int word = 0; word < fieldWords; word++) {
+        sum += weigh(word, page[start + word]);
+      }
+      Damage.check(sum == page[start + fieldWords], "a row");
+    }
+    return start + fieldWords;
+  }
+
+  /** Linear, so that a write moves the checksum by its difference and mends no earlier damage. */
+  static long weigh(int word, long value) {
+    return value * (2L * word + 1);
+  }
+
+  /** Not zero, and not another slot's, so that a wiped or misplaced row fails too. */
+  private static long checksumOfZeros(int slot) {
+    return (slot + 1L) * ODD;
   }
 
   private void unshare(int page) {
@@ -194,6 +241,7 @@ public final class Rows<A> {
     objects = Arrays.copyOf(objects, count);
     shared = Arrays.copyOf(shared, count);
     used = Arrays.copyOf(used, count);
+    usedAgain = Arrays.copyOf(usedAgain, count);
     Arrays.fill(pages, before, count, NO_WORDS);
     Arrays.fill(objects, before, count, NO_OBJECTS);
   }

@@ -2,7 +2,7 @@ package org.tidewater.ledger.tape;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
+import org.tidewater.ledger.table.Damage;
 import org.tidewater.protocol.wire.Sha256;
 
 /**
@@ -62,10 +62,12 @@ public final class Page {
     return ByteBuffer.wrap(page).getChar(FIRST_RECORD_AT);
   }
 
-  static void noteRecord(byte[] page, int offset) {
-    if (firstRecord(page) == NO_RECORD) {
-      ByteBuffer.wrap(page).putChar(FIRST_RECORD_AT, (char) offset);
-    }
+  static boolean hasRecord(byte[] page) {
+    return firstRecord(page) != NO_RECORD;
+  }
+
+  static void setFirstRecord(byte[] page, int offset) {
+    ByteBuffer.wrap(page).putChar(FIRST_RECORD_AT, (char) offset);
   }
 
   /** Writes the checksum. */
@@ -74,8 +76,6 @@ public final class Page {
   }
 
   private static int checksum(byte[] page) {
-    CRC32C crc = new CRC32C();
-    crc.update(page, 0, page.length - Integer.BYTES);
-    return (int) crc.getValue();
+    return Damage.checksum(page, 0, page.length - Integer.BYTES);
   }
 }

@@ -2,6 +2,8 @@ package org.tidewater.ledger.tape;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.tidewater.ledger.table.Damage;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -20,6 +22,9 @@ public final class Tape {
   /** The page that is being filled. It grows as needed, since most ledgers are quiet. */
   private byte[] tail = Page.first();
 
+  /** Of the tail so far. A seal made from damaged bytes would pass for ever. */
+  private final CRC32C tailChecksum = new CRC32C();
+
   private long tailPage;
   private int used;
   private long start;
@@ -29,6 +34,7 @@ public final class Tape {
     this.shelf = shelf;
     this.pageBytes = pageBytes;
     this.payloadBytes = Page.payloadBytes(pageBytes);
+    restartChecksum();
   }
 
   /** Returns the page on which the record starts. */
@@ -37,9 +43,10 @@ public final class Tape {
     int at = Page.HEADER_BYTES + used;
     // Most records have a length of one byte, and leave room on the page as it is.
     if (size <= Byte.MAX_VALUE && at + 1 + size + Integer.BYTES < tail.length) {
-      Page.noteRecord(tail, used);
+      noteRecord();
       tail[at] = (byte) size;
       record.view().get(tail, at + 1, size);
+      tailChecksum.update(tail, at, 1 + size);
       used += 1 + size;
       return tailPage;
     }
@@ -49,7 +56,7 @@ public final class Tape {
       put(ByteBuffer.allocate(payloadBytes - used));
     }
     long page = tailPage;
-    Page.noteRecord(tail, used);
+    noteRecord();
     put(length.view());
     put(record.view());
     return page;
@@ -63,14 +70,35 @@ public final class Tape {
         tail = Arrays.copyOf(tail, Math.min(pageBytes, needed * 2));
       }
       bytes.get(tail, Page.HEADER_BYTES + used, count);
+      tailChecksum.update(tail, Page.HEADER_BYTES + used, count);
       used += count;
       if (used == payloadBytes) {
-        Page.seal(tail);
+        Page.seal(verifiedTail());
         shelf.write(series, tailPage, tail);
         Page.begin(tail, ++tailPage, Page.digest(tail));
         used = 0;
+        restartChecksum();
       }
     }
+  }
+
+  private void noteRecord() {
+    if (!Page.hasRecord(tail)) {
+      Page.setFirstRecord(verifiedTail(), used);
+      restartChecksum();
+    }
+  }
+
+  private void restartChecksum() {
+    tailChecksum.reset();
+    tailChecksum.update(tail, 0, Page.HEADER_BYTES + used);
+  }
+
+  private byte[] verifiedTail() {
+    Damage.check(
+        Damage.checksum(tail, 0, Page.HEADER_BYTES + used) == (int) tailChecksum.getValue(),
+        "the newest page of history");
+    return tail;
   }
 
   /** The address of the next record. */
@@ -109,20 +137,20 @@ public final class Tape {
   }
 
   private byte[] page(long number) {
-    return number == tailPage ? tail : shelf.read(series, number);
+    return number == tailPage ? verifiedTail() : shelf.read(series, number);
   }
 
   /** The tape as it is now, for any thread to read while this one grows. */
   public FrozenTape freeze() {
     long last = tailPage;
-    byte[] unsealed = Arrays.copyOf(tail, Page.HEADER_BYTES + used);
+    byte[] unsealed = Arrays.copyOf(verifiedTail(), Page.HEADER_BYTES + used);
     return new FrozenTape(
         number -> number == last ? unsealed : shelf.read(series, number), pageBytes, end());
   }
 
   public void write(ByteWriter out) {
     out.writeLong(start).writeLong(tailPage).writeInt(used);
-    out.writeRaw(tail, 0, Page.HEADER_BYTES + used);
+    out.writeRaw(verifiedTail(), 0, Page.HEADER_BYTES + used);
   }
 
   public void restore(ByteReader in) {
@@ -130,5 +158,6 @@ public final class Tape {
     tailPage = in.readLong();
     used = in.readInt();
     tail = in.readRaw(Page.HEADER_BYTES + used);
+    restartChecksum();
   }
 }

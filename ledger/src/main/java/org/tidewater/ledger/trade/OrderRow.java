@@ -92,12 +92,11 @@ abstract sealed class OrderRow extends Row permits PartyRow {
     }
     rows.attach(
         slot(),
-        new PartyDetails(
+        PartyDetails.of(
             Cause.Origin.of(client, request.reference(), order),
             StoredOrder.encode(request.reference(), order, scratch),
             fill(GIVES, order.gives(), book),
-            fill(GETS, order.gets(), book),
-            HoldState.NEVER_HELD));
+            fill(GETS, order.gets(), book)));
   }
 
   /** Returns the stake if it is too large for the row. */
@@ -168,7 +167,7 @@ abstract sealed class OrderRow extends Row permits PartyRow {
    * and terms so long that the collector may round them up to twice their size.
    */
   int heapBytes() {
-    return 1_400 + 1_150 * (weight() - 1) + 3 * details().stored().length;
+    return 1_400 + 1_150 * (weight() - 1) + 3 * details().storedBytes();
   }
 
   /** What a lien would take besides. The lowest priority is promised none. */

@@ -4,20 +4,39 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.StoredOrder;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.table.Damage;
 
 /**
  * The part of a party that is not numbers. Only a hold replaces it.
  *
  * @param stored its reference and order, from {@link StoredOrder}
+ * @param checksum of {@code stored}
  * @param gives the accounts that pay, if there are several; likewise {@code gets}
  */
 @SuppressWarnings("ArrayRecordComponent") // Never changed or compared.
 record PartyDetails(
     Cause.Origin origin,
     byte[] stored,
+    int checksum,
     @Nullable ResolvedLeg gives,
     @Nullable ResolvedLeg gets,
     HoldState hold) {
+  static PartyDetails of(
+      Cause.Origin origin, byte[] stored, @Nullable ResolvedLeg gives, @Nullable ResolvedLeg gets) {
+    int checksum = Damage.checksum(stored, 0, stored.length);
+    return new PartyDetails(origin, stored, checksum, gives, gets, HoldState.NEVER_HELD);
+  }
+
+  @Override
+  public byte[] stored() {
+    Damage.check(Damage.checksum(stored, 0, stored.length) == checksum, "an open order");
+    return stored;
+  }
+
+  int storedBytes() {
+    return stored.length;
+  }
+
   /** Only starts the loads of its bytes. */
   long touch() {
     String reference = origin.reference().value();
@@ -25,6 +44,6 @@ record PartyDetails(
   }
 
   PartyDetails with(HoldState next) {
-    return new PartyDetails(origin, stored, gives, gets, next);
+    return new PartyDetails(origin, stored, checksum, gives, gets, next);
   }
 }

@@ -3,6 +3,7 @@ package org.tidewater.ledger.book;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.value.Asset;
@@ -30,5 +31,17 @@ class FiguresTest {
       assertThatThrownBy(() -> figures.addAll(figures.withRoom(1), damaged))
           .hasMessageContaining("damaged");
     }
+  }
+
+  @Test
+  void aDamagedBalanceThatIsPaidOutWholeIsNotForgotten() {
+    long key = Figure.HELD.of(Asset.of("USD"));
+    long[] flipped =
+        Arrays.stream(figures.add(Figures.NONE, key, 123_457, 0))
+            .map(word -> word == 123_457 ? 123_456 : word)
+            .toArray();
+
+    assertThatThrownBy(() -> figures.add(flipped, key, -123_456, 0))
+        .hasMessageContaining("damaged");
   }
 }
