@@ -3,16 +3,16 @@ package org.tidewater.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.ArrayList;
 import java.lang.reflect.Field;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.Ledger;
-import org.tidewater.ledger.table.DamagedMemoryError;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.table.DamagedMemoryError;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.ReplicaStatus.Phase;
 import org.tidewater.replica.wire.LinkFrame;
