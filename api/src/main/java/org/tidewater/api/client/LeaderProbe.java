@@ -1,6 +1,5 @@
 package org.tidewater.api.client;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
 import org.tidewater.api.json.Wire;
@@ -10,9 +9,8 @@ import org.tidewater.api.json.Wire;
  * so it also makes the group look for its leader, and is answered once one is confirmed. A client
  * thus leaves a replica as soon as its group has, and stays with one that is only slow.
  */
-final class LeaderProbe implements Exchange {
+final class LeaderProbe extends Probe {
   private final Session session;
-  private boolean asking;
   private int silent;
   private int asked;
   private int failures;
@@ -47,14 +45,6 @@ final class LeaderProbe implements Exchange {
     if (head.headers().getInt(Wire.REPLICA_HEADER, asked) == asked && leader != silent) {
       session.abandon(silent, leader);
     }
-  }
-
-  @Override
-  public void onContent(ByteBuf content) {}
-
-  @Override
-  public void onEnd() {
-    asking = false;
   }
 
   @Override

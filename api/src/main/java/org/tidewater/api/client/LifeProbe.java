@@ -1,6 +1,5 @@
 package org.tidewater.api.client;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponse;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -9,12 +8,11 @@ import java.util.function.Consumer;
  * Tells a replica that is searching for a download's next row from one that has gone, by asking it
  * on a second connection. Any answer will do, a refusal too.
  */
-final class LifeProbe implements Exchange {
+final class LifeProbe extends Probe {
   private final Session session;
   private final int replica;
   private final Consumer<Throwable> onGone;
   private final Connection connection;
-  private boolean asking;
   private boolean closed;
 
   LifeProbe(Session session, int replica, Consumer<Throwable> onGone) {
@@ -41,14 +39,6 @@ final class LifeProbe implements Exchange {
 
   @Override
   public void onHead(HttpResponse head) {}
-
-  @Override
-  public void onContent(ByteBuf content) {}
-
-  @Override
-  public void onEnd() {
-    asking = false;
-  }
 
   @Override
   public void onLost(Throwable cause, boolean sent) {
