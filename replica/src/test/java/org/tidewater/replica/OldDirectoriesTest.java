@@ -7,7 +7,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.ReplicaStatus.Phase;
@@ -100,6 +102,24 @@ class OldDirectoriesTest {
     group.getFirst().replica().vouchForDisk();
     rig.run(5_000);
     assertThat(rig.findLeader(Rig.SELLER)).isNull();
+  }
+
+  @Test
+  void replicasThatLoseEachOtherWhileTheParentsAreAwayStillServeNobody() {
+    Orders.trade(rig, "trade");
+    Orders.awaitStatus(rig, Rig.SELLER, "trade", Status.SETTLED);
+    Predicate<Rig.Sent> parentsAway = frame -> !frame.from().ledger().equals(frame.to().ledger());
+    rig.drop = parentsAway;
+    restart(this::oldDisk);
+
+    rig.drop = _ -> true;
+    rig.run(4_000);
+    rig.drop = parentsAway.or(frame -> frame.touches(group.getFirst()));
+    rig.run(3_000);
+    rig.drop = parentsAway;
+    rig.run(15_000);
+
+    assertWithheld();
   }
 
   @Test

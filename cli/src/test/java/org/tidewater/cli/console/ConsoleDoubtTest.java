@@ -12,6 +12,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.Keys;
 import org.tidewater.api.client.DeskClient;
 import org.tidewater.api.json.CredentialRole;
@@ -218,18 +220,19 @@ class ConsoleDoubtTest extends ConsoleFixture {
     browser.eventually(() -> assertThat(browser.text("#upload")).doesNotContain("Nothing in"));
   }
 
-  @Test
-  void aCancelThatFailsIsToldEvenIfAnotherInstructionIsOpen() {
-    open("silent", "first");
-    sell("second", "silent/main", 1);
-    intercept("/cancel", "gate.then(() => " + NO_LEADER.replace("unavailable", "frozen") + ")");
+  @ParameterizedTest
+  @CsvSource({"frozen, Cancel was not carried out", "unavailable, Cancel is in doubt"})
+  void aCancelThatFailsIsToldEvenIfAnotherInstructionIsOpen(String code, String verdict) {
+    open(code, "first");
+    sell("second", code + "/main", 1);
+    intercept("/cancel", "gate.then(() => " + NO_LEADER.replace("unavailable", code) + ")");
     cancel();
     browser.click("#instructions", "second");
     browser.sees("#detail", "second");
 
     letGo();
 
-    browser.sees("#notices", "first", "Cancel was not carried out");
+    browser.sees("#notices", "first", verdict);
   }
 
   @Test

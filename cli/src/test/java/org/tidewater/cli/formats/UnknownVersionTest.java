@@ -22,9 +22,13 @@ import org.tidewater.cli.live.CommandRun;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Page;
+import org.tidewater.ledger.tape.Series;
 import org.tidewater.protocol.value.Ticket;
+import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.store.DiskShelf;
 import org.tidewater.server.config.CredentialList;
+import org.tidewater.server.disk.DataDirectory;
 import org.tidewater.server.translate.Listings;
 
 /** Each sample, as a later release might write it: sound, but with another version. */
@@ -86,13 +90,20 @@ class UnknownVersionTest {
 
   @Test
   void aPageOfHistory() throws IOException {
-    byte[] page = new byte[256];
-    ByteBuffer.wrap(Files.readAllBytes(dataFile("postings-"))).get(page);
-    Page.seal(page);
-    assertThat(Page.isSound(0, page, page.length)).isTrue();
-    page[0] = LATER;
-    Page.seal(page);
-    assertThat(Page.isSound(0, page, page.length)).isFalse();
+    HostConfig host = Samples.config(today);
+    try (DataDirectory data = DataDirectory.lock(today.resolve("data"))) {
+      DiskShelf shelf = new DiskShelf(data.disk(host.id()), host.replicas().getFirst().ledger());
+      byte[] page = shelf.find(Series.POSTINGS, 0);
+      assertThat(page).isNotNull();
+      assertThat(Page.isSound(0, page, page.length)).isTrue();
+
+      page[0] = LATER;
+      Page.seal(page);
+      shelf.write(Series.POSTINGS, 0, page);
+
+      assertThat(Page.isSound(0, page, page.length)).isFalse();
+      assertThat(shelf.find(Series.POSTINGS, 0)).isNull();
+    }
   }
 
   @Test

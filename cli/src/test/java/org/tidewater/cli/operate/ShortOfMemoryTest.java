@@ -13,7 +13,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -110,9 +112,9 @@ class ShortOfMemoryTest {
           () -> answer.isDone() || hasHalted() ? Optional.empty() : Optional.of("an answer"));
       if (answer.state() == Future.State.SUCCESS) {
         refused = answer.resultNow().stream().anyMatch(ShortOfMemoryTest::isForMemory);
-        if (answer.resultNow().getLast().error() == null) {
-          acknowledged.add(receipts.getLast().reference());
-        }
+        IntStream.range(0, receipts.size())
+            .filter(item -> answer.resultNow().get(item).error() == null)
+            .forEach(item -> acknowledged.add(receipts.get(item).reference()));
       }
     }
 
@@ -123,7 +125,10 @@ class ShortOfMemoryTest {
       process.kill();
     }
     startWith("-XX:MaxDirectMemorySize=48m");
-    assertThat(acknowledged).isNotEmpty().allSatisfy(reference -> alder.lookUp(reference).join());
+    assertThat(acknowledged).isNotEmpty();
+    acknowledged.stream()
+        .gather(Gatherers.windowFixed(100))
+        .forEach(some -> some.stream().map(alder::lookUp).toList().forEach(CompletableFuture::join));
   }
 
   private boolean hasHalted() {
