@@ -43,6 +43,22 @@ Each was written to fail, and was replaced with a weaker one when its bug was fi
 | driver-resends | The driver resends sales that it had dropped | It offers more work, and excuses none |
 | refitted-tests | Tests of secrets, the console and metrics follow the product | They demand the same of new formats and words |
 
+## Those changed for 0.3.0
+
+Each was compared with what it replaced, by somebody who did not write it. Those in bold are still weaker.
+
+| Check | Change | Verdict |
+|---|---|---|
+| old-books-after-blip | The script no longer needs old disks to elect a leader | As strict. Its judge and its blip are the same, and without `known/` it still demands the election. Both of its cases [find the bug in 0.2.0](bugs/old-books-after-blip.md#test) |
+| The outside check's relays | A process for each ledger | As strict. Cuts are the same, given-up dials still arrive, and a stall names no replica, so it excuses nothing |
+| `ScriptedReplica` | It drops a write whose caller has gone, and can wait for a parent, lose ticks or diverge | As strict. It drops what a real replica does, and the new faults are off unless a test asks |
+| `FailoversInTurnTest` | Its tests of clocks moved to `SkewTest` | Stricter. They moved whole, and gained skews of 1 to 1.6 s. The test of a resting group covers eight moments of the beat, within [the limit above](#two-tests-of-known-issues) |
+| `ConsoleDoubtTest`'s failed cancel | Its 503 became `frozen` | It had lost the cancel that finds no leader. That case is back, and must be called a doubt |
+| `UnknownVersionTest.aPageOfHistory` | It sealed the page anew before it judged it | It had ceased to check the stored checksum. It now reads the page through the shelf, which must also refuse a later version |
+| `ShortOfMemoryTest` at 5 MiB | A node may start and halt, where it had to refuse to start | **It allows a halt,** as 0.2.0's manual does. The halt must lose nothing, which is now asked of every acknowledged instruction, and not of one in a thousand |
+| `ShortOfMemoryTest`'s index | 48 MiB of direct memory, not 10 | **No test forbids a halt below 48 MiB,** where [load can cause one](bugs/little-direct-memory-halts.md). At 48 it also demands that another ledger takes work. A run at 10 MiB passed, but earlier ones halted |
+| `SurveyTest`'s group with one leader | A foreign disk must be seen to be out of reach, not to be foreign | `GatheredUpgradeTest` demands that `upgrade` refuses one such disk. **With two of the three foreign, it does not refuse,** and the original would have had it do so |
+
 ## A cold release
 
 `due-at-once --release --seed 145128103` with no warm-up, on eight cores that other work shared. Every run missed its rate, and none had a trade half done or a party told late. These are the crowds among all institutions:

@@ -10,7 +10,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Status;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.ReplicaStatus.Phase;
 import org.tidewater.replica.backup.Backup;

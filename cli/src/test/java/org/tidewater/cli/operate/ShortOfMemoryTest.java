@@ -128,7 +128,8 @@ class ShortOfMemoryTest {
     assertThat(acknowledged).isNotEmpty();
     acknowledged.stream()
         .gather(Gatherers.windowFixed(100))
-        .forEach(some -> some.stream().map(alder::lookUp).toList().forEach(CompletableFuture::join));
+        .forEach(
+            some -> some.stream().map(alder::lookUp).toList().forEach(CompletableFuture::join));
   }
 
   private boolean hasHalted() {
