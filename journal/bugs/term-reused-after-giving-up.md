@@ -17,7 +17,7 @@ A group that went back elected the lost history's terms again, so one position n
 
 ## Fix
 
-A group that goes on without a marked entry starts 1,000 terms past it. Its log is then later than the lost one and than every mark, so no mark is ever dropped, and a disk of the lost history stops as diverged. Any outcome raises the mark.
+A group that goes on without a marked entry starts 1,000 terms past it. Its log is then later than the lost one and than every mark, so no mark is ever dropped, and a disk of the lost history stops as diverged. Any outcome raises the mark. The fixed skip was [later replaced](rolled-back-vouch-reuses-term.md).
 
 ## Test
 

@@ -41,32 +41,6 @@ class KnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "rolled-back-vouch-reuses-term", withExceptions = AssertionError.class)
-  void writesThatAWrongVouchGaveUpAreNotSplicedInWhenTheirHolderReturns() {
-    Rig rig = Rig.alone(3);
-    List<Machine> group = rig.group(Rig.CSD);
-    List<MemoryDisk> old = group.stream().map(machine -> machine.disk.backup()).toList();
-    group.forEach(machine -> machine.restartWith(machine.disk));
-    for (int i = 0; i < 12; i++) {
-      rig.commit(rig.leader(Rig.CSD), Orders.open("given-up" + i));
-    }
-    rig.run(2_000);
-    group.getLast().kill();
-    List<Machine> rolledBack = group.subList(0, 2);
-    rolledBack.forEach(machine -> machine.restartWith(old.get(group.indexOf(machine))));
-    rig.run(2_000);
-    rolledBack.forEach(machine -> machine.replica().vouchForDisk());
-    rig.commit(rig.leader(Rig.CSD), Orders.open("since"));
-    rig.run(2_000);
-
-    group.forEach(machine -> machine.restartWith(machine.disk));
-    rig.run(10_000);
-
-    assertThat(group.getFirst().replica().inspect().accounts(null, null, 99))
-        .noneMatch(path -> path.value().startsWith("given-up"));
-  }
-
-  @Test
   @ExpectedToFail(value = "quiet-restart-stops-timers", withExceptions = AssertionError.class)
   void aQuietLedgersTimersGoOnAfterItRestartsWithItsParentsDown() {
     Rig rig = Orders.funded(Rig.network(1));

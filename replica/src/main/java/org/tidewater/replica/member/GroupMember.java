@@ -21,6 +21,7 @@ import org.tidewater.replica.rejoin.Copy;
 import org.tidewater.replica.rejoin.Fork;
 import org.tidewater.replica.rejoin.Rejoin;
 import org.tidewater.replica.rejoin.Sessions;
+import org.tidewater.replica.rejoin.TermSkip;
 import org.tidewater.replica.store.ReplicaStore;
 import org.tidewater.replica.wire.Frame;
 import org.tidewater.replica.wire.PeerMessage;
@@ -102,7 +103,7 @@ public final class GroupMember {
             store,
             this::send);
     sessions = new Sessions(self, route, clock, random, new Greetings());
-    rejoin = new Rejoin(size, this::standing);
+    rejoin = new Rejoin(size, this::standing, new TermSkip(clock, random));
     crossCheck = new CrossCheck(context, observer, this::diverge);
     Position mark = host.marks().getOrDefault(config.name(), Position.START);
     log = new AppliedLog(context, listener, crossCheck, recovered, mark);
@@ -404,6 +405,7 @@ public final class GroupMember {
       String loss = lacked == null ? "" : ", though it lacks entry " + lacked.index();
       observer.warn(config.name() + ": an operator has vouched for this disk" + loss);
     }
+    reviewRejoin(); // No peer may hear that it votes before it is in its new term.
     if (stage == Stage.RUNNING) {
       raft().start(rejoin.highestTerm());
     }

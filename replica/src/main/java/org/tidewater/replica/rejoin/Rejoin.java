@@ -3,6 +3,7 @@ package org.tidewater.replica.rejoin;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,20 +18,20 @@ import org.tidewater.replica.wire.ReplicaStanding;
  *
  * <p>Every disk may be old, and no neighbour hears of local work. So each process also keeps a
  * <em>mark</em> apart from its disk. While no log reaches a mark nobody votes, and with no leader
- * the ledger logs nothing and tells its neighbours nothing. A group that goes on all the same does
- * so in a far later term, so its log is past every mark, and no position names two entries.
+ * the ledger logs nothing and tells its neighbours nothing.
+ *
+ * <p>Marks can be lost too. So after any vouch or restore the group goes on in a {@linkplain
+ * TermSkip far later term}. Its log is then past every mark, and no position names two entries.
  */
 public final class Rejoin {
   /** A standing older than this does not show that a peer is there to copy from. */
   private static final int FRESH_MILLIS = 1_000;
 
-  /** More elections than a history that is given up can have had after its last mark. */
-  private static final int TERMS_SKIPPED = 1_000;
-
   private record Report(ReplicaStanding standing, long heardMillis) {}
 
   private final int size;
   private final Supplier<ReplicaStanding> own;
+  private final IntUnaryOperator skip;
   private final Map<Integer, Report> reports = new TreeMap<>();
   private int round;
   private @Nullable Position goal;
@@ -39,9 +40,10 @@ public final class Rejoin {
   private @Nullable Position lacked;
   private boolean waived;
 
-  public Rejoin(int size, Supplier<ReplicaStanding> own) {
+  public Rejoin(int size, Supplier<ReplicaStanding> own, IntUnaryOperator skip) {
     this.size = size;
     this.own = own;
+    this.skip = skip;
   }
 
   /**
@@ -56,9 +58,12 @@ public final class Rejoin {
     }
     reports.put(peer, new Report(standing, nowMillis));
     highestTerm = Math.max(highestTerm, standing.term());
-    Position unreached = !voting && reportsSuffice() ? leapPastMarks() : null;
+    Position unreached = !voting && reportsSuffice() ? unreachedMark() : null;
     lacked = waived || isMajorityVoting() || best().restored() ? null : unreached;
     if (reportsSuffice() && lacked == null) {
+      if (!heardEnough() && (unreached != null || (best().restored() && !isMajorityVoting()))) {
+        skipTerms();
+      }
       // Any sufficient set is safe, and nobody may still hold the end of an earlier set's log.
       Position best = standings().map(ReplicaStanding::last).max(Position::compareTo).orElseThrow();
       goal = goal == null || goal.isAfter(best) ? best : goal;
@@ -71,13 +76,18 @@ public final class Rejoin {
   }
 
   /** Returns the latest mark, if no log that it knows of reaches that. */
-  private @Nullable Position leapPastMarks() {
+  private @Nullable Position unreachedMark() {
     Position mark = withOwn().map(ReplicaStanding::mark).max(Position::compareTo).orElseThrow();
-    if (!mark.isAfter(best().last())) {
-      return null;
-    }
-    highestTerm = Math.max(highestTerm, mark.term() + TERMS_SKIPPED);
-    return mark;
+    return mark.isAfter(best().last()) ? mark : null;
+  }
+
+  /** A peer's present term is left out, since that peer may have just skipped too. */
+  private void skipTerms() {
+    int used =
+        withOwn()
+            .mapToInt(standing -> Math.max(standing.last().term(), standing.mark().term()))
+            .reduce(own.get().term(), Math::max);
+    highestTerm = Math.max(highestTerm, skip.applyAsInt(used));
   }
 
   private ReplicaStanding best() {
@@ -102,6 +112,7 @@ public final class Rejoin {
   public void waive() {
     waived = true;
     lacked = null;
+    skipTerms();
   }
 
   private Stream<ReplicaStanding> standings() {
@@ -130,7 +141,8 @@ public final class Rejoin {
   /** Returns a mark that shows the operator's word to be wrong, or null. */
   public @Nullable Position vouch() {
     voting = true;
-    return leapPastMarks();
+    skipTerms();
+    return unreachedMark();
   }
 
   public boolean isVoting() {

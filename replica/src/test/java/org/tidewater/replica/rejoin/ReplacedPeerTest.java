@@ -14,7 +14,7 @@ class ReplacedPeerTest {
   /** Only the successor and this replica's lost disk held the longer log. */
   @Test
   void aRejoiningReplicaWaitsForTheSuccessorAndNotForWhatItReplaced() {
-    Rejoin rejoin = new Rejoin(3, () -> standing(1, SHORT));
+    Rejoin rejoin = new Rejoin(3, () -> standing(1, SHORT), term -> term + 1_000);
     rejoin.report(2, 0, standing(1, SHORT), 10);
 
     rejoin.discard(2);
@@ -31,7 +31,7 @@ class ReplacedPeerTest {
 
   @Test
   void aWholeSetOfAnswersIsVoidIfOneCameFromTheReplacedMachine() {
-    Rejoin rejoin = new Rejoin(3, () -> standing(1, SHORT));
+    Rejoin rejoin = new Rejoin(3, () -> standing(1, SHORT), term -> term + 1_000);
     rejoin.report(1, 0, standing(1, SHORT), 10);
     rejoin.report(2, 0, standing(1, SHORT), 10);
 
