@@ -34,4 +34,4 @@ Three cases are left. In each, two histories show the ledger the same clocks, di
 
 ## Cost
 
-After a start, a first entry waits one round trip to a parent, or if none answers, 1 s and a round trip to a child. With no neighbour at all, its timers wait. A ledger whose only parent's clocks are behind by over a minute, and by less than its own outage, waits for them to be put right, or for [its operator's word](parents-clock-stops-ledger.md).
+After a start, a first entry waits one round trip to a parent, or if none answers, 1 s and a round trip to a child. With no neighbour at all, its timers wait, unless [the outage was brief](quiet-restart-stops-timers.md). A ledger whose only parent's clocks are behind by over a minute, and by less than its own outage, waits for them to be put right, or for [its operator's word](parents-clock-stops-ledger.md).

@@ -41,21 +41,6 @@ class KnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "quiet-restart-stops-timers", withExceptions = AssertionError.class)
-  void aQuietLedgersTimersGoOnAfterItRestartsWithItsParentsDown() {
-    Rig rig = Orders.funded(Rig.network(1));
-    Orders.expectInVain(rig, Rig.SELLER, "due", 150_000);
-    rig.run(100_000);
-    long restartMillis = rig.wallMillis();
-    rig.group(Rig.CSD).forEach(Machine::kill);
-    rig.group(Rig.RESERVE).forEach(Machine::kill);
-    rig.group(Rig.SELLER).forEach(machine -> machine.restartWith(machine.disk));
-    rig.run(60_000);
-
-    assertThat(rig.leader(Rig.SELLER).replica().inspect().nowMillis()).isGreaterThan(restartMillis);
-  }
-
-  @Test
   @ExpectedToFail(value = "clocks-stay-ahead", withExceptions = AssertionError.class)
   void rootsThatStartedWithAllTheirClocksAheadHaveTheRightTimeOnceTheyDo() {
     Rig rig = Orders.funded(Rig.network(1));

@@ -247,6 +247,16 @@ class LogTimeTest {
   }
 
   @Test
+  void aWordForClocksThatHaveJustBeenSetIsRefusedWhileTheLogDoesNotGoByThem() {
+    assertThat(leader.replica().vouchForClocks()).isTrue();
+    all.forEach(machine -> machine.clockErrorMillis = HOUR);
+    rig.run(5_000);
+
+    assertThat(leader.replica().vouchForClocks()).isFalse();
+    assertDatedRightly(leader);
+  }
+
+  @Test
   void aParentWhoseTimeTheLogHasPassedHoldsNothingUp() {
     Rig network = Orders.funded(Rig.network(1));
     network.group(Rig.RESERVE).forEach(Machine::cutPower);

@@ -3,6 +3,7 @@ package org.tidewater.replica.consensus;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.replica.store.ReplicaStore;
 import org.tidewater.replica.wire.PeerMessage;
 
 /**
@@ -23,16 +24,21 @@ public final class LogClock {
   /** A log never goes back, so a longer step ahead than this needs a second opinion. */
   public static final int LEAP_MILLIS = 60_000;
 
+  /** The rest of {@link #LEAP_MILLIS} is what a restart may take. */
+  private static final int SAVE_MILLIS = 15_000;
+
   /** Another clock less this machine's monotonic one, and the monotonic time of that reading. */
   private record Reading(long offsetMillis, long atMillis) {}
 
   private final SteadyClock clock;
+  private final ReplicaStore store;
   private final @Nullable Reading[] peers;
   private @Nullable Reading carried;
   private @Nullable Reading neighbour;
 
-  LogClock(SteadyClock clock, int size) {
+  LogClock(SteadyClock clock, ReplicaStore store, int size) {
     this.clock = clock;
+    this.store = store;
     this.peers = new Reading[size];
   }
 
@@ -126,6 +132,24 @@ public final class LogClock {
   /** Whether it has had an agreed time since this machine started or woke. */
   public boolean hasTime() {
     return isUsable(carried);
+  }
+
+  /**
+   * Saves the agreed time now and then while the log is quiet, or a start would take the quiet for
+   * a leap. An entry would do too, but could never be taken back if the time proved wrong.
+   */
+  public void saveIfQuiet(long loggedMillis) {
+    if (carried != null && isUsable(carried)) {
+      long agreedMillis = clock.monotonicMillis() + carried.offsetMillis();
+      if (agreedMillis - loggedMillis >= SAVE_MILLIS
+          && Math.abs(agreedMillis - savedMillis()) >= SAVE_MILLIS) {
+        store.saveTime(agreedMillis);
+      }
+    }
+  }
+
+  public long savedMillis() {
+    return store.timeMillis();
   }
 
   /** What a majority's clocks have reached, if that is far past the time carried, or none is. */

@@ -52,7 +52,7 @@ public final class RaftGroup {
     retention = new Retention(context, log);
     leaderWatch = new LeaderWatch(context);
     election = new Election(context, log, leaderWatch);
-    logClock = new LogClock(context.clock(), context.size());
+    logClock = new LogClock(context.clock(), context.store(), context.size());
     slowDiskHandover = new SlowDiskHandover(context);
     commitMark = new CommitMark(context.store(), applied, log.lastIndex());
     followerCommit = new FollowerCommit(context);

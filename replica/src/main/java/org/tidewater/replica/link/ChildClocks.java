@@ -27,9 +27,12 @@ final class ChildClocks {
   }
 
   /** A late answer is only too early, so each child's question can stay the same. */
-  void ask() {
+  void ask(long nowMillis) {
     for (LedgerName child : uplink.carriers().keySet()) {
       if (!ledger.config().trusts(child)) {
+        if (nonces.containsKey(child)) {
+          links.to(child).seekLeader(nowMillis); // Only a detour may reach it.
+        }
         long nonce = nonces.computeIfAbsent(child, _ -> uplink.noncesFor(child).nextLong());
         links.to(child).broadcast(new LinkFrame.TimeQuery(nonce));
       }

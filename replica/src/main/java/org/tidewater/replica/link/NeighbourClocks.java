@@ -16,7 +16,7 @@ import org.tidewater.replica.wire.LinkFrame;
  * A leader's comparison of its agreed time with its parents', or the other root's. A group cannot
  * tell by itself that most of its clocks are wrong, or that they have just been put right. So its
  * log leaps ahead, as after an outage, only if no parent that answers contradicts that. While all
- * are silent it needs a child's word, unless it has clients to serve.
+ * are silent it needs a child's word, unless it has clients to serve or its disk has seen such a time.
  */
 public final class NeighbourClocks {
   private static final int CALM_MILLIS = 10_000;
@@ -197,7 +197,9 @@ public final class NeighbourClocks {
         contradicted |= itsMillis >= ledger.nowMillis() - LogClock.LEAP_MILLIS;
       }
     }
-    boolean unaided = Math.max(unsureSinceMillis, servingSinceMillis) <= nowMillis - SILENCE_MILLIS;
+    boolean needsNoWord =
+        servingSinceMillis <= nowMillis - SILENCE_MILLIS || clock.savedMillis() >= leastMillis;
+    boolean unaided = needsNoWord && unsureSinceMillis <= nowMillis - SILENCE_MILLIS;
     return ledger.nowMillis() >= leastMillis
         || (!contradicted && (unaided || children.bearOut(leapMillis, nowMillis)));
   }
@@ -228,7 +230,8 @@ public final class NeighbourClocks {
   public boolean overrule() {
     OptionalLong leap = clock.leapMillis();
     if (leap.isEmpty()) {
-      return raft.agreedMillis().isPresent();
+      OptionalLong agreed = raft.agreedMillis();
+      return agreed.isPresent() && clock.isShown(agreed.getAsLong());
     } else if (!clock.isShown(leap.getAsLong())) {
       return false;
     }
@@ -249,7 +252,7 @@ public final class NeighbourClocks {
         }
       }
       if (unsureSinceMillis <= nowMillis - SILENCE_MILLIS && servingSinceMillis == NEVER) {
-        children.ask();
+        children.ask(nowMillis);
       }
       unsureSinceMillis = Math.min(unsureSinceMillis, nowMillis);
       askedMillis = nowMillis;

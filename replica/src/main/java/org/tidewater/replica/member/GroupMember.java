@@ -235,6 +235,9 @@ public final class GroupMember {
     }
     if (readyLeader() != Vote.NOBODY) {
       standsFromMillis = 0;
+      if (ledger().nextTimerMillis() != Long.MAX_VALUE) {
+        raft().clock().saveIfQuiet(ledger().nowMillis());
+      }
     }
     if (!rejoin.isVoting() && raft().leader() == Vote.NOBODY && !isGroupOld()) {
       startFetch(rejoin.peerToCopy(raft().last(), nowMillis));

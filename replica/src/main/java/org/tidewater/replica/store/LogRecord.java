@@ -21,6 +21,9 @@ sealed interface LogRecord {
   /** A start must find a snapshot from this position on, and every segment from this one on. */
   record Needs(Position snapshot, long oldestSegment) implements LogRecord {}
 
+  /** An agreed time that the replica has seen. */
+  record Time(long agreedMillis) implements LogRecord {}
+
   default void write(LedgerName ledger, ByteWriter out) {
     ledger.write(out);
     switch (this) {
@@ -32,6 +35,7 @@ sealed interface LogRecord {
         snapshot.write(out.writeByte(4));
         out.writeLong(oldestSegment);
       }
+      case Time(long agreedMillis) -> out.writeByte(5).writeLong(agreedMillis);
     }
   }
 
@@ -47,6 +51,7 @@ sealed interface LogRecord {
       case 2 -> new Entries(in.readLong(), EntryRun.read(in));
       case 3 -> new Doubt(in.readBoolean());
       case 4 -> new Needs(Position.read(in), in.readLong());
+      case 5 -> new Time(in.readLong());
       default -> throw new MalformedException("unknown record in the write-ahead log");
     };
   }

@@ -29,6 +29,7 @@ public final class ReplicaStore {
   private @Nullable Supplier<LedgerImage> source;
   private Vote vote = Vote.NONE;
   private boolean doubted;
+  private long timeMillis;
   private Position snapshot = Position.START;
   private long snapshotBytes;
   private long oldestNeeded = NO_SEGMENT;
@@ -105,11 +106,24 @@ public final class ReplicaStore {
     log(new LogRecord.Voted(latest));
   }
 
+  /** The agreed time that was last saved, or 0. */
+  public long timeMillis() {
+    return timeMillis;
+  }
+
+  public void saveTime(long agreedMillis) {
+    timeMillis = agreedMillis;
+    log(new LogRecord.Time(agreedMillis));
+  }
+
   /** What every segment begins with. */
   void saveStanding() {
     save(vote);
     log(new LogRecord.Doubt(doubted));
     saveNeeds();
+    if (timeMillis != 0) {
+      saveTime(timeMillis);
+    }
   }
 
   private void saveNeeds() {
@@ -197,6 +211,7 @@ public final class ReplicaStore {
       case LogRecord.Voted voted -> vote = voted.vote();
       case LogRecord.Doubt doubt -> doubted = doubt.doubted();
       case LogRecord.Needs needs -> recorded = needs;
+      case LogRecord.Time time -> timeMillis = time.agreedMillis();
       case LogRecord.Entries(long committed, EntryRun run) -> {
         if (Objects.requireNonNull(replay).add(run, committed)) {
           needCurrentSegment();
