@@ -20,7 +20,7 @@ until a right directory is back or an operator vouches. Nothing leaves the ledge
 If `known/` goes back too, no fix is possible within the promises. Take two runs, one with a local move that is then rolled back on every machine, and one without. Privacy demands that the neighbours saw the same bytes in both, and the machines
 are the same, so the replicas must act alike. The second must serve. A message each minute, whatever the work, would reveal nothing and bound the loss. But every backup would then be behind within a minute, and no restore would ever serve.
 
-A mark is written before its request is answered, but not synced. So a power cut at every machine, and old directories on all of them, can together hide the last half minute. Closing that would cost each write a third sync.
+A mark is written before its request is answered, and synced beside the loop, at once but at most once a second. So a power cut at every machine, and old directories on all of them, can together hide the last second or so. Left to the kernel, as at first, that was half a minute. Closing that would cost each write a third sync.
 
 ## Test
 
@@ -28,4 +28,4 @@ A mark is written before its request is answered, but not synced. So a power cut
 
 ## Cost
 
-One small write, with no sync, in each turn that applies a request.
+One small write in each turn that applies a request, and up to one sync a second for each host.

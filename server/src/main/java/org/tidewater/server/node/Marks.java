@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -17,17 +18,19 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tidewater.api.disk.Sync;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.log.Position;
+import org.tidewater.replica.port.Background;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.disk.PrivateFiles;
 import org.tidewater.server.trust.Known;
 
 /**
  * Keeps each {@link Replica#mark} of one host in {@code known/}. A mark is written in the turn that
- * moves it, and its request is answered in a later one, so no kill comes between the two. It is not
- * synced: one that is old or missing only notices less.
+ * moves it, and its request is answered in a later one, so no kill comes between the two. It is synced
+ * soon after, beside the loop: one that is old or missing only notices less.
  */
 final class Marks implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Marks.class);
@@ -38,11 +41,17 @@ final class Marks implements Closeable {
   private static final Pattern LINE =
       Pattern.compile("(?m)^([A-Za-z0-9][\\w.-]{0,62}) (\\d{1,9}) (\\d{1,18}) *\n");
 
+  /** A busy host's marks move in every turn, and its log needs the disk more. */
+  private static final int SYNC_GAP_MILLIS = 1_000;
+
   private final Path path;
   private List<Replica> replicas = List.of();
   private Position[] written = {};
   private @Nullable RandomAccessFile file;
-  private boolean failing;
+  private volatile boolean failing;
+  private boolean unsynced;
+  private boolean syncing;
+  private long nextSyncMillis = Long.MIN_VALUE;
 
   Marks(Path home, HostId host) {
     path = home.resolve(Known.FOLDER).resolve(host + ".marks");
@@ -74,6 +83,7 @@ final class Marks implements Closeable {
     }
     file.getFD().sync();
     Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+    Sync.one(folder);
   }
 
   /** Call it after each turn. */
@@ -82,6 +92,7 @@ final class Marks implements Closeable {
       Position mark = replicas.get(number).mark();
       if (!mark.equals(written[number])) {
         written[number] = mark;
+        unsynced = true;
         try {
           write(file, number);
           failing = false;
@@ -89,6 +100,29 @@ final class Marks implements Closeable {
           warnOnce(e);
         }
       }
+    }
+  }
+
+  /** Call it after {@link #keep}. Returns when it is next due. */
+  long sync(Background background, long nowMillis) {
+    if (file == null || !unsynced || syncing) {
+      return Long.MAX_VALUE;
+    } else if (nowMillis < nextSyncMillis) {
+      return nextSyncMillis;
+    }
+    unsynced = false;
+    syncing = true;
+    nextSyncMillis = nowMillis + SYNC_GAP_MILLIS;
+    FileChannel channel = file.getChannel();
+    background.execute(() -> force(channel), () -> syncing = false);
+    return Long.MAX_VALUE;
+  }
+
+  private void force(FileChannel channel) {
+    try {
+      channel.force(false);
+    } catch (IOException e) {
+      warnOnce(e);
     }
   }
 

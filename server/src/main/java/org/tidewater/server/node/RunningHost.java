@@ -171,7 +171,7 @@ final class RunningHost implements AutoCloseable {
           long dueMillis = Math.min(memory.checkIfDue(), host.turn());
           alarms.checkIfDue();
           marks.keep();
-          return dueMillis;
+          return Math.min(dueMillis, marks.sync(background, clock.monotonicMillis()));
         },
         host::napUntilMillis);
     LOG.info(

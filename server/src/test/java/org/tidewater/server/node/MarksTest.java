@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.log.Position;
+import org.tidewater.replica.port.Background;
 import org.tidewater.replica.port.HostId;
 
 class MarksTest {
@@ -40,6 +42,34 @@ class MarksTest {
     Path file = home.resolve("known/host.marks");
     Files.writeString(file, Files.readString(file).replace("600", "6\0\0"));
     assertThat(new Marks(home, host).read()).isEqualTo(Map.of(ALDER, first));
+  }
+
+  @Test
+  void eachMoveIsSyncedWithinASecondAndNothingElseIs(@TempDir Path home) throws IOException {
+    List<Runnable> jobs = new ArrayList<>();
+    Background background = (work, completion) -> jobs.addAll(List.of(work, completion));
+    AtomicReference<Position> moving = new AtomicReference<>(Position.START);
+    try (Marks marks = new Marks(home, new HostId("host"))) {
+      marks.begin(List.of(replica(ALDER, moving::get)));
+      for (int index = 1; index <= 2; index++) {
+        moving.set(new Position(1, index));
+        marks.keep();
+        marks.sync(background, index);
+      }
+      assertThat(jobs).as("one sync, begun at once").hasSize(2);
+      jobs.forEach(Runnable::run);
+      jobs.clear();
+
+      assertThat(marks.sync(background, 3)).isEqualTo(1_001);
+      assertThat(jobs).isEmpty();
+      marks.sync(background, 1_001);
+      assertThat(jobs).as("another, for the move that came during it").hasSize(2);
+      jobs.forEach(Runnable::run);
+      jobs.clear();
+
+      assertThat(marks.sync(background, 9_000)).isEqualTo(Long.MAX_VALUE);
+      assertThat(jobs).isEmpty();
+    }
   }
 
   private static Replica replica(LedgerName name, Supplier<Position> mark) {
