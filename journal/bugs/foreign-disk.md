@@ -19,16 +19,16 @@ The manifest names the operator's first authority, and a start refuses another's
 Data and backups of earlier releases name none, and are stamped at their first start. So `upgrade` compares the replicas' histories, and refuses two that no one group could have. Those differ in an entry at the same position, or in the term of a committed one.
 The second outlasts the log, because a snapshot records where each term ended.
 
-That left a foreign snapshot past the real log's end, at a ledger that had only ever had one leader. But a majority held whatever a snapshot holds, so `upgrade` also refuses one that half of the sound logs fall short of.
+That left a foreign snapshot past the real log's end, at a ledger that had only ever had one leader. But a majority held whatever a snapshot holds, so `upgrade` also refuses one that half of the logs fall short of. At first only sound logs counted, so two torn last batches let a stranger through.
 Comparing the books' histories would have needed a replay of each replica, for the same verdicts.
 
 ## Test
 
-`StartErrorsTest.aDiskOfAnotherNetwork`, `GatheredUpgradeTest.anotherNetworksFolderOnAMachineIsRefused` and the two after it, and `ShutOutTest.anotherNetworksBackupIsRefused`. `SurveyTest` also checks that no two disks of one group are told apart, through cuts, elections and wiped disks.
+`StartErrorsTest.aDiskOfAnotherNetwork`, `GatheredUpgradeTest.anotherNetworksFolderOnAMachineIsRefused` and the three after it, and `ShutOutTest.anotherNetworksBackupIsRefused`. `SurveyTest` also checks that no two disks of one group are told apart, through cuts, elections and wiped disks.
 
 ## Cost
 
-With one machine gone and another far behind, `upgrade` refuses until the old release has let that one catch up.
+With one machine gone and another far behind, or two that damage has left far behind, `upgrade` refuses until the old release has let them catch up.
 
 ## Still open
 

@@ -247,6 +247,30 @@ class GatheredUpgradeTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void soIsOneWhoseSnapshotIsPastEveryLogHere(boolean aMachineIsGone) throws Exception {
+    gatherWithAStrangerFarAhead();
+    if (aMachineIsGone) {
+      Folders.deleteIfExists(data(gathered, holder, ""));
+    }
+
+    assertThatThrownBy(() -> Upgrade.run(gathered, THIS_RELEASE))
+        .hasMessageContaining("all-" + behind + " is too far ahead");
+  }
+
+  @Test
+  void itIsEvenIfTheLastBatchOfEachOfThoseLogsIsTorn() throws Exception {
+    gatherWithAStrangerFarAhead();
+    for (int replica : List.of(leader, holder)) {
+      Path segment = Folders.filesIn(data(gathered, replica, "")).getLast();
+      byte[] bytes = Files.readAllBytes(segment);
+      bytes[new String(bytes, StandardCharsets.ISO_8859_1).lastIndexOf("the/last")] ^= 1;
+      Files.write(segment, bytes);
+    }
+
+    assertThatThrownBy(() -> Upgrade.run(gathered, THIS_RELEASE))
+        .hasMessageContaining("all-" + behind + " is too far ahead");
+  }
+
+  private void gatherWithAStrangerFarAhead() throws Exception {
     List<Path> others = BusyNetwork.layOut(scratch.resolve("others"));
     Upgrade.run(others, FIRST_RELEASE);
     BusyNetwork.age(others);
@@ -261,12 +285,6 @@ class GatheredUpgradeTest {
     gather(0, 1, 2);
     Folders.deleteIfExists(data(gathered, behind, ""));
     Files.move(data(others, behind, ""), data(gathered, behind, ""));
-    if (aMachineIsGone) {
-      Folders.deleteIfExists(data(gathered, holder, ""));
-    }
-
-    assertThatThrownBy(() -> Upgrade.run(gathered, THIS_RELEASE))
-        .hasMessageContaining("all-" + behind + " is too far ahead");
   }
 
   @Test

@@ -40,9 +40,13 @@ final class Census {
   /** An empty log may be that of a disk which was wiped, and says as little as none. */
   boolean counts(HostId host, ReplicaConfig replica) {
     DiskSurvey survey = requireNonNull(surveys.get(host));
-    return survey.furthest(replica.name()).isAfter(Position.START)
+    return hasEntries(host, replica)
         && !survey.isDoubted(replica.name())
         && !damaged.contains(host);
+  }
+
+  private boolean hasEntries(HostId host, ReplicaConfig replica) {
+    return requireNonNull(surveys.get(host)).furthest(replica.name()).isAfter(Position.START);
   }
 
   /** Earlier releases' data names no owner, and the longest log would replace the others. */
@@ -67,14 +71,15 @@ final class Census {
   }
 
   /**
-   * A majority held what any snapshot does. One that most logs here fall short of is a stranger.
+   * A majority held what any snapshot does. One that most logs here fall short of is a stranger. A
+   * damaged log has its say too, since a power cut can tear the end of every one.
    */
   private void requireBacking(HostId host, ReplicaConfig replica) throws IOException {
     DiskSurvey survey = requireNonNull(surveys.get(host));
     Predicate<HostId> fallsShort =
         id -> requireNonNull(surveys.get(id)).endsBeforeSnapshotOf(survey, replica.name());
     List<HostId> against =
-        replica.members().stream().filter(fallsShort.and(id -> counts(id, replica))).toList();
+        replica.members().stream().filter(fallsShort.and(id -> hasEntries(id, replica))).toList();
     if (against.size() >= replica.members().stream().filter(fallsShort.negate()).count()) {
       throw new IOException(
           "the data of %s is too far ahead of that of %s to be compared, so it may be another network's; see \"too far ahead\" in docs/runbooks/upgrade.md"
