@@ -94,7 +94,8 @@ class SpareTest {
     RaftContext context =
         new RaftContext(
             name, 0, 3, 8192, 64 << 20, sharesHost, null, new Stalls(), null, null, peers);
-    return new Replication(context, log, 1, 0, new LogClock(new SteadyClock(STOPPED), context.store(), 3), 1_000);
+    return new Replication(
+        context, log, 1, 0, new LogClock(new SteadyClock(STOPPED), context.store(), 3), 1_000);
   }
 
   /** Asks both at once. The winner answers after so long, and the other just after it. */

@@ -13,7 +13,8 @@ class SuccessiveLossesTest {
   private static final Position SHORT = new Position(1, 27);
   private static final Position WHOLE = new Position(1, 28);
 
-  private final Rejoin rejoin = new Rejoin(5, () -> standing(Position.START, false), term -> term + 1_000);
+  private final Rejoin rejoin =
+      new Rejoin(5, () -> standing(Position.START, false), term -> term + 1_000);
   private int round;
 
   @BeforeEach

@@ -29,8 +29,8 @@ import org.tidewater.server.trust.Known;
 
 /**
  * Keeps each {@link Replica#mark} of one host in {@code known/}. A mark is written in the turn that
- * moves it, and its request is answered in a later one, so no kill comes between the two. It is synced
- * soon after, beside the loop: one that is old or missing only notices less.
+ * moves it, and its request is answered in a later one, so no kill comes between the two. It is
+ * synced soon after, beside the loop: one that is old or missing only notices less.
  */
 final class Marks implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Marks.class);
