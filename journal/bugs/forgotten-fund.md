@@ -29,4 +29,8 @@ A process must be able to write in `known/`.
 If every copy of the record is lost, the fund is still forgotten: `RestoredTogetherTest.oldBooksAreNotServedThoughEveryRecordOfAnAdmissionIsLost` is expected to fail.
 
 Take one history in which a fund joined after the backup, was paid, and is now down or cut off, and one in which nobody joined. The backup and the folder are the same. So is all that the parents hold, since nothing of a fund may reach them. The ledger must serve in the second, and so serves in the first.
-A fund that is running could raise an alarm later, if it held a signed admission. It could not stop the ledger from serving first, since a ledger cannot wait for a child that it does not know of. That was not built.
+
+A fund that is running was watched on real processes. It goes on serving its 400 shares, which are rightly its own, and raises no alarm. The restored parent refuses its certificate, and warns of that in its log.
+The fund logs `cannot reach`, and its `link_connected_replicas` is 0, on which the alert `TidewaterNeighbourUnreachable` pages after a minute.
+The fund cannot tell this from a certificate that has expired or been revoked, so it does not stop. Stopping would not mend the parent's figure, which is the wrong one.
+To tell the parent, it would need a signed admission that the peer port takes from a stranger. That was not built.
