@@ -24,7 +24,7 @@ No client is served meanwhile and no neighbour hears the ledger. It starts no ne
 
 ## Test
 
-`RestartTimeTest`.
+`RestartTimeTest`. `KnownIssuesTest.timersGoOnAfterALongOutageThoughNoNeighbourAnswers`, in `replica`, shows what is left, and is expected to fail.
 
 ## Cost
 

@@ -41,6 +41,21 @@ class KnownIssuesTest {
   }
 
   @Test
+  @ExpectedToFail(value = "quiet-restart-stops-timers", withExceptions = AssertionError.class)
+  void timersGoOnAfterALongOutageThoughNoNeighbourAnswers() {
+    Rig rig = Orders.funded(Rig.network(1));
+    Orders.expectInVain(rig, Rig.SELLER, "due", 150_000);
+    Stream.of(Rig.CSD, Rig.RESERVE, Rig.SELLER)
+        .forEach(name -> rig.group(name).forEach(Machine::kill));
+    rig.run(100_000);
+    long restartMillis = rig.wallMillis();
+    rig.group(Rig.SELLER).forEach(Machine::start);
+    rig.run(60_000);
+
+    assertThat(rig.leader(Rig.SELLER).replica().inspect().nowMillis()).isGreaterThan(restartMillis);
+  }
+
+  @Test
   @ExpectedToFail(value = "clocks-stay-ahead", withExceptions = AssertionError.class)
   void rootsThatStartedWithAllTheirClocksAheadHaveTheRightTimeOnceTheyDo() {
     Rig rig = Orders.funded(Rig.network(1));
