@@ -106,3 +106,11 @@ so it [waited 3 s for a second opinion](../docs/replication.md) before it gave c
 | Later | At once | By 6 s, or at once if that has passed |
 
 A first proposal waited with no bound, and was turned down. `OracleTest.catchesAParentThatStaysUnheard` fails a silent parent in each row, and bounds each wait.
+
+## A release that reached only failed replicas
+
+The simulator demanded that a funded deal settle if its clients *meant* to send their last request 15 s before the deadline. In seed 80103696 at `94b7cd8c`, a release was tried at four replicas of five in turn,
+and each was cut off when its turn came, though never more than two at once. Each answered `unknown_outcome`. The fifth logged it in 12 ms, but 11.3 s had gone and the held transfer had expired, as it must.
+
+Each call now measures how long it tried only replicas that had failed. The deal is excused only if that time, for its instructions and its release, left it under 10 s, which is still less than the 15 s that are promised.
+Time spent after a sound replica has been tried excuses nothing, and no seed's course has changed. `OracleTest` has both cases.

@@ -77,8 +77,8 @@ public final class Simulation {
     cluster = new Cluster(world, layout);
     history = new ClientHistory(world);
     oracle = new Oracle(cluster, history);
-    clients = new SimulatedClients(cluster, history);
     faults = new Faults(cluster);
+    clients = new SimulatedClients(cluster, history, faults);
   }
 
   public static Simulation start(Layout layout, long seed) {

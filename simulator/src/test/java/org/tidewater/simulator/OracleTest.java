@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
@@ -152,6 +153,39 @@ class OracleTest {
     sim.oracle().awaitRecovery(3_000);
     assertThat(sim.world().timeline().wallMillis() - healedMillis).isLessThan(longestWaitMillis);
     assertBreaks(Promise.CONSERVATION, sim::heal);
+  }
+
+  @Test
+  void catchesASureDealWhoseReleaseASoundReplicaDidNotLog() {
+    Deal trade = heldTrade();
+    sim.faults().cutOneWay(sim.cluster().machines(), sim.followers("bob"));
+    expireDespiteARelease(trade);
+    assertBreaks(Promise.PROGRESS, () -> sim.oracle().demandSettled(trade, 5_000));
+  }
+
+  @Test
+  void excusesASureDealOnlyForTheTimeThatItsReleaseSpentAtFailedReplicas() {
+    Deal trade = heldTrade();
+    sim.group("bob").forEach(sim.faults()::isolate);
+    expireDespiteARelease(trade);
+    sim.oracle().demandSettled(trade, 5_000);
+    assertBreaks(Promise.PROGRESS, () -> sim.oracle().demandSettled(trade, 20_000));
+  }
+
+  private Deal heldTrade() {
+    Deal trade =
+        sim.agreeTrade("alice", "bob", Scripts.QUANTITY, Scripts.PRICE, sim.deadlineIn(20_000));
+    trade.taker().defer(0, true);
+    sim.clients().instruct(trade);
+    sim.runUntil("it is held", trade.taker()::isAccepted);
+    return trade;
+  }
+
+  private void expireDespiteARelease(Deal trade) {
+    sim.clients().release(trade.taker());
+    sim.runFor(14_000);
+    sim.heal();
+    assertThat(trade.taker().outcome()).contains(Status.EXPIRED);
   }
 
   private Fault restartBobWhileHisBankIsDown() {

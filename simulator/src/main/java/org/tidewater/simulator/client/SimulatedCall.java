@@ -7,6 +7,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
+import org.tidewater.simulator.fault.Faults;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.SimulatedMachine;
@@ -20,6 +21,9 @@ final class SimulatedCall {
 
     default void changedNothing() {}
 
+    /** Once: how long it tried only failed replicas, before it reached a sound one or an answer. */
+    default void strandedFor(long millis) {}
+
     /** May be called more than once, because an impatient client has several tries alive. */
     void answered(List<Result> results);
   }
@@ -28,22 +32,27 @@ final class SimulatedCall {
 
   private final Cluster cluster;
   private final ClientHistory history;
+  private final Faults faults;
   private final LedgerName ledger;
   private final int firstReplica;
   private final Caller caller;
   private long patienceMillis;
   private int tries;
   private boolean answered;
+  private long startMillis;
+  private boolean stranded = true;
 
   SimulatedCall(
       Cluster cluster,
       ClientHistory history,
+      Faults faults,
       LedgerName ledger,
       Dice dice,
       long patienceMillis,
       Caller caller) {
     this.cluster = cluster;
     this.history = history;
+    this.faults = faults;
     this.ledger = ledger;
     this.firstReplica = dice.nextInt(cluster.group(ledger).size());
     this.patienceMillis = patienceMillis;
@@ -52,6 +61,7 @@ final class SimulatedCall {
 
   void start() {
     history.callBegan();
+    startMillis = cluster.world().timeline().wallMillis();
     send();
   }
 
@@ -62,6 +72,9 @@ final class SimulatedCall {
     if (!machine.isUp()) {
       retry(thisTry, RETRY_MILLIS);
       return;
+    }
+    if (!faults.hasFailed(machine)) {
+      gotThrough();
     }
     List<? extends Command.Request> requests = caller.requests();
     machine.call(
@@ -74,6 +87,7 @@ final class SimulatedCall {
   private void hear(int thisTry, Answer<List<Result>> answer) {
     switch (answer) {
       case Answer.Ok<List<Result>>(List<Result> results) -> {
+        gotThrough();
         if (!answered) {
           answered = true;
           history.callEnded();
@@ -86,6 +100,13 @@ final class SimulatedCall {
         }
         retry(thisTry, RETRY_MILLIS);
       }
+    }
+  }
+
+  private void gotThrough() {
+    if (stranded) {
+      stranded = false;
+      caller.strandedFor(cluster.world().timeline().wallMillis() - startMillis);
     }
   }
 

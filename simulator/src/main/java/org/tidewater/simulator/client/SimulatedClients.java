@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
@@ -28,6 +29,7 @@ import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.LookUp;
 import org.tidewater.replica.answer.Answer;
+import org.tidewater.simulator.fault.Faults;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.Scheduler;
@@ -41,14 +43,16 @@ public final class SimulatedClients {
 
   private final Cluster cluster;
   private final ClientHistory history;
+  private final Faults faults;
   private final Scheduler timeline;
   private final Dice dice;
   private final Map<String, Integer> calls = new HashMap<>();
   private boolean bids = true;
 
-  public SimulatedClients(Cluster cluster, ClientHistory history) {
+  public SimulatedClients(Cluster cluster, ClientHistory history, Faults faults) {
     this.cluster = cluster;
     this.history = history;
+    this.faults = faults;
     this.timeline = cluster.world().timeline();
     this.dice = cluster.world().dice().fork("clients");
     cluster.watch(new EventFollower(history));
@@ -103,7 +107,13 @@ public final class SimulatedClients {
     Dice own = nextDice(party.reference().value());
     SimulatedCall call =
         new SimulatedCall(
-            cluster, history, party.ledger(), own, patienceMillis, new Instructing(party, own));
+            cluster,
+            history,
+            faults,
+            party.ledger(),
+            own,
+            patienceMillis,
+            new Instructing(party, own));
     if (party.needsTicket()) {
       SimulatedParty maker = party.counterparty().orElseThrow();
       maker.whenAccepted(() -> {
@@ -127,7 +137,9 @@ public final class SimulatedClients {
   public void release(SimulatedParty party) {
     party.releasing();
     control(
-        party, new Control.Hold(ClientHistory.client(party.ledger()), party.reference(), false));
+        party,
+        new Control.Hold(ClientHistory.client(party.ledger()), party.reference(), false),
+        party::strandedFor);
   }
 
   /** Once for a party. Each repeat then finds its revision overtaken, and must still succeed. */
@@ -139,10 +151,15 @@ public final class SimulatedClients {
   }
 
   private void control(SimulatedParty party, Control control) {
+    control(party, control, _ -> {});
+  }
+
+  private void control(SimulatedParty party, Control control, LongConsumer stranded) {
     party.whenAccepted(() ->
         submit(
             party.ledger(),
             List.of(control),
+            stranded,
             results -> {
               if (!(results.getFirst() instanceof Result.Accepted accepted)) {
                 throw Promise.SAVED_ON_A_MAJORITY.broken(control + " got " + results);
@@ -156,6 +173,14 @@ public final class SimulatedClients {
   /** Sends requests that are safe to repeat, such as opening accounts, until they are answered. */
   public void submit(
       LedgerName ledger, List<? extends Command.Request> requests, Consumer<List<Result>> done) {
+    submit(ledger, requests, _ -> {}, done);
+  }
+
+  private void submit(
+      LedgerName ledger,
+      List<? extends Command.Request> requests,
+      LongConsumer stranded,
+      Consumer<List<Result>> done) {
     SimulatedCall.Caller caller =
         new SimulatedCall.Caller() {
           @Override
@@ -164,11 +189,17 @@ public final class SimulatedClients {
           }
 
           @Override
+          public void strandedFor(long millis) {
+            stranded.accept(millis);
+          }
+
+          @Override
           public void answered(List<Result> results) {
             done.accept(results);
           }
         };
-    new SimulatedCall(cluster, history, ledger, nextDice(ledger.value()), PATIENCE_MILLIS, caller)
+    new SimulatedCall(
+            cluster, history, faults, ledger, nextDice(ledger.value()), PATIENCE_MILLIS, caller)
         .start();
   }
 
@@ -298,6 +329,13 @@ public final class SimulatedClients {
               secret,
               entropy.nextLong(),
               bids ? new Tag(tags.nextLong()) : Tag.NONE));
+    }
+
+    @Override
+    public void strandedFor(long millis) {
+      if (!party.isAccepted()) {
+        party.strandedFor(millis);
+      }
     }
 
     @Override

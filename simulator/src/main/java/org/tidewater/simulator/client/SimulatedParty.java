@@ -29,6 +29,7 @@ public final class SimulatedParty {
   private @Nullable Refusal refusal;
   private long sentMicros = NEVER;
   private long toldMicros = NEVER;
+  private long strandedMillis;
   private int unrefusedRequests;
   private boolean released;
 
@@ -121,6 +122,15 @@ public final class SimulatedParty {
   /** Whether its client has ever asked to release it. */
   public boolean mayBeReleased() {
     return released;
+  }
+
+  /** The longest that its instruction or its release was tried at failed replicas alone. */
+  public long strandedMillis() {
+    return strandedMillis;
+  }
+
+  void strandedFor(long millis) {
+    strandedMillis = Math.max(strandedMillis, millis);
   }
 
   void releasing() {

@@ -6,6 +6,7 @@ import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.simulator.client.BalanceReading;
 import org.tidewater.simulator.client.ClientHistory;
+import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.layout.Cluster;
 
@@ -61,6 +62,21 @@ public final class Oracle {
    */
   public void demandDeadlines() {
     outcomes.demandDeadlines();
+  }
+
+  /** For a deal that is funded, wanted by both parties and in good time. */
+  public void demandSettled(Deal deal) {
+    outcomes.demandSettled(deal);
+  }
+
+  /**
+   * The same, unless its clients lost more than their slack at failed replicas. A request that no
+   * sound replica was given starts no promise.
+   */
+  public void demandSettled(Deal deal, long slackMillis) {
+    if (deal.maker().strandedMillis() + deal.taker().strandedMillis() <= slackMillis) {
+      demandSettled(deal);
+    }
   }
 
   /** For a script that tampers with a replica's books. */

@@ -4,6 +4,7 @@ import java.util.Optional;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.simulator.client.ClientHistory;
+import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.world.Scheduler;
 import org.tidewater.simulator.world.Violation.Promise;
@@ -47,5 +48,21 @@ final class OutcomeJudge implements ClientHistory.Listener {
 
   private static String describe(SimulatedParty party) {
     return party + " is " + party.outcome().map(Status::name).orElse("not instructed");
+  }
+
+  void demandSettled(Deal deal) {
+    if (trust.isBeyondCheaters(deal.maker()) && !deal.isSettled()) {
+      throw Promise.PROGRESS.broken(
+          "%s was funded and in good time, and did not settle: %s and %s"
+              .formatted(deal, fate(deal.deliverer()), fate(deal.receiver())));
+    }
+  }
+
+  private static String fate(SimulatedParty party) {
+    return party
+        .outcome()
+        .map(Enum::name)
+        .or(() -> party.refusal().map(Enum::name))
+        .orElse("unsent");
   }
 }

@@ -21,7 +21,6 @@ import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Trace;
-import org.tidewater.simulator.world.Violation.Promise;
 
 /** One seed's run: build, fund, trade under faults, heal, trade once more, and judge. */
 public final class SeedRun {
@@ -88,7 +87,7 @@ public final class SeedRun {
     operators.awaitReopening();
     simulation.heal();
     if (minorityOnly) {
-      traffic.sureDeals().forEach(this::demandSettled);
+      traffic.sureDeals().forEach(simulation.oracle()::demandSettled);
     }
     List<Deal> deals = simulation.history().deals().stream().skip(fundingDeals).toList();
 
@@ -97,7 +96,7 @@ public final class SeedRun {
       simulation.cluster().machines().forEach(SimulatedMachine::cutPower);
       simulation.heal();
     }
-    demandSettled(tradeAgain(traffic));
+    simulation.oracle().demandSettled(tradeAgain(traffic));
     Dice deafness = dice.fork("deaf leader");
     if (!minorityOnly && deafness.percent(30)) {
       DeafLeader.stage(simulation, traffic, deafness);
@@ -160,7 +159,7 @@ public final class SeedRun {
     if (newsLeftMillis() > 0) {
       Deal deal = tradeAgain(traffic);
       if (!wasTooNear(deal.deliverer()) && !wasTooNear(deal.receiver())) {
-        demandSettled(deal);
+        simulation.oracle().demandSettled(deal);
       }
       simulation.runFor(Math.max(0, newsLeftMillis()));
     }
@@ -190,22 +189,6 @@ public final class SeedRun {
     simulation.runFor(1);
     simulation.heal();
     return deal;
-  }
-
-  private void demandSettled(Deal deal) {
-    if (simulation.oracle().trust().isBeyondCheaters(deal.maker()) && !deal.isSettled()) {
-      throw Promise.PROGRESS.broken(
-          "%s was funded and in good time, and did not settle: %s and %s"
-              .formatted(deal, fate(deal.deliverer()), fate(deal.receiver())));
-    }
-  }
-
-  private static String fate(SimulatedParty party) {
-    return party
-        .outcome()
-        .map(Enum::name)
-        .or(() -> party.refusal().map(Enum::name))
-        .orElse("unsent");
   }
 
   private RunCounts tally(List<Deal> deals) {
