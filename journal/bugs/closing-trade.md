@@ -28,6 +28,8 @@ Without the wait about 3 seeds in 100 failed, most with `deadline_too_near` and 
 For that moment a near deadline is still refused. Take two runs in which the cash root's clocks are 4 s slow, and in one of which they were mended a millisecond ago. The fund has received the same bytes in both.
 If it answers at once it answers alike, and in the unmended run it must refuse, or its party could be [told late](skew-makes-late.md).
 
+The news cannot pass a cut link or a ledger that has no leader, so the same moment follows the end of such an outage, however long ago the clocks were mended.
+
 | Other way | Why not |
 |---|---|
 | Hold the instruction until clocks have been compared again | Writes act in order, so all that follow it would wait too, cancels among them. That would cost half a second for as long as clocks differ, to gain as much once |

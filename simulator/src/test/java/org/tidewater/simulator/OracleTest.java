@@ -172,6 +172,15 @@ class OracleTest {
     assertBreaks(Promise.PROGRESS, () -> sim.oracle().demandSettled(trade, 20_000));
   }
 
+  @Test
+  void catchesASureDealThatIsRefusedAsTooNear() {
+    sim.group("bob-bank").forEach(machine -> sim.faults().shiftClock(machine, -4_000));
+    sim.runFor(12_000);
+    Deal trade = sellInOneAttempt(sim);
+    sim.runFor(ONE_ATTEMPT_MILLIS);
+    assertBreaks(Promise.PROGRESS, () -> sim.oracle().demandSettled(trade));
+  }
+
   private Deal heldTrade() {
     Deal trade =
         sim.agreeTrade("alice", "bob", Scripts.QUANTITY, Scripts.PRICE, sim.deadlineIn(20_000));

@@ -87,6 +87,23 @@ class SkewTest {
   }
 
   @Test
+  void andSoonAfterTheEndOfACutThatHidTheirMending() {
+    Simulation sim = deepest(0);
+    List<Fault> skew = shiftClocks(sim, TopologyBuilder.CENTRAL_BANK, -4_000);
+    Fault cut = sim.faults().isolate(sim.ledger("alice"));
+    skew.forEach(Fault::heal);
+    sim.runFor(20_000);
+    assertThat(sim.cluster().books(sim.ledger("fund")).wideningMillis()).isPositive();
+    cut.heal();
+    sim.runFor(1_500);
+
+    Deal trade = sell(sim);
+    sim.finish();
+
+    assertThat(trade.isSettled()).isTrue();
+  }
+
+  @Test
   @ExpectedToFail(value = "closing-trade", withExceptions = AssertionError.class)
   void nearDeadlinesAreTakenAsSoonAsTheClocksAreMended() {
     Simulation sim = deepest(0);

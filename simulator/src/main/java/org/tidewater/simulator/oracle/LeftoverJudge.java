@@ -46,14 +46,15 @@ final class LeftoverJudge {
   }
 
   /** A ledger whose parent was away, or had no leader, until just now has a right to its alarm. */
-  void awaitRecovery(long limitMillis) {
+  long awaitRecovery(long limitMillis) {
     long endMillis = cluster.world().timeline().wallMillis() + limitMillis;
     var _ = cluster.pollUntil(cluster::isWhole, REGROUPING_MILLIS);
-    long leftMillis = endMillis - cluster.world().timeline().wallMillis();
+    long wholeMillis = cluster.world().timeline().wallMillis();
     var _ =
         cluster.pollUntil(
             () -> cluster.isWhole() && hearParents() && leftOver().isEmpty(),
-            Math.max(leftMillis, HEARING_MILLIS));
+            Math.max(endMillis - wholeMillis, HEARING_MILLIS));
+    return wholeMillis;
   }
 
   private boolean hearParents() {

@@ -92,9 +92,11 @@ public final class Oracle {
   /**
    * Runs a network that has just been healed until it is at rest, or for so long. Only a group that
    * is late to be whole can stretch that, and to no more than six seconds.
+   *
+   * @return when every group was whole, or was overdue to be
    */
-  public void awaitRecovery(long limitMillis) {
-    ending.awaitRecovery(limitMillis);
+  public long awaitRecovery(long limitMillis) {
+    return ending.awaitRecovery(limitMillis);
   }
 
   /** The checks that need every outcome, given a last read of each protected ledger. */

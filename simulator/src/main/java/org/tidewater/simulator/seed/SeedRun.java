@@ -83,7 +83,7 @@ public final class SeedRun {
     operators.schedule(!minorityOnly);
     simulation.runFor(unleashFaults(traffic));
     simulation.faults().healAll();
-    simulation.oracle().awaitRecovery(NEWS_MILLIS);
+    long wholeMillis = simulation.oracle().awaitRecovery(NEWS_MILLIS);
     operators.awaitReopening();
     simulation.heal();
     if (minorityOnly) {
@@ -91,7 +91,7 @@ public final class SeedRun {
     }
     List<Deal> deals = simulation.history().deals().stream().skip(fundingDeals).toList();
 
-    tradeWhileClocksAreNews(traffic);
+    tradeWhileClocksAreNews(traffic, newsSetOutMillis(wholeMillis));
     if (dice.percent(20)) {
       simulation.cluster().machines().forEach(SimulatedMachine::cutPower);
       simulation.heal();
@@ -155,19 +155,27 @@ public final class SeedRun {
   }
 
   /** A ledger that has yet to hear that clocks are mended may still find a deadline too near. */
-  private void tradeWhileClocksAreNews(ClientTraffic traffic) {
-    if (newsLeftMillis() > 0) {
+  private void tradeWhileClocksAreNews(ClientTraffic traffic, long setOutMillis) {
+    if (newsLeftMillis(setOutMillis) > 0) {
       Deal deal = tradeAgain(traffic);
       if (!wasTooNear(deal.deliverer()) && !wasTooNear(deal.receiver())) {
         simulation.oracle().demandSettled(deal);
       }
-      simulation.runFor(Math.max(0, newsLeftMillis()));
+      simulation.runFor(Math.max(0, newsLeftMillis(setOutMillis)));
     }
   }
 
-  private long newsLeftMillis() {
-    long nowMillis = simulation.world().timeline().wallMillis();
-    return simulation.faults().clockMendedMillis() + NEWS_MILLIS - nowMillis;
+  /** The news cannot pass a cut link, or a ledger that has no leader. */
+  private long newsSetOutMillis(long wholeMillis) {
+    long mendedMillis = simulation.faults().clockMendedMillis();
+    boolean isStillWidened =
+        simulation.cluster().topology().names().stream()
+            .anyMatch(ledger -> simulation.cluster().books(ledger).wideningMillis() > 0);
+    return mendedMillis > 0 && isStillWidened ? Math.max(mendedMillis, wholeMillis) : mendedMillis;
+  }
+
+  private long newsLeftMillis(long setOutMillis) {
+    return setOutMillis + NEWS_MILLIS - simulation.world().timeline().wallMillis();
   }
 
   /** It was refused so, or its ledger brought its expiry forward just after taking it. */
