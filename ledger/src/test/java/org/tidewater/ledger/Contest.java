@@ -18,7 +18,6 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.link.Link;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.LedgerName;
@@ -153,29 +152,12 @@ final class Contest {
     events.sort(Comparator.comparingLong(Event::atMillis));
   }
 
-  /** Each message moves one hop, and time passes. */
   private void step() {
     while (!events.isEmpty() && events.getFirst().atMillis() <= net.nowMillis) {
       events.removeFirst().action().run();
     }
-    List<Runnable> deliveries = new ArrayList<>();
-    net.ledgers.forEach((from, ledger) -> {
-      for (Link link : ledger.links().all()) {
-        String to = link.neighbour().value();
-        long received = net.ledgers.get(to).links().get(new LedgerName(from)).received();
-        for (long left = link.sent() - received; left > 0; left--) {
-          deliveries.add(() -> net.step(from, to));
-        }
-      }
-    });
-    long dueMillis =
-        net.ledgers.values().stream().mapToLong(Ledger::nextTimerMillis).min().orElseThrow();
-    long eventMillis = events.isEmpty() ? Long.MAX_VALUE : events.getFirst().atMillis();
-    net.tickAt(
-        deliveries.isEmpty()
-            ? Math.max(net.nowMillis + 1, Math.min(dueMillis, eventMillis))
-            : net.nowMillis + hopMillis);
-    deliveries.forEach(Runnable::run);
+    new SlowLinks(net, hopMillis)
+        .step(events.isEmpty() ? Long.MAX_VALUE : events.getFirst().atMillis());
     if (random.nextInt(300) == 0) {
       net.restoreTwin("alpha");
     }

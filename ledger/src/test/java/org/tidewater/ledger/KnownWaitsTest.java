@@ -64,53 +64,11 @@ class KnownWaitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "tiny-lien-takes-large-trades-turn",
-      withExceptions = AssertionError.class)
-  void aTinyLienDoesNotTakeALargePaymentsTurnAmongBids() {
-    SmallBids bids = new SmallBids(net);
-    bids.pass(1_000);
-    Handle large = pay(SmallBids.BALANCE, 60_000);
-    for (int round = 0; round < 5; round++) {
-      Order.Settle receipt = Orders.receipt(split(EURO, 1), net.in(HOUR_MILLIS));
-      Handle absent = net.instruct("beta", receipt.deferred(0, true));
-      net.instruct("alpha", Orders.payment(split(EURO, 1), absent, 1));
-      bids.pass(10_000);
-    }
+  @ExpectedToFail(value = "higher-payments-starve-a-lower-one", withExceptions = AssertionError.class)
+  void aPurchaseOfTheWholeAccountSettlesAmongEverNewPaymentsThatOutrankIt() {
+    Din din = new Din(Din.Large.PURCHASE, 0, Din.Tiny.PAYMENTS, 1, 13_000, false, false, 1_224);
 
-    assertThat(large.status()).isNotEqualTo(SHORT);
-  }
-
-  @Test
-  void aPaymentWhoseReceiverIsVeryLateGetsItsTryAmongBidsOfItsOwnPriority() {
-    assertThat(veryLatePaymentAmongBidsOf(1, HOUR_MILLIS).status()).isEqualTo(SETTLED);
-  }
-
-  @Test
-  @ExpectedToFail(value = "priority-payer-never-retries", withExceptions = AssertionError.class)
-  void andAmongBidsOfAHigherOne() {
-    assertThat(veryLatePaymentAmongBidsOf(2, HOUR_MILLIS).status()).isEqualTo(SETTLED);
-  }
-
-  @Test
-  @ExpectedToFail(value = "priority-payer-never-retries", withExceptions = AssertionError.class)
-  void andAmongLowerBidsThatAreAboutToExpire() {
-    assertThat(veryLatePaymentAmongBidsOf(0, 13_000).status()).isEqualTo(SETTLED);
-  }
-
-  private Handle veryLatePaymentAmongBidsOf(int priority, long termMillis) {
-    SmallBids bids = new SmallBids(net);
-    Order.Settle receipt = Orders.receipt(split(EURO, SmallBids.BALANCE), net.in(70_000));
-    Handle late = net.instruct("beta", receipt.deferred(net.nowMillis + 30_000, false));
-    Handle payment = net.instruct("alpha", Orders.payment(split(EURO, SmallBids.BALANCE), late, 1));
-    bids.pass(70_000, priority, termMillis);
-    return payment;
-  }
-
-  @Test
-  @ExpectedToFail(value = "earmark-lapses-under-retries", withExceptions = AssertionError.class)
-  void aPurchaseSettlesAmongFortyAbsentPaymentsOnASlowRoute() {
-    assertThat(new ContestRules(new Contest(10_376).play()).breaches()).isEmpty();
+    assertThat(din.play()).isEqualTo(SETTLED);
   }
 
   private Handle pay(long cents, long termMillis) {

@@ -13,7 +13,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 record Doubt(long sinceMillis, long checkMillis, boolean isDraining) {
   /** Longer than a lien lasts, so that one whose route has stalled is firm by then. */
-  private static final long LEAST_MARGINS = 8;
+  static final long LEAST_MARGINS = 8;
 
   /** Just longer than one refused payer keeps its lien. */
   private static final long MOST_MARGINS = 82;

@@ -39,6 +39,9 @@ public interface Instructions {
   /** Whether it is a transfer's payer that has been refused for a few seconds. */
   boolean seemsAbsent(long number);
 
+  /** Whether it is still open, and has not locked at or after this time. */
+  boolean hasYetToLock(long number, long sinceMillis);
+
   /** Tells it that it has something to do. */
   void wake(long number);
 }

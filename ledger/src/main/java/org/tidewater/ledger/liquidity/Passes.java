@@ -49,10 +49,15 @@ final class Passes {
         due = requireNonNullElse(untriedAbove(rival), rival);
       }
     }
-    long available = line.account.available(line.asset);
-    return due != null && line.fitsBeside(line.above(due, Strength.ASKING), due, available)
-        ? due
-        : null;
+    if (due == null
+        || line.fitsBeside(
+            line.above(due, Strength.ASKING), due, line.account.available(line.asset))) {
+      return due;
+    }
+    if (line.account.available(line.asset) < balance()) {
+      room.lulls().call(due, line.account, line.asset);
+    }
+    return null;
   }
 
   /** Whether the balance covers it, and weak liens hold it back. A turn would not help it. */
@@ -88,6 +93,34 @@ final class Passes {
     return isDue;
   }
 
+  /** A lock was in vain. If more are in the way of one that is overdue, it calls a lull. */
+  void refunded(@Nullable Waiter withTurn, @Nullable Pause firstPause) {
+    long marginMillis = room.context().ladder().hopMillis();
+    if (firstPause != null && firstPause.endMillis() - room.nowMillis() <= 2 * marginMillis) {
+      callLullIfHeld(firstPause.waiter());
+    }
+    if (withTurn != null && !line.isPaused(withTurn)) {
+      callLullIfHeld(withTurn);
+    }
+    seniority.rivals(balance(), false).stream()
+        .filter(rival -> !isAllThatHelps(rival) && isHeldByLocks(rival))
+        .findFirst()
+        .ifPresent(this::callLullIfHeld);
+  }
+
+  private void callLullIfHeld(Waiter waiter) {
+    if (isHeldByLocks(waiter)) {
+      room.lulls().call(waiter, line.account, line.asset);
+    }
+  }
+
+  private boolean isHeldByLocks(Waiter waiter) {
+    return waiter.need() > line.account.available(line.asset)
+        && waiter.need() <= balance() - line.above(waiter, Strength.FIRM)
+        && room.nowMillis() - room.instructions().dueMillis(waiter.number())
+            >= Doubt.LEAST_MARGINS * room.context().ladder().hopMillis();
+  }
+
   /** Whether a refused payer's next try, if not its last, would be in the way of a lower one. */
   boolean wouldSpoil(Waiter payer) {
     boolean hasWokenLower =
@@ -95,6 +128,13 @@ final class Passes {
     return ((hasWokenLower && payer.need() > line.free()) || (doubt != null && doubt.isDraining()))
         && !line.isWoken(payer)
         && room.pauseDraw().patienceMillis(payer) > 0;
+  }
+
+  /** Whether a bid with a priority would be in the way of others. */
+  boolean wouldBidSpoil(Waiter buyer) {
+    return line.hasSeenAbsentees()
+        || (earmarks.needs().total() > earmarks.needs().above(buyer.priority() - 1)
+            && buyer.need() > line.free());
   }
 
   /** How long those with firm liens here may yet pause, in this line or in another. */

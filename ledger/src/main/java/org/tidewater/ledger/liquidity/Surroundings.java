@@ -17,7 +17,8 @@ record Surroundings(
     PauseDraw pauseDraw,
     TidyingPace pace,
     WaitingFacts register,
-    Liens liens) {
+    Liens liens,
+    Lulls lulls) {
   long nowMillis() {
     return context.nowMillis();
   }

@@ -142,6 +142,7 @@ final class WaitingLine implements Comparable<WaitingLine> {
       earmarks.wasted(units);
       passedBy(units);
     }
+    passes.refunded(turn == null || turn.isWoken() ? null : turn.waiter(), pauses.first());
   }
 
   /** The first who waits and whom the balance can fund. */

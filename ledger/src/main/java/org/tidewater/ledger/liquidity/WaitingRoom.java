@@ -21,6 +21,7 @@ import org.tidewater.protocol.wire.ByteReader;
 public final class WaitingRoom implements WaitReasons {
   private final Surroundings room;
   private final Lines lines;
+  private final BlindLocks blindLocks;
 
   public WaitingRoom(Context context, Instructions instructions, BooleanSupplier hasDesks) {
     WaitingFacts register = new WaitingFacts();
@@ -32,8 +33,14 @@ public final class WaitingRoom implements WaitReasons {
             new PauseDraw(context, instructions, hasDesks),
             TidyingPace.forStarts(),
             register,
-            new Liens(register, context.salt()));
+            new Liens(register, context.salt()),
+            new Lulls(context, instructions));
     this.lines = new Lines(room);
+    this.blindLocks = new BlindLocks(room, lines);
+  }
+
+  public BlindLocks blindLocks() {
+    return blindLocks;
   }
 
   /** The heap that a lien on so many accounts takes. */
@@ -87,25 +94,6 @@ public final class WaitingRoom implements WaitReasons {
    */
   public boolean waitIfUncovered(long number, int priority, ResolvedLeg stake) {
     return isWaiting(number) || lines.joinIfUncovered(number, priority, stake);
-  }
-
-  /**
-   * Whether a refused payer may try again, or a buyer with a priority may bid. Neither knows if its
-   * counterparty is there, and many such locks in turn would keep the account from everybody else.
-   */
-  public boolean isFreeFor(long number, int priority, ResolvedLeg stake, boolean isRetry) {
-    Asset asset = stake.asset();
-    for (int share = 0; share < stake.shares(); share++) {
-      Account account = stake.account(share);
-      Waiter waiter = new Waiter(priority, stake.units(share), number);
-      WaitingLine line = lines.find(account, asset);
-      if (account.available(asset) - room.keptFrom(waiter, account, asset) < waiter.need()
-          || (line != null
-              && (isRetry ? line.passes.wouldSpoil(waiter) : line.hasSeenAbsentees()))) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /** Keeps a stake from lower priorities, until its instruction leaves or the lien lapses. */
@@ -203,6 +191,7 @@ public final class WaitingRoom implements WaitReasons {
   }
 
   public void runTimers() {
+    room.lulls().forgetOld();
     lines.runTimers();
   }
 
@@ -217,7 +206,8 @@ public final class WaitingRoom implements WaitReasons {
         room.register().freeze(book.frozenAccounts()),
         Frozen.copyOf(lines::write),
         Frozen.copyOf(room.pauseDraw()::write),
-        Frozen.copyOf(room.pace()::write));
+        Frozen.copyOf(room.pace()::write),
+        Frozen.copyOf(room.lulls()::write));
   }
 
   /** Who waits now. It returns at once, and any one thread may take the answer. */
@@ -231,6 +221,9 @@ public final class WaitingRoom implements WaitReasons {
     if (!in.isBefore(2)) {
       room.pauseDraw().restore(in);
       room.pace().restore(in);
+    }
+    if (!in.isBefore(3)) {
+      room.lulls().restore(in, book);
     }
   }
 }

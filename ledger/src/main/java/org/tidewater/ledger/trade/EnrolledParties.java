@@ -96,6 +96,12 @@ final class EnrolledParties implements Instructions {
   }
 
   @Override
+  public boolean hasYetToLock(long number, long sinceMillis) {
+    PartyRow row = table.find(number);
+    return row != null && row.isWilling() && row.lockedMillis() < sinceMillis;
+  }
+
+  @Override
   public void wake(long number) {
     advance.accept(number);
   }

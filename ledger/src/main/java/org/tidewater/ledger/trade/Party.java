@@ -74,6 +74,9 @@ final class Party implements Holder.Owner {
     } else if (context.nowMillis() < row.restsUntilMillis()) {
       setTimer(Math.min(row.restsUntilMillis(), expiryMillis));
       lien().rests();
+    } else if (!row.has(IN) && parties.waits().waitsForLull(row, stake(OUT))) {
+      setTimer(Math.min(context.nowMillis() + context.ladder().hopMillis(), expiryMillis));
+      lien().givesWay();
     } else if (skipsRetry()) {
       setTimer(Math.min(row.restsUntilMillis(), expiryMillis));
       lien().skips();
@@ -86,11 +89,18 @@ final class Party implements Holder.Owner {
 
   /** A refused payer has no place in line while others use its funds, and just tries later. */
   private boolean skipsRetry() {
-    if (!row.isRefusedPayer() || parties.waits().isFreeFor(row, stake(OUT))) {
+    if (!row.isRefusedPayer() || parties.waits().mayRetry(row, stake(OUT))) {
       return false;
     }
+    if (!parties.waits().callLullToRetry(row, stake(OUT))) {
+      Backoff.failed(row, context);
+    } else if (parties.waits().mayRetry(row, stake(OUT))) {
+      return false;
+    } else {
+      // To be woken by the last refund would show whose lock had been in its way.
+      Backoff.rest(row, context.ladder().hopMillis(), context);
+    }
     parties.room().leaveLine(row.number());
-    Backoff.failed(row, context);
     return true;
   }
 
@@ -113,9 +123,7 @@ final class Party implements Holder.Owner {
       lien().asks();
       row.become(Getting.EXPECTING);
       row.setAwaited(false);
-      if (row.tag().isPresent()
-          && row.priority() > 0
-          && !parties.waits().isFreeFor(row, stake(OUT))) {
+      if (row.tag().isPresent() && !parties.waits().mayBid(row, stake(OUT))) {
         row.dropTag();
       }
       Tag tag = row.tag();

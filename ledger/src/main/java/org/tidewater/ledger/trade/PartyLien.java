@@ -49,6 +49,15 @@ record PartyLien(Parties parties, PartyRow row) {
     weaken(Strength.SOFT);
   }
 
+  /** A payer waits for the end of a lull. Unless it has been refused, the delay is not its own. */
+  void givesWay() {
+    if (row.isRefusedPayer()) {
+      rests();
+    } else {
+      takeFirm();
+    }
+  }
+
   /** Once a party waits only for its counterparty, it may not hold others up for long. */
   void asks() {
     if (row.priority() > 0) {

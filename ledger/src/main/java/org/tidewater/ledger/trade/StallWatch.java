@@ -88,7 +88,12 @@ final class StallWatch {
   }
 
   static boolean seemsAbsent(PartyRow row) {
-    return row.isRefusedPayer() && row.failures() >= REFUNDS_OF_DOUBT;
+    return !row.has(Direction.IN) && row.failures() >= REFUNDS_OF_DOUBT;
+  }
+
+  /** Whether a refused payer has gone without a try for longer than a lien lasts. */
+  boolean isOverdue(PartyRow row) {
+    return context.nowMillis() - row.lockedMillis() > MARGINS_OF_PATIENCE * marginMillis();
   }
 
   /** Whether it has been due for so long that those behind it may have used up their patience. */

@@ -20,6 +20,7 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Route;
+import org.tidewater.ledger.liquidity.BlindLocks;
 import org.tidewater.ledger.liquidity.Strength;
 import org.tidewater.ledger.liquidity.WaitingRoom;
 import org.tidewater.ledger.relay.Relay;
@@ -104,9 +105,31 @@ final class WaitingParties {
         && room.waitIfCannotLock(table.enrol(row), row.priority(), stake);
   }
 
-  boolean isFreeFor(PartyRow row, ResolvedLeg stake) {
+  /** See {@link BlindLocks}, as for the next few. */
+  boolean mayBid(PartyRow row, ResolvedLeg stake) {
+    return !(blindLocks().hasLulls() || (row.priority() > 0 && mayHaveToWait(row, stake)))
+        || blindLocks().mayBid(table.enrol(row), row.priority(), stake);
+  }
+
+  boolean mayRetry(PartyRow row, ResolvedLeg stake) {
     return !mayHaveToWait(row, stake)
-        || room.isFreeFor(table.enrol(row), row.priority(), stake, row.isRefusedPayer());
+        || blindLocks().mayRetry(table.enrol(row), row.priority(), stake);
+  }
+
+  boolean callLullToRetry(PartyRow row, ResolvedLeg stake) {
+    return stalls.isOverdue(row)
+        && blindLocks().callLullToRetry(table.enrol(row), row.priority(), stake);
+  }
+
+  /** An internal transfer's lock is over within its command. */
+  boolean waitsForLull(PartyRow row, ResolvedLeg stake) {
+    return blindLocks().hasLulls()
+        && !row.scope().isInternal()
+        && blindLocks().waitsForLull(table.enrol(row), row.priority(), stake);
+  }
+
+  private BlindLocks blindLocks() {
+    return room.blindLocks();
   }
 
   private boolean mayHaveToWait(PartyRow row, ResolvedLeg stake) {
@@ -156,6 +179,9 @@ final class WaitingParties {
   void asks(PartyRow row) {
     answered(row);
     stalls.begins(row);
+    if (context.nowMillis() < row.passMillis()) {
+      blindLocks().callLullToAsk(row.number());
+    }
     if (isLate(row) && row.scope().stepsUp() != 0) {
       crowdedOut(row.tree(IN)).asks(row);
     }
