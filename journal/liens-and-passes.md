@@ -34,8 +34,24 @@ A lien has one of three strengths. A firm one binds all. One whose holder has wa
 The model was wrong too. It now allows that a small instruction takes what a larger, higher one could not use beside those ahead of it, that a block waits on each account in turn,
 and that ten or more ahead take 100 ms each to try.
 
-## What is left
+## Lulls
 
-One seed of the first 12,000 still fails: 10376. Forty absent payments retry over hops of 20 ms. A purchase's attempt then takes longer than its earmark of 250 ms, and keeps meeting their locks.
+Three bugs had one cause: [a tiny lien](bugs/tiny-lien-takes-large-trades-turn.md), [a payer with no retry](bugs/priority-payer-never-retries.md) and [a short earmark](bugs/earmark-lapses-under-retries.md).
+Liens and passes say whose the funds are, but nothing made other locks end. A [lull](../docs/liquidity.md#lulls) does only that.
 
-To search further: `mvn test -pl ledger -am -Dtest=NaiveWaitingTest -Dsurefire.failIfNoSpecifiedTests=false -Dcontests=20000`.
+The contests had at most 44 entrants, so they seldom showed it. `Din` draws an endless stream of tiny bids or payments around one instruction that needs the whole account. Without lulls, 28 of its first 40 seeds expired.
+A grid of 288 such cases guided the steps:
+
+| Step | Expired |
+|---|---|
+| Lulls for a pass that is due, a skipped retry and a trade that asks with a pass | 21 |
+| Also at a refund, for a covered waiter that no lien holds back, a turn, or a pause about to end | 13 |
+| A payer that seems absent waits even in its last second | 0, but a contest lost its rank |
+| A higher payer that may be matched never waits | 9, all [behind higher payments](bugs/higher-payments-starve-a-lower-one.md) |
+
+**Cost.** On a contested account, payers can wait up to 1 s in every 2, and purchases take the longer way without a bid, which the parent can see. Snapshots of version 3 hold the lulls of the last 5 s.
+Refused payers still skip retries for an overdue waiter, as before. We did not try whether lulls make that needless.
+
+## Searching
+
+To search further: `mvn test -pl ledger -am -Dtest=NaiveWaitingTest -Dsurefire.failIfNoSpecifiedTests=false -Dcontests=20000`, or `-Dtest=LullTest -Ddins=600`.

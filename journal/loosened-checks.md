@@ -122,3 +122,19 @@ In three a partition had kept the news from the party's ledger, and in one a cus
 
 The 3 s now count from when every group is whole, but only if a clock has been mended and some ledger's descent is still widened. **This excuses a refusal that the check used to fail.** The trade that follows those 3 s must still settle.
 `SkewTest.andSoonAfterTheEndOfACutThatHidTheirMending` allows only 1.5 s, and `OracleTest.catchesASureDealThatIsRefusedAsTooNear` shows the demand failing.
+
+## Allowances in the model of contests
+
+`ContestRules` excuses these, which is more than [the manual](../docs/liquidity.md#priorities) says. None has been tightened.
+
+| It excuses | The manual says |
+|---|---|
+| An expiry with under 3.25 s for each account of a block, and 100 ms more for each of ten or more ahead | A pass after 2 s. It gives no figure for blocks, and a round trip for each transfer ahead |
+| An expiry within 11 s of a stall's end, even for one whose route did not stall | Liens last about 5 s after it |
+| An expiry whenever a higher priority that was ready took the funds, however much later | Nothing |
+| Taking the funds of a higher priority in its first or its last 500 ms | Only one that starts as it arrives, where nobody waits, has no lien |
+| Taking what any subset of those ahead would have left, whether or not they had liens | One that cannot be funded blocks nobody |
+| Passing an undated trade with a late counterparty at once, and a dated one after 1.5 s | 1.75 s, once it has a lien |
+| A pass after 1.5 s, or because a lower priority is pressed | 2 s, and the untried higher one goes first |
+| Passing a refused payer in its last 1.5 s | Its lien lasts 15 refunds |
+| Any order among several that lock in the same millisecond | By priority |

@@ -14,8 +14,12 @@ Its attempt takes longer than its earmark of 250 ms, so a payment has locked the
 
 ## Fix
 
-None yet.
+A trade that asks with a pass calls a [lull](../../docs/liquidity.md#lulls), which lasts until it locks or for a second. The earmark is as short as before.
 
 ## Test
 
-`KnownWaitsTest.aPurchaseSettlesAmongFortyAbsentPaymentsOnASlowRoute` is expected to fail.
+`LullTest.aPurchaseSettlesAmongFortyAbsentPaymentsOnASlowRoute`.
+
+## Cost
+
+That of [lulls](../liens-and-passes.md#lulls).

@@ -14,12 +14,13 @@ A refused payer [skips a retry](absent-payments-starve-a-trade.md) while its fun
 
 ## Fix
 
-A payer that skips a retry keeps a soft lien until its next. Bids of a higher priority can still do the same. So can lower ones that are about to expire, which pass a soft lien, as the tester of this fix showed.
+A payer that skips a retry keeps a soft lien until its next. That stopped neither higher bids nor lower ones with a pass, as the tester of that fix showed.
+So one that has had no try for 1.75 s also calls a [lull](../../docs/liquidity.md#lulls), in which it looks again every 250 ms.
 
 ## Test
 
-`AbsenceTest.aPaymentWhoseReceiverIsVeryLateStillGetsItsTryAmongLowerBids`. `KnownWaitsTest.aPaymentWhoseReceiverIsVeryLateGetsItsTryAmongBidsOfItsOwnPriority` passes too, and the two after it are expected to fail.
+`AbsenceTest.aPaymentWhoseReceiverIsVeryLateStillGetsItsTryAmongLowerBids`. `LullTest.aPaymentWhoseReceiverIsVeryLateGetsItsTryAmongBidsOfItsOwnPriority`, and the two after it.
 
 ## Cost
 
-On such an account, a payment whose receiver never comes holds lower priorities up for 4 s at a time.
+That of [lulls](../liens-and-passes.md#lulls). On such an account, a payment whose receiver never comes can also hold lower priorities up for 4 s at a time.

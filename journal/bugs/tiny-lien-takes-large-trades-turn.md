@@ -15,8 +15,12 @@ A covered waiter that weak liens hold back gets a pass, and no turn. A pass need
 
 ## Fix
 
-None yet. Bids should wait too while a waiter is overdue. Until then, give the large payment the higher priority.
+A waiter whose pass is due, and which locks keep out, calls a [lull](../../docs/liquidity.md#lulls). Buyers then ask without bidding, and payers wait.
 
 ## Test
 
-`KnownWaitsTest.aTinyLienDoesNotTakeALargePaymentsTurnAmongBids` is expected to fail.
+`LullTest.aTinyLienDoesNotTakeALargePaymentsTurnAmongBids`, and the seeded streams in that class.
+
+## Cost
+
+That of [lulls](../liens-and-passes.md#lulls).
