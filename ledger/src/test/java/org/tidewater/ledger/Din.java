@@ -75,7 +75,8 @@ record Din(
     long startMillis = net.nowMillis + (isLate ? 0 : 5_000);
     long lienMillis = hasTinyLien ? net.nowMillis + 1_000 : Long.MAX_VALUE;
     Handle whole = null;
-    while (whole == null || (whole.status() != Status.SETTLED && whole.status() != Status.EXPIRED)) {
+    while (whole == null
+        || (whole.status() != Status.SETTLED && whole.status() != Status.EXPIRED)) {
       if (whole == null && net.nowMillis >= startMillis) {
         long readyMillis = isLate ? net.nowMillis + 30_000 : 0;
         boolean isPayment = large != Large.PURCHASE;

@@ -64,7 +64,9 @@ class KnownWaitsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "higher-payments-starve-a-lower-one", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "higher-payments-starve-a-lower-one",
+      withExceptions = AssertionError.class)
   void aPurchaseOfTheWholeAccountSettlesAmongEverNewPaymentsThatOutrankIt() {
     Din din = new Din(Din.Large.PURCHASE, 0, Din.Tiny.PAYMENTS, 1, 13_000, false, false, 1_224);
 

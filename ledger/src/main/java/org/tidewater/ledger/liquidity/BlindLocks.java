@@ -25,18 +25,23 @@ public final class BlindLocks {
   /** Otherwise the buyer asks first, and locks once its seller has. */
   public boolean mayBid(long number, int priority, ResolvedLeg stake) {
     Asset asset = stake.asset();
-    return !onAny(number, priority, stake, (buyer, account) -> {
-      WaitingLine line = lines.find(account, asset);
-      return room.lulls().stopsBid(buyer, account, asset)
-          || (priority > 0
-              && (!isLeftFor(buyer, account, asset)
-                  || (line != null && line.passes.wouldBidSpoil(buyer))));
-    });
+    return !onAny(
+        number,
+        priority,
+        stake,
+        (buyer, account) -> {
+          WaitingLine line = lines.find(account, asset);
+          return room.lulls().stopsBid(buyer, account, asset)
+              || (priority > 0
+                  && (!isLeftFor(buyer, account, asset)
+                      || (line != null && line.passes.wouldBidSpoil(buyer))));
+        });
   }
 
   /** Whether a refused payer may try again. */
   public boolean mayRetry(long number, int priority, ResolvedLeg stake) {
-    return !onAny(number, priority, stake, (payer, account) -> isBusy(payer, account, stake.asset()));
+    return !onAny(
+        number, priority, stake, (payer, account) -> isBusy(payer, account, stake.asset()));
   }
 
   /** Calls a lull wherever a refused payer may not try again. Returns whether it has one. */
@@ -64,10 +69,14 @@ public final class BlindLocks {
 
   /** Whether a payer is to wait for the end of a lull. */
   public boolean waitsForLull(long number, int priority, ResolvedLeg stake) {
-    return onAny(number, priority, stake, (payer, account) -> {
-      Waiter caller = room.lulls().aheadOf(payer, account, stake.asset());
-      return caller != null && !goesFirst(payer, caller);
-    });
+    return onAny(
+        number,
+        priority,
+        stake,
+        (payer, account) -> {
+          Waiter caller = room.lulls().aheadOf(payer, account, stake.asset());
+          return caller != null && !goesFirst(payer, caller);
+        });
   }
 
   /** The line may have woken it. Else it must have a chance of settling, and a rank or a need. */
