@@ -34,3 +34,6 @@ With one machine gone and another far behind, or two that damage has left far be
 
 A backup of 0.1.0 or 0.2.0 names no owner, and neither does anything else in it. Two networks that were set up alike could write the same bytes, so `restore` cannot refuse one and take the other.
 The neighbours refuse it unless its links are at their positions. `UpgradeTest.anotherNetworksBackupOfAnEarlierReleaseIsRefused` is expected to fail.
+
+Likewise, `upgrade` takes two folders of another network that are far ahead of the one real folder. They look like a group with one replica far behind, which must upgrade, and the neighbours refuse the result on the same terms.
+`GatheredUpgradeTest.andSoAreTwoSuchStrangers` is expected to fail.

@@ -14,7 +14,7 @@ It took every failure but a refusal of the value for a replica that is down.
 
 ## Fix
 
-It passes over only a replica that it cannot reach, and names one that cannot tell. Our first fix asked for that replica's status instead, which an issued token does not get either. The second passed over one that outlasted a short `--timeout`. `health` now checks the heap, as `/v1/ready` does.
+It passes over only a replica that it cannot reach, and names one that cannot tell. Our first fix asked for that replica's status instead, which an issued token does not get either. The second passed over one that outlasted a short `--timeout`, and [the third](raise-blocked-by-dead-machine.md) mistook a silent machine for a running one. `health` now checks the heap, as `/v1/ready` does.
 
 Two bare `POST limits/raise` at once, at different processes, can still overcommit a shared heap. That breaks no promise: the manual says that this call checks one replica, and to send `limits/prepare` to each first, which keeps the room.
 

@@ -74,7 +74,8 @@ public record ClientProfile(String ledger, List<String> addresses, Path caFile, 
         file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(stored) + "\n");
   }
 
-  static InetSocketAddress socketAddress(@Nullable String address) {
+  /** Its host is left unresolved. */
+  public static InetSocketAddress socketAddress(@Nullable String address) {
     String rule = "each of addresses is host:port, not " + address;
     try {
       URI uri = new URI("https://" + address).parseServerAuthority();

@@ -34,10 +34,7 @@ public abstract class LedgerCommand extends Subcommand {
 
   /** These come with such a code too, though they tell of the ledger's state. */
   private static final Set<String> PASSING =
-      Set.of(
-          Refusal.NOT_WAITING.explanation(),
-          Refusal.CHILD_NEEDED.explanation(),
-          Refusal.LIMIT_LOWERED.explanation());
+      Set.of(Refusal.NOT_WAITING.explanation(), Refusal.CHILD_NEEDED.explanation());
 
   @Option(
       names = "--ledger",

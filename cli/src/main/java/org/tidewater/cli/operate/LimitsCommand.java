@@ -1,14 +1,19 @@
 package org.tidewater.cli.operate;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
 import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Json;
@@ -24,6 +29,11 @@ import picocli.CommandLine.Option;
       "A limit is never lowered. For memory_mib, every replica's heap must have room first. Needs an operator's credential."
     })
 public final class LimitsCommand extends LedgerCommand {
+  private static final int DIAL_MILLIS = 5_000;
+
+  /** A proxy takes a connection for a replica that is down too, but closes it at once. */
+  private static final int KEPT_MILLIS = 300;
+
   @Option(
       names = "--raise",
       paramLabel = "NAME=N",
@@ -33,6 +43,12 @@ public final class LimitsCommand extends LedgerCommand {
   @Override
   protected void checkOptions() {
     raises.forEach((limit, value) -> requireWithin(limit, value, 1, Integer.MAX_VALUE));
+  }
+
+  /** The options' values are checked here, so the ledger refuses one only for its own state. */
+  @Override
+  protected boolean isMiscall(ApiError error) {
+    return super.isMiscall(error) && !"value".equals(error.field());
   }
 
   @Override
@@ -58,19 +74,38 @@ public final class LimitsCommand extends LedgerCommand {
   private void requireHeaps(int memoryMib) throws IOException {
     ClientProfile profile = readProfile();
     ClientOptions once = ClientOptions.DEFAULT.withTimeout(timeout()).withoutRetries();
+    // All are found first, since a check keeps the room only for a while.
+    int[] running =
+        IntStream.range(0, profile.addresses().size())
+            .filter(replica -> listens(profile.addresses().get(replica)))
+            .toArray();
     try (Connector connector = new Connector(1)) {
-      for (int replica = 0; replica < profile.addresses().size(); replica++) {
+      for (int replica : running) {
         LedgerClient client = connector.client(profile, once.pinnedTo(replica));
         try {
           client.operator().prepareRaise(Json.name(Limit.MEMORY_MIB), memoryMib).join();
         } catch (CompletionException e) {
-          // One that was sent the request is running, though it has not answered in time.
-          if (e.getCause() instanceof ApiException refusal
-              && (refusal.wasReplied() || refusal.error().isInDoubt())) {
-            throw refusal.error().retry() ? unsure(replica, refusal) : e;
-          }
+          throw e.getCause() instanceof ApiException refusal && refusal.error().retry()
+              ? unsure(replica, refusal)
+              : e;
         }
       }
+    }
+  }
+
+  /** A paused process answers nothing, but its machine still takes a connection and keeps it. */
+  private static boolean listens(String address) {
+    InetSocketAddress named = ClientProfile.socketAddress(address);
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(named.getHostString(), named.getPort()), DIAL_MILLIS);
+      socket.setSoTimeout(KEPT_MILLIS);
+      try {
+        return socket.getInputStream().read() >= 0;
+      } catch (SocketTimeoutException _) {
+        return true;
+      }
+    } catch (IOException _) {
+      return false;
     }
   }
 
@@ -79,6 +114,7 @@ public final class LimitsCommand extends LedgerCommand {
         ErrorCode.UNAVAILABLE,
         null,
         "nothing was raised, since replica %d runs but cannot check its heap: %s; try again, or stop it first"
-            .formatted(replica, refusal.error().message()));
+            .formatted(
+                replica, refusal.wasReplied() ? refusal.error().message() : "it gave no answer"));
   }
 }

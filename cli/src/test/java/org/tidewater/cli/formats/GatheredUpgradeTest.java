@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -270,7 +271,18 @@ class GatheredUpgradeTest {
         .hasMessageContaining("all-" + behind + " is too far ahead");
   }
 
-  private void gatherWithAStrangerFarAhead() throws Exception {
+  @Test
+  @ExpectedToFail(value = "foreign-disk", withExceptions = AssertionError.class)
+  void andSoAreTwoSuchStrangers() throws Exception {
+    List<Path> others = gatherWithAStrangerFarAhead();
+    Folders.deleteIfExists(data(gathered, holder, ""));
+    Files.move(data(others, holder, ""), data(gathered, holder, ""));
+
+    assertThatThrownBy(() -> Upgrade.run(gathered, THIS_RELEASE)).isInstanceOf(IOException.class);
+  }
+
+  /** Returns the other network's machines. */
+  private List<Path> gatherWithAStrangerFarAhead() throws Exception {
     List<Path> others = BusyNetwork.layOut(scratch.resolve("others"));
     Upgrade.run(others, FIRST_RELEASE);
     BusyNetwork.age(others);
@@ -285,6 +297,7 @@ class GatheredUpgradeTest {
     gather(0, 1, 2);
     Folders.deleteIfExists(data(gathered, behind, ""));
     Files.move(data(others, behind, ""), data(gathered, behind, ""));
+    return others;
   }
 
   @Test

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -127,6 +131,51 @@ class PackedProcessesTest {
     assertThat(
             run("limits --raise memory_mib=1000 --timeout 2 --ledger " + ledgers.getFirst()).err())
         .contains("replica 2 runs but cannot check its heap");
+  }
+
+  @Test
+  void norOneThatIsPausedForLongerThanAHandshakeMayTake() throws IOException {
+    NodeProcess paused = network.processes().getLast();
+    paused.pause();
+    try {
+      assertThat(
+              run("limits --raise memory_mib=1000 --timeout 30 --ledger " + ledgers.getFirst())
+                  .err())
+          .contains("replica 2 runs but cannot check its heap");
+    } finally {
+      paused.resume();
+    }
+  }
+
+  @Test
+  void butOneWhoseMachineIsSilentIs() throws IOException {
+    network.processes().getLast().kill();
+    ClientProfile real = network.profile(ledgers.getFirst());
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Socket first = new Socket();
+        Socket second = new Socket()) {
+      // With its backlog full it drops every dial, as a machine that is off does.
+      first.connect(silent.getLocalSocketAddress());
+      second.connect(silent.getLocalSocketAddress());
+      List<String> addresses = new ArrayList<>(real.addresses());
+      addresses.set(2, "127.0.0.1:" + silent.getLocalPort());
+      new ClientProfile(real.ledger(), addresses, real.caFile(), real.token())
+          .write(network.folder().profileFile(ledgers.getFirst()));
+
+      CommandRun raise = run("limits --raise memory_mib=1000 --ledger " + ledgers.getFirst());
+
+      assertThat(raise.exitCode()).as(raise.err()).isZero();
+    }
+  }
+
+  @Test
+  void aRaiseThatALargerHeapWouldAllowIsNoMiscall() {
+    CommandRun raise = run("limits --raise memory_mib=3000 --ledger " + ledgers.getFirst());
+
+    assertThat(raise.err()).contains("has a heap of");
+    assertThat(raise.exitCode()).isOne();
+    assertThat(run("limits --raise memory=3000 --ledger " + ledgers.getFirst()).exitCode())
+        .isEqualTo(2);
   }
 
   private OperatorClient operator(Connector connector, LedgerName ledger, int replica)
