@@ -179,6 +179,25 @@ class RecoveryTest {
     assertThat(credentials.awaitingReplacement(renamed)).isNull();
   }
 
+  @Test
+  void aRestoreDatesItsOwnRevocationsWhenItResumes() {
+    Grant gone = grant("gone", "gone", Rights.READER, "a");
+    Grant desk = grant("desk", "desk", Rights.TRADER, "b");
+    net.apply("beta", new Access.Issue(gone));
+    net.apply("beta", new Access.Issue(desk));
+    net.apply("beta", new Access.Revoke(gone.name(), Access.Revoke.WHICHEVER));
+    long backedUpMillis = net.nowMillis;
+    net.nowMillis += 60_000;
+
+    restore("beta", GAMMA);
+    net.restoreTwin("beta");
+    net.apply("beta", new Command.Tick());
+
+    assertThat(net.ledgers.get("beta").credentials().all())
+        .extracting(Credentials.Issued::revokedMillis)
+        .containsExactly(net.nowMillis, backedUpMillis);
+  }
+
   private static Grant grant(String name, String client, Rights rights, String digit) {
     return new Grant(
         new CredentialName(name),

@@ -35,6 +35,10 @@ public final class Credentials {
     public boolean isRevoked() {
       return revokedMillis != 0;
     }
+
+    private Issued revokedAt(long millis) {
+      return new Issued(grant, issuedMillis, Math.max(1, millis));
+    }
   }
 
   private final Context context;
@@ -127,16 +131,20 @@ public final class Credentials {
         && request.issuedMillis() != issued.issuedMillis()) {
       return new Result.Refused(Refusal.REVISION_CONFLICT, Field.ISSUED_AT);
     }
-    revoke(issued);
+    if (!issued.isRevoked()) {
+      put(issued.revokedAt(context.nowMillis()));
+    }
     return Result.DONE;
   }
 
   /** A revocation that came after the backup is lost, and nobody can tell whose it was. */
   public void revokeAllAfterRestore() {
     resuming = true;
+    // Later than any real revocation, so that these can be found and dated once the time is known.
+    restoredMillis = context.nowMillis() + 1;
     for (Issued issued : all()) {
       if (!issued.isRevoked()) {
-        revoke(issued);
+        put(issued.revokedAt(restoredMillis));
         awaitReplacement(issued.grant());
       }
     }
@@ -146,6 +154,11 @@ public final class Credentials {
   public void followClock() {
     if (resuming) {
       resuming = false;
+      for (Issued issued : all()) {
+        if (issued.revokedMillis() == restoredMillis) {
+          put(issued.revokedAt(context.nowMillis()));
+        }
+      }
       restoredMillis = context.nowMillis();
     }
   }
@@ -163,13 +176,6 @@ public final class Credentials {
 
   private static boolean mayTrade(Grant grant) {
     return grant.rights().include(Rights.TRADER);
-  }
-
-  private void revoke(Issued issued) {
-    if (!issued.isRevoked()) {
-      long revokedMillis = Math.max(1, context.nowMillis());
-      put(new Issued(issued.grant(), issued.issuedMillis(), revokedMillis));
-    }
   }
 
   /**
