@@ -17,6 +17,8 @@ After a start the log [takes no leap](clocks-stay-ahead.md) that no neighbour be
 
 While a timer is set and the log is quiet, each replica saves the agreed time on its disk every 15 s (`LogClock.saveIfQuiet`). If no parent has contradicted them within 1 s, clocks within a minute of that time are followed.
 
+A follower saves only as it hears its leader. At first it saved in any turn, and with syncs of 900 ms that put a third sync before an election's two (`FailoversInTurnTest`).
+
 Two other ways were weighed. An entry every 15 s would put a wrong time into a log that quiet would have spared. Going on from the last entry by the monotonic clock would backdate entries, so a transfer could be booked after its deadline.
 
 After an outage of over 45 to 60 s with no neighbour there, timers still wait. The disks, clocks and silence are then those of a quick restart with [clocks that are ahead](clocks-stay-ahead.md).

@@ -26,6 +26,22 @@ class RestartTimeTest {
   }
 
   @Test
+  void theyDoUnderALeaderThatHadBeenDownForLonger() {
+    Orders.expectInVain(rig, Rig.SELLER, "due", 150_000);
+    rig.run(2_000);
+    Machine away = rig.leader(Rig.SELLER);
+    away.kill();
+    rig.run(100_000);
+    long restartMillis = rig.wallMillis();
+    killRoots();
+    group.forEach(machine -> machine.restartWith(machine.disk));
+    rig.run(60_000);
+
+    assertThat(rig.leader(Rig.SELLER)).isEqualTo(away);
+    assertThat(logMillis(Rig.SELLER)).isGreaterThan(restartMillis);
+  }
+
+  @Test
   void theyDoThroughRestartsThatComeTooFastToNoteTheTime() {
     Orders.expectInVain(rig, Rig.SELLER, "due", 150_000);
     rig.run(100_000);

@@ -33,13 +33,16 @@ public final class LogClock {
   private final SteadyClock clock;
   private final ReplicaStore store;
   private final @Nullable Reading[] peers;
+  private final long[] peersSavedMillis;
   private @Nullable Reading carried;
   private @Nullable Reading neighbour;
+  private boolean justCarried;
 
   LogClock(SteadyClock clock, ReplicaStore store, int size) {
     this.clock = clock;
     this.store = store;
     this.peers = new Reading[size];
+    this.peersSavedMillis = new long[size];
   }
 
   /**
@@ -86,6 +89,7 @@ public final class LogClock {
 
   private void carry(Reading agreed) {
     carried = agreed;
+    justCarried = true;
     clock.confirm(agreed.atMillis() + agreed.offsetMillis());
   }
 
@@ -136,20 +140,27 @@ public final class LogClock {
 
   /**
    * Saves the agreed time now and then while the log is quiet, or a start would take the quiet for
-   * a leap. An entry would do too, but could never be taken back if the time proved wrong.
+   * a leap. An entry would do too, but could never be taken back if the time proved wrong. It saves
+   * only as the time is heard, so no sync begins in the silence before an election.
    */
   public void saveIfQuiet(long loggedMillis) {
-    if (carried != null && isUsable(carried)) {
+    if (justCarried && carried != null && isUsable(carried)) {
       long agreedMillis = clock.monotonicMillis() + carried.offsetMillis();
       if (agreedMillis - loggedMillis >= SAVE_MILLIS
-          && Math.abs(agreedMillis - savedMillis()) >= SAVE_MILLIS) {
+          && Math.abs(agreedMillis - store.timeMillis()) >= SAVE_MILLIS) {
         store.saveTime(agreedMillis);
       }
     }
+    justCarried = false;
   }
 
+  public void reportSaved(int peer, long savedMillis) {
+    peersSavedMillis[peer] = savedMillis;
+  }
+
+  /** The latest in the group, since this replica may have been down for longer than the rest. */
   public long savedMillis() {
-    return store.timeMillis();
+    return Arrays.stream(peersSavedMillis).reduce(store.timeMillis(), Math::max);
   }
 
   /** What a majority's clocks have reached, if that is far past the time carried, or none is. */

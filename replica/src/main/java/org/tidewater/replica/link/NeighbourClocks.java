@@ -16,7 +16,7 @@ import org.tidewater.replica.wire.LinkFrame;
  * A leader's comparison of its agreed time with its parents', or the other root's. A group cannot
  * tell by itself that most of its clocks are wrong, or that they have just been put right. So its
  * log leaps ahead, as after an outage, only if no parent that answers contradicts that. While all
- * are silent it needs a child's word, unless it has clients to serve or its disk has seen such a
+ * are silent it needs a child's word, unless it has clients to serve or its disks have seen such a
  * time.
  */
 public final class NeighbourClocks {

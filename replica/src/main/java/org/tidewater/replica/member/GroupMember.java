@@ -235,9 +235,6 @@ public final class GroupMember {
     }
     if (readyLeader() != Vote.NOBODY) {
       standsFromMillis = 0;
-      if (ledger().nextTimerMillis() != Long.MAX_VALUE) {
-        raft().clock().saveIfQuiet(ledger().nowMillis());
-      }
     }
     if (!rejoin.isVoting() && raft().leader() == Vote.NOBODY && !isGroupOld()) {
       startFetch(rejoin.peerToCopy(raft().last(), nowMillis));
@@ -269,6 +266,9 @@ public final class GroupMember {
   public long endTurn(long nowMillis) {
     if (isDiverged()) {
       return Long.MAX_VALUE;
+    }
+    if (stage == Stage.RUNNING && ledger().nextTimerMillis() != Long.MAX_VALUE) {
+      raft().clock().saveIfQuiet(ledger().nowMillis());
     }
     // An install ends outside this replica's turn, so it keeps looking in until its node runs
     // again.
@@ -479,7 +479,13 @@ public final class GroupMember {
   private ReplicaStanding standing() {
     boolean restored = ledger().recovery().stage() == Recovery.Stage.FROM_BACKUP;
     return new ReplicaStanding(
-        raft().term(), raft().last(), raft().leader(), rejoin.isVoting(), log.mark(), restored);
+        raft().term(),
+        raft().last(),
+        raft().leader(),
+        rejoin.isVoting(),
+        log.mark(),
+        restored,
+        context.store().timeMillis());
   }
 
   private final class Greetings implements Sessions.Listener {
@@ -509,6 +515,7 @@ public final class GroupMember {
             "%s: stands still, since its group's disks are old: all lack entry %d, which was once applied; see docs/runbooks/restore.md"
                 .formatted(config.name(), lacked.index()));
       }
+      raft().clock().reportSaved(peer, standing.savedMillis());
       raft().locate(peer);
       crossCheck.reportSoon();
     }

@@ -65,7 +65,7 @@ public final class PacketCodec {
         standing.last().write(out.writeInt(standing.term()));
         out.writeInt(standing.leader()).writeBoolean(standing.voting());
         standing.mark().write(out);
-        out.writeBoolean(standing.restored());
+        out.writeBoolean(standing.restored()).writeLong(standing.savedMillis());
       }
       case Frame.Peer peer ->
           PeerCodec.write(peer.message(), out.writeByte(2).writeInt(peer.token()));
@@ -89,7 +89,8 @@ public final class PacketCodec {
                   in.readInt(),
                   in.readBoolean(),
                   Position.read(in),
-                  in.readBoolean()));
+                  in.readBoolean(),
+                  in.readLong()));
       case 2 -> new Frame.Peer(in.readInt(), PeerCodec.read(in));
       case 8 -> LinkCodec.readDetoured(in);
       default -> LinkCodec.read(tag, in);

@@ -9,6 +9,13 @@ import org.tidewater.replica.log.Position;
  * @param voting false while it has not made up for a disk that may be old
  * @param mark the last work that its process has applied, whatever its disk now holds
  * @param restored its books are as read from a backup, so an operator gives up all that came later
+ * @param savedMillis the agreed time that it last saved, or 0
  */
 public record ReplicaStanding(
-    int term, Position last, int leader, boolean voting, Position mark, boolean restored) {}
+    int term,
+    Position last,
+    int leader,
+    boolean voting,
+    Position mark,
+    boolean restored,
+    long savedMillis) {}

@@ -41,6 +41,6 @@ class ReplacedPeerTest {
   }
 
   private static ReplicaStanding standing(int term, Position last) {
-    return new ReplicaStanding(term, last, Vote.NOBODY, true, Position.START, false);
+    return new ReplicaStanding(term, last, Vote.NOBODY, true, Position.START, false, 0);
   }
 }

@@ -75,7 +75,7 @@ class SuccessiveLossesTest {
   }
 
   private static ReplicaStanding standing(Position last, boolean voting) {
-    return new ReplicaStanding(1, last, Vote.NOBODY, voting, Position.START, false);
+    return new ReplicaStanding(1, last, Vote.NOBODY, voting, Position.START, false, 0);
   }
 
   private boolean votesWith(Position last) {

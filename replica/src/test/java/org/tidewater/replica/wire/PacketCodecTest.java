@@ -83,7 +83,7 @@ class PacketCodecTest {
                 new Epoch(2, 6),
                 3,
                 true,
-                new ReplicaStanding(4, position, Vote.NOBODY, false, new Position(2, 7), true)),
+                new ReplicaStanding(4, position, Vote.NOBODY, false, new Position(2, 7), true, 9)),
             new LinkFrame.Messages(
                 1, 2, List.of(new Message.Wanted(new Secret(1, 2, 3, 4).hash()))),
             new LinkFrame.TimeQuery(1),
