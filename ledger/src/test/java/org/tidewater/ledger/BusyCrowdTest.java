@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.protocol.message.Message;
@@ -61,6 +62,34 @@ class BusyCrowdTest {
     passBusily(24_000);
 
     assertThat(unsettled(purchases)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {180_000, 3_600_000})
+  void theOnlyOneThatWaitsStartsLongBeforeADistantDeadline(long termMillis) {
+    Handle last = purchaseBehindAbsentees(net.in(termMillis));
+
+    passBusily(25_000);
+
+    assertThat(last.status()).isEqualTo(SETTLED);
+  }
+
+  /** Every round trip here takes as long as the quickest, so nothing queues. */
+  @Test
+  @ExpectedToFail(value = "distant-crowd-starves", withExceptions = AssertionError.class)
+  void aParentThatIsOnlyFarAwayHoldsNobodyBack() {
+    Handle last = purchaseBehindAbsentees(net.in(180_000));
+
+    passBusily(6_000);
+
+    assertThat(last.status()).isEqualTo(SETTLED);
+  }
+
+  /** They fill the first window. With no bids they never retry, so only the last one waits. */
+  private Handle purchaseBehindAbsentees(Deadline deadline) {
+    net.bids = false;
+    many(8, () -> purchase(deadline, true));
+    return purchase(deadline, false);
   }
 
   private Handle payment(Deadline deadline, boolean isAway) {

@@ -183,8 +183,9 @@ final class Crowd {
     } else if (lag < MOST_MARGINS_OF_LAG * marginMillis) {
       // Within half of the first one's time, but never in a rush.
       long withinMillis = Math.max(leftMillis, ladder.longestAttemptMillis()) / 2;
-      owedASecond = Math.max(owedASecond, 1_000 * all / Math.max(1, withinMillis));
-      owed = Math.min(owed, PARTY) + owedASecond * stepMillis / 1_000;
+      // Both round up, or a few with a distant deadline would be owed nothing.
+      owedASecond = Math.max(owedASecond, Math.ceilDiv(1_000 * all, Math.max(1, withinMillis)));
+      owed = Math.min(owed, PARTY) + Math.ceilDiv(owedASecond * stepMillis, 1_000);
     }
   }
 
