@@ -73,6 +73,14 @@ class KnownWaitsTest {
     assertThat(din.play()).isEqualTo(SETTLED);
   }
 
+  @Test
+  @ExpectedToFail(value = "payer-gives-way-early", withExceptions = AssertionError.class)
+  void aPaymentNearItsDeadlineKeepsItsFundsForTwentySeconds() {
+    Contest contest = new Contest(21_107);
+
+    assertThat(new ContestRules(contest.play()).breaches()).as("%s", contest).isEmpty();
+  }
+
   private Handle pay(long cents, long termMillis) {
     Handle receiver = net.instruct("beta", Orders.receipt(split(EURO, cents), net.in(termMillis)));
     net.run();
