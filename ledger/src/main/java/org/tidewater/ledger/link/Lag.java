@@ -110,12 +110,27 @@ public final class Lag {
   public void probe() {
     for (Hop hop : hops) {
       hop.curiousUntilMillis = context.nowMillis() + marginMillis;
-      if (!hop.isAwaited()
-          && !hop.link.isCongested(context.limits())
-          && context.nowMillis() - hop.heardAtMillis >= marginMillis / 2) {
-        hop.ping();
+      hop.pingIfQuiet();
+    }
+  }
+
+  /** A fund's PING that goes no further. While there are probes, theirs serve instead. */
+  public void probeParent() {
+    for (Hop hop : hops) {
+      if (context.nowMillis() > hop.curiousUntilMillis + marginMillis) {
+        hop.pingIfQuiet();
       }
     }
+  }
+
+  /** The lag of a fund's own link, without what its parent reports from further up. */
+  public long parentMillis() {
+    return hops.stream().mapToLong(Hop::ownMillis).max().orElse(0);
+  }
+
+  public boolean isParentStalled() {
+    return parentMillis() >= MARGINS_OF_A_STALL * marginMillis
+        || hops.stream().anyMatch(hop -> hop.link.isStalled());
   }
 
   /** The longest that a child has lately said its messages queue on their way here. */
@@ -207,8 +222,12 @@ public final class Lag {
     }
 
     long millis(Route route) {
+      return Math.max(isFresh() ? millisOn(route, heard) : 0, ownMillis());
+    }
+
+    long ownMillis() {
       return Math.max(
-          isFresh() ? heardMillis(route) : 0,
+          isFresh() ? queuedMillis : 0,
           isAwaited() ? context.nowMillis() - pingedMillis - quickestMillis : 0);
     }
 
@@ -246,6 +265,14 @@ public final class Lag {
         }
       }
       return false;
+    }
+
+    void pingIfQuiet() {
+      if (!isAwaited()
+          && !link.isCongested(context.limits())
+          && context.nowMillis() - heardAtMillis >= marginMillis / 2) {
+        ping();
+      }
     }
 
     void ping() {

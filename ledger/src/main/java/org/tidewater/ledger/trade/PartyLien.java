@@ -27,11 +27,15 @@ record PartyLien(Parties parties, PartyRow row) {
     }
   }
 
-  /** A transfer, or a bid, may have found nobody. Any other lock had a counterparty. */
+  /**
+   * A transfer, or a bid, may have found nobody. Any other lock had a counterparty, but one that is
+   * matched again and again and never pays is as good as absent.
+   */
   void refunded() {
     if (mayTake()) {
       boolean wasBlind = !row.has(IN) || (!row.holdsSecret() && row.failures() == 0);
-      take(stalls().isExcused(row) || !wasBlind ? Strength.FIRM : Strength.SOFT);
+      boolean isInDoubt = wasBlind || StallWatch.keepsFailing(row);
+      take(stalls().isExcused(row) || !isInDoubt ? Strength.FIRM : Strength.SOFT);
     }
   }
 

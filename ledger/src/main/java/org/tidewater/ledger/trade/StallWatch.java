@@ -26,7 +26,10 @@ final class StallWatch {
 
   private static final long MARGINS_A_RENEWAL = 8;
 
-  /** With this many a payer has tried for 2 s. The first may only have outrun its receiver. */
+  /** How long an unanswered PING takes to show as lag, at worst. */
+  private static final long MARGINS_TO_SHOW = 2;
+
+  /** With this many a party has tried for 2 s. A payer's first may only outrun its receiver. */
   private static final int REFUNDS_OF_DOUBT = 10;
 
   /** With this many it has tried for 20 s, twice as long as a stall can keep an attempt. */
@@ -63,11 +66,15 @@ final class StallWatch {
       return;
     }
     row.setBackoff(row.failures(), context.nowMillis());
-    if (row.failures() > 0) {
+    boolean isInternal = row.scope().isInternal();
+    if (row.failures() > 0 && !isInternal) {
       probeFor(newsMillis(row));
     }
     if (row.has(Direction.IN)) {
-      watch(table.enrol(row), context.nowMillis(), marginMillis());
+      // No news has to come down to an internal trade, so one late PING is enough.
+      long afterMillis =
+          isInternal ? patienceMillis(row) - MARGINS_TO_SHOW * marginMillis() : marginMillis();
+      watch(table.enrol(row), context.nowMillis(), afterMillis);
     }
   }
 
@@ -91,6 +98,11 @@ final class StallWatch {
     return !row.has(Direction.IN) && row.failures() >= REFUNDS_OF_DOUBT;
   }
 
+  /** Whether the refund that has just come, and is not counted yet, is one too many. */
+  static boolean keepsFailing(PartyRow row) {
+    return row.failures() + 1 >= REFUNDS_OF_DOUBT;
+  }
+
   /** Whether a refused payer has gone without a try for longer than a lien lasts. */
   boolean isOverdue(PartyRow row) {
     return context.nowMillis() - row.lockedMillis() > MARGINS_OF_PATIENCE * marginMillis();
@@ -109,7 +121,7 @@ final class StallWatch {
   /** Whether a stall may be why it has no answer. */
   boolean isExcused(PartyRow row) {
     if (isWatched(row)) {
-      row.noteStall(lag.stalledMillis(row.route()));
+      row.noteStall(stalledMillis(row));
     }
     return isWatched(row) && excusedMillis(row) > context.nowMillis();
   }
@@ -117,9 +129,15 @@ final class StallWatch {
   private long excusedMillis(PartyRow row) {
     // A counterparty may rest that long after a stall, and a payer as long again before it looks.
     long restsMillis = (row.has(Direction.IN) ? 1 : 2) * Backoff.LONGEST_MILLIS;
-    return Math.max(row.stalledMillis(), lag.stalledMillis(row.route()))
-        + restsMillis
-        + 2 * marginMillis();
+    return Math.max(row.stalledMillis(), stalledMillis(row)) + restsMillis + 2 * marginMillis();
+  }
+
+  /** A PONG speaks of the whole way to the roots, which is no excuse for an internal trade. */
+  private long stalledMillis(PartyRow row) {
+    if (row.scope().isInternal()) {
+      return lag.isParentStalled() ? context.nowMillis() : 0;
+    }
+    return lag.stalledMillis(row.route());
   }
 
   /**
@@ -131,7 +149,7 @@ final class StallWatch {
       return 0;
     }
     long untilMillis = excusedMillis(row);
-    long lagMillis = lag.millis(row.route());
+    long lagMillis = row.scope().isInternal() ? lag.parentMillis() : lag.millis(row.route());
     if (row.has(Direction.IN) && 2 * lagMillis >= marginMillis()) {
       long askedMillis = row.restsUntilMillis();
       untilMillis =
@@ -171,11 +189,15 @@ final class StallWatch {
         || row.restsUntilMillis() != asker.askedMillis()) {
       return;
     }
-    row.noteStall(lag.stalledMillis(row.route()));
+    row.noteStall(stalledMillis(row));
     long patienceMillis = asker.askedMillis() + patienceMillis(row) - context.nowMillis();
     long millis = patienceMillis > 0 ? patienceMillis : renewalMillis(row);
     if (millis > 0) {
-      probeFor(millis);
+      if (row.scope().isInternal()) {
+        lag.probeParent();
+      } else {
+        probeFor(millis);
+      }
       watch(asker.number(), asker.askedMillis(), millis);
     }
   }
@@ -216,6 +238,6 @@ final class StallWatch {
     return row.priority() > 0
         && row.has(Direction.OUT)
         && !row.isShadowed()
-        && !row.scope().isInternal();
+        && row.scope().stepsUp() != 0;
   }
 }
