@@ -54,6 +54,6 @@ Refused payers still skip retries for an overdue waiter, as before. We did not t
 
 ## Searching
 
-With lulls, 560 fresh streams all settle. Of 3,000 fresh contests one fails, as it did without them. In seed 21107 a payment with no receiver, and under 4 s left, makes way after 19.6 s where the model demands 20.
+With lulls, 560 fresh streams all settle. Of 3,000 fresh contests one fails, as it did without them. In seed 21107 a payment with no receiver, and under 4 s left, [makes way after 19.6 s](bugs/payer-gives-way-early.md) where the model demands 20.
 
 To search further: `mvn test -pl ledger -am -Dtest=NaiveWaitingTest -Dsurefire.failIfNoSpecifiedTests=false -Dcontests=20000`, or `-Dtest=LullTest -Ddins=600`.

@@ -1,0 +1,31 @@
+# An internal trade lost its priority in a stall
+
+## Found by
+
+The tester of the core's record.
+
+## How it showed
+
+A fund's sale of priority 9 to its institution, and a delivery of priority 0 inside the fund, opened at one date. The link between the two ledgers was cut for 6 s across it.
+Priority 0 settled and priority 9 expired, though its buyer was there throughout.
+
+## Cause
+
+`StallWatch` left out every internal trade, so that none would cause a PING outside its institution. The lien lapsed after 1.75 s, as if the buyer were absent. A link is called stalled only after 2 s.
+
+## Fix
+
+An internal trade with a priority that has been unanswered for 1.25 s sends its parent a PING, which does not ask onward. Its lien is renewed by the lag or the stall of that one link.
+What the PONG says of links further up is ignored, or an outage outside the institution would keep an absentee's lien.
+
+We did not renew the lien while the link has unacknowledged messages. A busy link always has some, so an absentee's lien would never lapse.
+
+**What is left.** With `internal` of 2 or more, silence on a link above the first still looks like absence. A PING cannot say how far to go, and a PONG does not say where the lag is, so both would have to change.
+
+## Test
+
+`InternalPriorityTest`. Its `itKeepsItsSharesWhileALinkFurtherUpIsCut` is expected to fail.
+
+## Cost
+
+One PING for a fund's unanswered priority. If an outside trade of that fund begins to ping within 125 ms of it, that trade's first PING is left out.
