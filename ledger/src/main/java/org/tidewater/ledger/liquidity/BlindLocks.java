@@ -10,6 +10,9 @@ import org.tidewater.protocol.value.Asset;
  * locks in turn would keep an account from everybody else.
  */
 public final class BlindLocks {
+  /** Payers wait at most this long, which is enough for earlier locks to come back. */
+  public static final long MARGINS_OF_A_LULL = 4;
+
   private final Surroundings room;
   private final Lines lines;
 

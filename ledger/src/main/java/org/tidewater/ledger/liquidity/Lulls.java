@@ -17,13 +17,10 @@ import org.tidewater.protocol.wire.ByteWriter;
  * lock starts in its way. A lull gives it no funds: {@link Liens} still say whose they are.
  */
 final class Lulls {
-  /** Payers wait at most this long, which is enough for earlier locks to come back. */
-  private static final long MARGINS = 4;
+  /** Payers have as long again to themselves, unless the next caller outranks the last. */
+  private static final long MARGINS_APART = 2 * BlindLocks.MARGINS_OF_A_LULL;
 
-  /** Payers then have as long to themselves, unless the next caller outranks the last. */
-  private static final long MARGINS_APART = 2 * MARGINS;
-
-  /** A buyer loses nothing by asking first, so bids stay off until every payer has had a retry. */
+  /** A buyer can ask first, so bids stay off until every payer has had a retry. */
   private static final long MARGINS_WITHOUT_BIDS = 20;
 
   private record Lull(Account account, Asset asset, Waiter caller, long sinceMillis) {
@@ -95,7 +92,7 @@ final class Lulls {
   }
 
   private boolean isOn(Lull lull) {
-    return isWithin(lull, MARGINS)
+    return isWithin(lull, BlindLocks.MARGINS_OF_A_LULL)
         && instructions.hasYetToLock(lull.caller().number(), lull.sinceMillis());
   }
 

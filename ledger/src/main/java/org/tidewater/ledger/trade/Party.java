@@ -76,6 +76,7 @@ final class Party implements Holder.Owner {
       lien().rests();
     } else if (!row.has(IN) && parties.waits().waitsForLull(row, stake(OUT))) {
       setTimer(Math.min(context.nowMillis() + context.ladder().hopMillis(), expiryMillis));
+      row.setTimesGivenWay(row.timesGivenWay() + 1);
       lien().givesWay();
     } else if (skipsRetry()) {
       setTimer(Math.min(row.restsUntilMillis(), expiryMillis));
@@ -125,6 +126,7 @@ final class Party implements Holder.Owner {
       row.setAwaited(false);
       if (row.tag().isPresent() && !parties.waits().mayBid(row, stake(OUT))) {
         row.dropTag();
+        lien().asksInPlaceOfBid();
       }
       Tag tag = row.tag();
       parties.waits().asks(row);
@@ -265,6 +267,7 @@ final class Party implements Holder.Owner {
 
   private void lock(Cutoff cutoff, Tag tag) {
     row.lock(OUT, cutoff);
+    row.setTimesGivenWay(0);
     noteAttempt(cutoff);
     parties.waits().locked(row);
     send(new Message.Lock(new Attempt(row.hash(), cutoff), row.terms(OUT), tag));

@@ -50,6 +50,7 @@ final class PartyCodec {
         .write(out.writeBoolean(row.isShadowed()).writeByte(row.priority()));
     row.priorityRevision().write(out);
     out.writeLong(row.stalledMillis()).writeLong(row.passMillis()).writeBoolean(row.isAwaited());
+    out.writeByte(row.timesGivenWay());
   }
 
   static PartyRow read(ByteReader in, Maker maker) {
@@ -84,6 +85,7 @@ final class PartyCodec {
       row.noteStall(in.readLong());
       row.setPass(in.readLong());
       row.setAwaited(in.readBoolean());
+      row.setTimesGivenWay(in.readByte());
     }
     return row;
   }

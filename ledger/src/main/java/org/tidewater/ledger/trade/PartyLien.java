@@ -70,6 +70,14 @@ record PartyLien(Parties parties, PartyRow row) {
     }
   }
 
+  /** Its bid would have kept its cash, even on an account where nobody waits. */
+  void asksInPlaceOfBid() {
+    if (mayTake() && parties.room().strengthOfLien(row.number()) == null) {
+      take(Strength.SOFT);
+      asks();
+    }
+  }
+
   private void weaken(Strength strength) {
     if (!stalls().isExcused(row) && parties.room().strengthOfLien(row.number()) == Strength.FIRM) {
       take(strength);

@@ -55,6 +55,7 @@ final class PartyRow extends OrderRow {
   private static final Field AWAITED = LAYOUT.flag();
   private static final Field GETTING_CUTOFF = LAYOUT.moment();
   private static final Field FAILURES = LAYOUT.bits(8);
+  private static final Field GIVEN_WAY = LAYOUT.bits(3);
   private static final Field TIMER = LAYOUT.word();
   private static final Field RESTS_UNTIL = LAYOUT.word();
   private static final Field STALLED = LAYOUT.word();
@@ -265,6 +266,15 @@ final class PartyRow extends OrderRow {
 
   void setPass(long untilMillis) {
     set(PASS, untilMillis);
+  }
+
+  /** How often it has put its next lock off for a lull. */
+  int timesGivenWay() {
+    return (int) get(GIVEN_WAY);
+  }
+
+  void setTimesGivenWay(int times) {
+    set(GIVEN_WAY, times);
   }
 
   /** A transfer's payer hears only refunds, whether its receiver is absent or late. */

@@ -121,10 +121,14 @@ final class WaitingParties {
         && blindLocks().callLullToRetry(table.enrol(row), row.priority(), stake);
   }
 
-  /** An internal transfer's lock is over within its command. */
+  /**
+   * A lock that this ledger decides is over within its command. The lulls on a block's accounts may
+   * never all be over at once, so each attempt waits only as long as one lasts.
+   */
   boolean waitsForLull(PartyRow row, ResolvedLeg stake) {
     return blindLocks().hasLulls()
-        && !row.scope().isInternal()
+        && row.scope().stepsUp() != 0
+        && row.timesGivenWay() < BlindLocks.MARGINS_OF_A_LULL
         && blindLocks().waitsForLull(table.enrol(row), row.priority(), stake);
   }
 
