@@ -49,11 +49,14 @@ A grid of 288 such cases guided the steps:
 | A payer that seems absent waits even in its last second | 0, but a contest lost its rank |
 | A higher payer that may be matched never waits | 9, all [behind higher payments](bugs/higher-payments-starve-a-lower-one.md) |
 
+Its tester found three mistakes: [a buyer that lost its priority with its bid](bugs/finished-lull-costs-a-buyer-its-priority.md), [a block that waited for lulls in turn](bugs/futile-lulls-hold-a-block.md),
+and [internal payments that ignored them](bugs/internal-payments-ignore-lulls.md). `Din` has one account and no bystander that must settle, so it could show none of them.
+
 **Cost.** On a contested account, payers can wait up to 1 s in every 2, and purchases take the longer way without a bid, which the parent can see. Snapshots of version 3 hold the lulls of the last 5 s.
 Refused payers still skip retries for an overdue waiter, as before. We did not try whether lulls make that needless.
 
 ## Searching
 
-With lulls, 560 fresh streams all settle. Of 3,000 fresh contests one fails, as it did without them. In seed 21107 a payment with no receiver, and under 4 s left, [makes way after 19.6 s](bugs/payer-gives-way-early.md) where the model demands 20.
+With lulls, the streams of seeds 1 to 700 all settle. Of 7,000 fresh contests three fail. In seeds 21107, 41544 and 42192 a payment with no receiver, and under 4 s left, [makes way just before](bugs/payer-gives-way-early.md) the 20 s that the model demands.
 
 To search further: `mvn test -pl ledger -am -Dtest=NaiveWaitingTest -Dsurefire.failIfNoSpecifiedTests=false -Dcontests=20000`, or `-Dtest=LullTest -Ddins=600`.

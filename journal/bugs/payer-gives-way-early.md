@@ -2,7 +2,7 @@
 
 ## Found by
 
-The [model of contests](../liens-and-passes.md#searching), in 1 of 3,000 fresh seeds.
+The [model of contests](../liens-and-passes.md#searching), in 3 of 7,000 fresh seeds.
 
 ## How it showed
 
