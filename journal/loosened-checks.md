@@ -107,21 +107,42 @@ so it [waited 3 s for a second opinion](../docs/replication.md) before it gave c
 
 A first proposal waited with no bound, and was turned down. `OracleTest.catchesAParentThatStaysUnheard` fails a silent parent in each row, and bounds each wait.
 
+**Verdict** on `37f4e8c1`, by a checker who did not write it: accepted. The old check was wrong, and the new one is as strict. It noted that a late follower in an unrelated group also buys the time, which is still so.
+
 ## A release that reached only failed replicas
 
 The simulator demanded that a funded deal settle if its clients *meant* to send their last request 15 s before the deadline. In seed 80103696 at `94b7cd8c`, a release was tried at four replicas of five in turn,
 and each was cut off when its turn came, though never more than two at once. Each answered `unknown_outcome`. The fifth logged it in 12 ms, but 11.3 s had gone and the held transfer had expired, as it must.
 
-Each call now measures how long it tried only replicas that had failed. The deal is excused only if that time, for its instructions and its release, left it under 10 s, which is still less than the 15 s that are promised.
-Time spent after a sound replica has been tried excuses nothing, and no seed's course has changed. `OracleTest` has both cases.
+Each call now records when it got through: when it first tried a replica with no injected fault, and that was not catching up after its own, or was answered. A deal is excused only if a request got through with under 10 s left,
+which is still less than the 15 s that are promised. A request that follows another counts from when that one got through, so a slow answer excuses nothing. No seed's course has changed.
+
+**Verdict** on the first version, `52d79187`, by a checker who did not write it: the old check was wrong, and the new one was not as strict. Both holes are closed, and each has a test in `OracleTest`.
+
+| The hole | The test |
+|---|---|
+| Any replica that was behind counted as failed, so a bug that left a group with no leader was its own excuse | `catchesASureDealWhoseReleaseMetAGroupThatHadNoLeaderAndNoFault` |
+| It added up both parties' lost time, even time that cost the deal nothing | `catchesASureDealWhoseMakerWasStrandedOnlyBeforeItsTakerCame` |
+
+**One such seed still fails.** In 81002306 at `d76009a4` a taker tried four replicas of five in turn. Three were cut off or paused. The other was the leader, and was cut off 15 µs after the try, sooner than a packet can travel.
+No replica that could commit had the request until its deadline was too near, and each try ended as [the manual allows](../docs/replication.md). The product did no wrong, but the oracle counts that try as through, and has not been loosened.
 
 ## News of mended clocks behind an outage
 
-The closing trade may be [found too near](bugs/closing-trade.md) for 3 s after clocks are mended. Four seeds in 23,000 refused it later than that: 80104759, 80301631, 80306905 and 80310571, at `a539dbcf`.
-In three a partition had kept the news from the party's ledger, and in one a custodian that had no leader. Each refusal came within 0.7 s of the end of that outage. That is the same open bug, and its README row now says so.
+**This is an allowance for the known issue [`closing-trade`](bugs/closing-trade.md), and not the mending of a wrong check.** Once clocks agree and every group is whole, the promise applies, and the refusal breaks it.
 
-The 3 s now count from when every group is whole, but only if a clock has been mended and some ledger's descent is still widened. **This excuses a refusal that the check used to fail.** The trade that follows those 3 s must still settle.
-`SkewTest.andSoonAfterTheEndOfACutThatHidTheirMending` allows only 1.5 s, and `OracleTest.catchesASureDealThatIsRefusedAsTooNear` shows the demand failing.
+The closing trade could already be found too near for 3 s after clocks are mended. Four seeds in 23,000 refused it later than that: 80104759, 80301631, 80306905 and 80310571, at `a539dbcf`.
+In three a partition had kept the news from the party's ledger, and in one a custodian that had no leader. Each refusal came within 0.7 s of the end of that outage.
+
+**Verdict** on the first version, `0acfad4d`, by a checker who did not write it: the old check was right, and the allowance was wider than the issue. `ClockNews` now holds it, and `ClockNewsTest` tests each row.
+
+| It excused | It now excuses |
+|---|---|
+| Any run in which a clock had been mended and a ledger was still widened, so a widening that wrongly lasted was its own excuse | Only a cut or a leaderless spell that outlasted the mending, or began in the 1.5 s that the news takes |
+| Either party, for a widening anywhere | Only a party with that outage on its route from the cash root |
+| 3 s from when every group was whole | 1.5 s from the end of that outage, as `SkewTest` does |
+
+The four seeds pass on that commit's product. The trade that follows the allowance must settle, and `OracleTest.catchesASureDealThatIsRefusedAsTooNear` shows that demand failing.
 
 ## Allowances in the model of contests
 

@@ -9,6 +9,7 @@ import static org.tidewater.simulator.Scripts.sellInOneAttempt;
 import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
@@ -27,6 +28,7 @@ import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.world.OneWayWire;
+import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Violation;
 import org.tidewater.simulator.world.Violation.Promise;
 
@@ -160,7 +162,7 @@ class OracleTest {
     Deal trade = heldTrade();
     sim.faults().cutOneWay(sim.cluster().machines(), sim.followers("bob"));
     expireDespiteARelease(trade);
-    assertBreaks(Promise.PROGRESS, () -> sim.oracle().demandSettled(trade, 5_000));
+    assertBreaks(Promise.PROGRESS, () -> sim.oracle().demandSettled(trade, 10_000));
   }
 
   @Test
@@ -168,8 +170,41 @@ class OracleTest {
     Deal trade = heldTrade();
     sim.group("bob").forEach(sim.faults()::isolate);
     expireDespiteARelease(trade);
-    sim.oracle().demandSettled(trade, 5_000);
-    assertBreaks(Promise.PROGRESS, () -> sim.oracle().demandSettled(trade, 20_000));
+    sim.oracle().demandSettled(trade, 10_000);
+    assertBreaks(Promise.PROGRESS, () -> sim.oracle().demandSettled(trade, 2_000));
+  }
+
+  @Test
+  void catchesASureDealWhoseReleaseMetAGroupThatHadNoLeaderAndNoFault() {
+    Deal trade = heldTrade();
+    List<OneWayWire> wires = cutUnseen("bob");
+    sim.runUntil(
+        "all are behind", () -> sim.group("bob").stream().noneMatch(SimulatedMachine::isCaughtUp));
+    sim.after(10_000, () -> wires.forEach(OneWayWire::mend));
+    expireDespiteARelease(trade);
+    assertBreaks(Promise.PROGRESS, () -> sim.oracle().demandSettled(trade, 10_000));
+  }
+
+  @Test
+  void catchesASureDealWhoseMakerWasStrandedOnlyBeforeItsTakerCame() {
+    Deal trade = tradeOnHold(24_000);
+    sim.group("alice").forEach(machine -> sim.after(6_000, sim.faults().isolate(machine)::heal));
+    sim.clients().instruct(trade.maker());
+    sim.after(9_000, () -> sim.clients().instruct(trade.taker()));
+    sim.runFor(24_000);
+    assertThat(trade.taker().outcome()).contains(Status.EXPIRED);
+    assertBreaks(Promise.PROGRESS, () -> sim.oracle().demandSettled(trade, 10_000));
+  }
+
+  @Test
+  void catchesASureDealWhoseTakerCameLateBecauseSoundReplicasKeptItsMakerWaiting() {
+    Deal trade = tradeOnHold(24_000);
+    List<OneWayWire> wires = cutUnseen("alice");
+    sim.after(14_100, () -> wires.forEach(OneWayWire::mend));
+    sim.clients().instruct(trade);
+    sim.runFor(24_000);
+    assertThat(trade.maker().outcome()).contains(Status.EXPIRED);
+    assertBreaks(Promise.PROGRESS, () -> sim.oracle().demandSettled(trade, 10_000));
   }
 
   @Test
@@ -181,10 +216,27 @@ class OracleTest {
     assertBreaks(Promise.PROGRESS, () -> sim.oracle().demandSettled(trade));
   }
 
-  private Deal heldTrade() {
+  /** Stands for a bug that leaves a group with no leader, since no fault is on record. */
+  private List<OneWayWire> cutUnseen(String ledger) {
+    List<OneWayWire> wires = new ArrayList<>();
+    for (SimulatedMachine from : sim.group(ledger)) {
+      sim.group(ledger).stream()
+          .filter(to -> !to.equals(from))
+          .forEach(to -> wires.add(sim.world().wires().between(from.id(), to.id())));
+    }
+    wires.forEach(OneWayWire::cut);
+    return wires;
+  }
+
+  private Deal tradeOnHold(long millis) {
     Deal trade =
-        sim.agreeTrade("alice", "bob", Scripts.QUANTITY, Scripts.PRICE, sim.deadlineIn(20_000));
+        sim.agreeTrade("alice", "bob", Scripts.QUANTITY, Scripts.PRICE, sim.deadlineIn(millis));
     trade.taker().defer(0, true);
+    return trade;
+  }
+
+  private Deal heldTrade() {
+    Deal trade = tradeOnHold(20_000);
     sim.clients().instruct(trade);
     sim.runUntil("it is held", trade.taker()::isAccepted);
     return trade;

@@ -21,8 +21,8 @@ final class SimulatedCall {
 
     default void changedNothing() {}
 
-    /** Once: how long it tried only failed replicas, before it reached a sound one or an answer. */
-    default void strandedFor(long millis) {}
+    /** Once: when it reached an unharmed replica or an answer, had it started when it was due. */
+    default void gotThrough(long wallMillis) {}
 
     /** May be called more than once, because an impatient client has several tries alive. */
     void answered(List<Result> results);
@@ -39,7 +39,7 @@ final class SimulatedCall {
   private long patienceMillis;
   private int tries;
   private boolean answered;
-  private long startMillis;
+  private long overdueMillis;
   private boolean stranded = true;
 
   SimulatedCall(
@@ -59,9 +59,10 @@ final class SimulatedCall {
     this.caller = caller;
   }
 
-  void start() {
+  /** It starts after it was due if the product was slow to answer the call that it follows. */
+  void start(long dueMillis) {
     history.callBegan();
-    startMillis = cluster.world().timeline().wallMillis();
+    overdueMillis = Math.max(0, cluster.world().timeline().wallMillis() - dueMillis);
     send();
   }
 
@@ -73,7 +74,7 @@ final class SimulatedCall {
       retry(thisTry, RETRY_MILLIS);
       return;
     }
-    if (!faults.hasFailed(machine)) {
+    if (!faults.isHarmed(machine)) {
       gotThrough();
     }
     List<? extends Command.Request> requests = caller.requests();
@@ -106,7 +107,7 @@ final class SimulatedCall {
   private void gotThrough() {
     if (stranded) {
       stranded = false;
-      caller.strandedFor(cluster.world().timeline().wallMillis() - startMillis);
+      caller.gotThrough(cluster.world().timeline().wallMillis() - overdueMillis);
     }
   }
 

@@ -114,15 +114,24 @@ public final class SimulatedClients {
             own,
             patienceMillis,
             new Instructing(party, own));
+    party.whenAccepted(() -> party.instructionGotThrough(timeline.wallMillis()));
     if (party.needsTicket()) {
       SimulatedParty maker = party.counterparty().orElseThrow();
-      maker.whenAccepted(() -> {
-        party.takeTicket(maker.known().map(Instruction::ticket).orElseThrow());
-        call.start();
-      });
+      follow(
+          maker,
+          dueMillis -> {
+            party.takeTicket(maker.known().map(Instruction::ticket).orElseThrow());
+            call.start(dueMillis);
+          });
     } else {
-      call.start();
+      call.start(timeline.wallMillis());
     }
+  }
+
+  /** Starts a call once a party is accepted. It was due as soon as that party got through. */
+  private void follow(SimulatedParty party, LongConsumer start) {
+    long askedMillis = timeline.wallMillis();
+    party.whenAccepted(() -> start.accept(Math.max(askedMillis, party.instructedMillis())));
   }
 
   /** Asks to cancel, as soon as the party has been accepted. */
@@ -139,7 +148,7 @@ public final class SimulatedClients {
     control(
         party,
         new Control.Hold(ClientHistory.client(party.ledger()), party.reference(), false),
-        party::strandedFor);
+        party::releaseGotThrough);
   }
 
   /** Once for a party. Each repeat then finds its revision overtaken, and must still succeed. */
@@ -154,32 +163,36 @@ public final class SimulatedClients {
     control(party, control, _ -> {});
   }
 
-  private void control(SimulatedParty party, Control control, LongConsumer stranded) {
-    party.whenAccepted(() ->
-        submit(
-            party.ledger(),
-            List.of(control),
-            stranded,
-            results -> {
-              if (!(results.getFirst() instanceof Result.Accepted accepted)) {
-                throw Promise.SAVED_ON_A_MAJORITY.broken(control + " got " + results);
-              }
-              // A control's result leaves out a block's allocations, which the server adds.
-              Instruction state = accepted.instruction();
-              history.tell(state.order().weight() > 1 ? state.withOrder(party.order()) : state);
-            }));
+  private void control(SimulatedParty party, Control control, LongConsumer gotThrough) {
+    follow(
+        party,
+        dueMillis ->
+            submit(
+                party.ledger(),
+                List.of(control),
+                dueMillis,
+                gotThrough,
+                results -> {
+                  if (!(results.getFirst() instanceof Result.Accepted accepted)) {
+                    throw Promise.SAVED_ON_A_MAJORITY.broken(control + " got " + results);
+                  }
+                  // A control's result leaves out a block's allocations, which the server adds.
+                  Instruction state = accepted.instruction();
+                  history.tell(state.order().weight() > 1 ? state.withOrder(party.order()) : state);
+                }));
   }
 
   /** Sends requests that are safe to repeat, such as opening accounts, until they are answered. */
   public void submit(
       LedgerName ledger, List<? extends Command.Request> requests, Consumer<List<Result>> done) {
-    submit(ledger, requests, _ -> {}, done);
+    submit(ledger, requests, timeline.wallMillis(), _ -> {}, done);
   }
 
   private void submit(
       LedgerName ledger,
       List<? extends Command.Request> requests,
-      LongConsumer stranded,
+      long dueMillis,
+      LongConsumer gotThrough,
       Consumer<List<Result>> done) {
     SimulatedCall.Caller caller =
         new SimulatedCall.Caller() {
@@ -189,8 +202,8 @@ public final class SimulatedClients {
           }
 
           @Override
-          public void strandedFor(long millis) {
-            stranded.accept(millis);
+          public void gotThrough(long wallMillis) {
+            gotThrough.accept(wallMillis);
           }
 
           @Override
@@ -200,7 +213,7 @@ public final class SimulatedClients {
         };
     new SimulatedCall(
             cluster, history, faults, ledger, nextDice(ledger.value()), PATIENCE_MILLIS, caller)
-        .start();
+        .start(dueMillis);
   }
 
   /** One try at a fresh read of one tree, or of both if that is null. */
@@ -332,10 +345,8 @@ public final class SimulatedClients {
     }
 
     @Override
-    public void strandedFor(long millis) {
-      if (!party.isAccepted()) {
-        party.strandedFor(millis);
-      }
+    public void gotThrough(long wallMillis) {
+      party.instructionGotThrough(wallMillis);
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.tidewater.simulator.client;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
@@ -29,7 +30,8 @@ public final class SimulatedParty {
   private @Nullable Refusal refusal;
   private long sentMicros = NEVER;
   private long toldMicros = NEVER;
-  private long strandedMillis;
+  private long instructedMillis = NEVER;
+  private long releasedMillis = NEVER;
   private int unrefusedRequests;
   private boolean released;
 
@@ -124,13 +126,22 @@ public final class SimulatedParty {
     return released;
   }
 
-  /** The longest that its instruction or its release was tried at failed replicas alone. */
-  public long strandedMillis() {
-    return strandedMillis;
+  /** Whether harmed replicas kept its instruction or its release from the others until later. */
+  public boolean gotThroughAfter(long wallMillis) {
+    return LongStream.of(instructedMillis, releasedMillis)
+        .anyMatch(millis -> millis != NEVER && millis > wallMillis);
   }
 
-  void strandedFor(long millis) {
-    strandedMillis = Math.max(strandedMillis, millis);
+  long instructedMillis() {
+    return instructedMillis;
+  }
+
+  void instructionGotThrough(long wallMillis) {
+    instructedMillis = Math.min(instructedMillis, wallMillis);
+  }
+
+  void releaseGotThrough(long wallMillis) {
+    releasedMillis = Math.min(releasedMillis, wallMillis);
   }
 
   void releasing() {

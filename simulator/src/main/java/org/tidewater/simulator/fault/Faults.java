@@ -2,11 +2,14 @@ package org.tidewater.simulator.fault;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.CrashPoint;
@@ -22,11 +25,21 @@ public final class Faults {
   private final World world;
   private final List<Fault> faults = new ArrayList<>();
   private final Map<FaultKind, Long> counts = new EnumMap<>(FaultKind.class);
+  private final Set<SimulatedMachine> recovering = new HashSet<>();
   private long clockMendedMillis;
 
   public Faults(Cluster cluster) {
     this.cluster = cluster;
     this.world = cluster.world();
+    cluster.watch(
+        new SimulatedMachine.Watcher() {
+          @Override
+          public void turned(SimulatedMachine machine, Host host) {
+            if (recovering.contains(machine) && machine.isCaughtUp()) {
+              recovering.remove(machine);
+            }
+          }
+        });
   }
 
   /** Ends the process. What it wrote but did not sync is still at the mercy of a power cut. */
@@ -224,9 +237,21 @@ public final class Faults {
     cluster.machines().forEach(SimulatedMachine::start);
   }
 
-  /** Whether a machine has a fault, or is still catching up after one. */
+  /** Whether a machine has a fault, or is not caught up for any reason. */
   public boolean hasFailed(SimulatedMachine machine) {
-    return !machine.isCaughtUp() || faults.stream().anyMatch(fault -> fault.afflicts(machine));
+    return !machine.isCaughtUp() || isAfflicted(machine);
+  }
+
+  /**
+   * Whether a machine has a fault, or has not caught up since its own. Only that may excuse the
+   * product, since a bug can leave unharmed machines behind too.
+   */
+  public boolean isHarmed(SimulatedMachine machine) {
+    return isAfflicted(machine) || (recovering.contains(machine) && !machine.isCaughtUp());
+  }
+
+  private boolean isAfflicted(SimulatedMachine machine) {
+    return faults.stream().anyMatch(fault -> fault.afflicts(machine));
   }
 
   public void count(FaultKind kind) {
@@ -274,6 +299,7 @@ public final class Faults {
             victims,
             () -> {
               world.trace().note(() -> "HEALED " + what);
+              recovering.addAll(victims);
               cure.run();
             }));
     return faults.getLast();

@@ -46,15 +46,14 @@ final class LeftoverJudge {
   }
 
   /** A ledger whose parent was away, or had no leader, until just now has a right to its alarm. */
-  long awaitRecovery(long limitMillis) {
+  void awaitRecovery(long limitMillis) {
     long endMillis = cluster.world().timeline().wallMillis() + limitMillis;
     var _ = cluster.pollUntil(cluster::isWhole, REGROUPING_MILLIS);
-    long wholeMillis = cluster.world().timeline().wallMillis();
+    long leftMillis = endMillis - cluster.world().timeline().wallMillis();
     var _ =
         cluster.pollUntil(
             () -> cluster.isWhole() && hearParents() && leftOver().isEmpty(),
-            Math.max(endMillis - wholeMillis, HEARING_MILLIS));
-    return wholeMillis;
+            Math.max(leftMillis, HEARING_MILLIS));
   }
 
   private boolean hearParents() {

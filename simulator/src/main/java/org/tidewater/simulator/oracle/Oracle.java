@@ -1,6 +1,7 @@
 package org.tidewater.simulator.oracle;
 
 import java.util.List;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
@@ -70,11 +71,12 @@ public final class Oracle {
   }
 
   /**
-   * The same, unless its clients lost more than their slack at failed replicas. A request that no
-   * sound replica was given starts no promise.
+   * The same, unless harmed replicas kept one of its requests until under {@code leftMillis} were
+   * left. A request that no sound replica was given starts no promise.
    */
-  public void demandSettled(Deal deal, long slackMillis) {
-    if (deal.maker().strandedMillis() + deal.taker().strandedMillis() <= slackMillis) {
+  public void demandSettled(Deal deal, long leftMillis) {
+    long lastMillis = ((Order.Settle) deal.maker().order()).deadline().epochMillis() - leftMillis;
+    if (!deal.maker().gotThroughAfter(lastMillis) && !deal.taker().gotThroughAfter(lastMillis)) {
       demandSettled(deal);
     }
   }
@@ -92,11 +94,9 @@ public final class Oracle {
   /**
    * Runs a network that has just been healed until it is at rest, or for so long. Only a group that
    * is late to be whole can stretch that, and to no more than six seconds.
-   *
-   * @return when every group was whole, or was overdue to be
    */
-  public long awaitRecovery(long limitMillis) {
-    return ending.awaitRecovery(limitMillis);
+  public void awaitRecovery(long limitMillis) {
+    ending.awaitRecovery(limitMillis);
   }
 
   /** The checks that need every outcome, given a last read of each protected ledger. */

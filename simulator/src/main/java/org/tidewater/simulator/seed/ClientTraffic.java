@@ -2,9 +2,8 @@ package org.tidewater.simulator.seed;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.network.topology.LedgerKind;
@@ -47,7 +46,7 @@ final class ClientTraffic {
   private final List<Integer> rushes;
   private final int fundedPercent;
   private final int oneLedgerPercent;
-  private final Map<Deal, Integer> sure = new LinkedHashMap<>();
+  private final List<Deal> sure = new ArrayList<>();
 
   ClientTraffic(Simulation simulation, FundedAccounts holders, Dice dice) {
     this.simulation = simulation;
@@ -90,12 +89,9 @@ final class ClientTraffic {
     }
   }
 
-  /**
-   * Deals that are funded, wanted by both parties and in good time, and so should settle. Each has
-   * the milliseconds by which its last request was to be earlier than it need be.
-   */
-  Map<Deal, Integer> sureDeals() {
-    return sure;
+  /** Of the deals that are funded, wanted by both parties and in good time. */
+  void demandSureDealsSettled() {
+    sure.forEach(deal -> simulation.oracle().demandSettled(deal, AMPLE_MILLIS));
   }
 
   /** A sure trade that both parties instruct now. */
@@ -196,7 +192,7 @@ final class ClientTraffic {
       SimulatedParty regretful = dice.nextBoolean() ? deal.maker() : deal.taker();
       simulation.after(takerMillis + dice.anyScale(1, 2_000) - 20, () -> clients.cancel(regretful));
     } else if (funded && deadlineMillis - freeMillis >= AMPLE_MILLIS + BUSY_MILLIS / 2) {
-      sure.put(deal, deadlineMillis - freeMillis - AMPLE_MILLIS);
+      sure.add(deal);
     }
   }
 

@@ -2,22 +2,19 @@ package org.tidewater.simulator.seed;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
-import org.tidewater.ledger.command.Instruction;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.Refusal;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Member;
 import org.tidewater.network.topology.Topology;
-import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.cheat.RandomCheating;
 import org.tidewater.simulator.client.Deal;
-import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.layout.Layout;
+import org.tidewater.simulator.oracle.ClockNews;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Trace;
@@ -81,17 +78,18 @@ public final class SeedRun {
     cheatings.forEach(cheating -> cheating.cheatFor(ClientTraffic.BUSY_MILLIS + 5_000));
     Operators operators = new Operators(simulation, dice.fork("operators"));
     operators.schedule(!minorityOnly);
+    ClockNews news = ClockNews.follow(simulation.cluster(), simulation.faults());
     simulation.runFor(unleashFaults(traffic));
     simulation.faults().healAll();
-    long wholeMillis = simulation.oracle().awaitRecovery(NEWS_MILLIS);
+    simulation.oracle().awaitRecovery(NEWS_MILLIS);
     operators.awaitReopening();
     simulation.heal();
     if (minorityOnly) {
-      traffic.sureDeals().forEach(simulation.oracle()::demandSettled);
+      traffic.demandSureDealsSettled();
     }
     List<Deal> deals = simulation.history().deals().stream().skip(fundingDeals).toList();
 
-    tradeWhileClocksAreNews(traffic, newsSetOutMillis(wholeMillis));
+    tradeWhileClocksAreNews(traffic, news);
     if (dice.percent(20)) {
       simulation.cluster().machines().forEach(SimulatedMachine::cutPower);
       simulation.heal();
@@ -155,39 +153,15 @@ public final class SeedRun {
   }
 
   /** A ledger that has yet to hear that clocks are mended may still find a deadline too near. */
-  private void tradeWhileClocksAreNews(ClientTraffic traffic, long setOutMillis) {
-    if (newsLeftMillis(setOutMillis) > 0) {
+  private void tradeWhileClocksAreNews(ClientTraffic traffic, ClockNews news) {
+    Set<LedgerName> unaware = news.unaware();
+    if (!unaware.isEmpty()) {
       Deal deal = tradeAgain(traffic);
-      if (!wasTooNear(deal.deliverer()) && !wasTooNear(deal.receiver())) {
+      if (!news.wasTooNear(deal, unaware)) {
         simulation.oracle().demandSettled(deal);
       }
-      simulation.runFor(Math.max(0, newsLeftMillis(setOutMillis)));
+      news.awaitEverywhere();
     }
-  }
-
-  /** The news cannot pass a cut link, or a ledger that has no leader. */
-  private long newsSetOutMillis(long wholeMillis) {
-    long mendedMillis = simulation.faults().clockMendedMillis();
-    boolean isStillWidened =
-        simulation.cluster().topology().names().stream()
-            .anyMatch(ledger -> simulation.cluster().books(ledger).wideningMillis() > 0);
-    return mendedMillis > 0 && isStillWidened ? Math.max(mendedMillis, wholeMillis) : mendedMillis;
-  }
-
-  private long newsLeftMillis(long setOutMillis) {
-    return setOutMillis + NEWS_MILLIS - simulation.world().timeline().wallMillis();
-  }
-
-  /** It was refused so, or its ledger brought its expiry forward just after taking it. */
-  private boolean wasTooNear(SimulatedParty party) {
-    Ladder ladder = simulation.cluster().layout().ladder();
-    long usualMillis = ladder.expiryMillis(((Order.Settle) party.order()).deadline());
-    return party.refusal().filter(Refusal.DEADLINE_TOO_NEAR::equals).isPresent()
-        || party
-            .known()
-            .map(Instruction::timeline)
-            .filter(told -> told.expiryMillis() < usualMillis)
-            .isPresent();
   }
 
   private Deal tradeAgain(ClientTraffic traffic) {

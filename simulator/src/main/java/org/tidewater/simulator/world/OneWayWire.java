@@ -57,6 +57,10 @@ public final class OneWayWire {
     }
   }
 
+  boolean isBlocked() {
+    return cuts > 0 || clogs > 0;
+  }
+
   public void setLatency(int leastMicros, int jitterMicros) {
     this.latencyMicros = leastMicros;
     this.jitterMicros = jitterMicros;
@@ -97,7 +101,7 @@ public final class OneWayWire {
     timeline.at(
         Math.max(lastArrivalMicros, timeline.micros() + latencyMicros),
         () -> {
-          if (cuts == 0 && clogs == 0) {
+          if (!isBlocked()) {
             onHangUp.run();
           }
         });

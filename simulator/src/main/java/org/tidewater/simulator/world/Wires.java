@@ -33,6 +33,12 @@ public final class Wires {
                 () -> receiver.lost(from)));
   }
 
+  /** Whether it is cut or clogged. Asking lays no wire, which would change a run. */
+  public boolean isBlocked(HostId from, HostId to) {
+    OneWayWire wire = wires.get(new Ends(from, to));
+    return wire != null && wire.isBlocked();
+  }
+
   void hangUp(HostId from) {
     wires.forEach((ends, wire) -> {
       if (ends.from().equals(from)) {
