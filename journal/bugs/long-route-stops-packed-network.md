@@ -14,7 +14,8 @@ A fund with four ancestors in its process sent dated sales until its first 429. 
 
 ## Fix
 
-None yet.
+None. The heap is by then really full, so the refusals are what keeps the process alive. The sales would have to be refused when they are taken,
+which needs each ancestor's EXPECT charged to its process in advance, and a dated sale sends its ancestors nothing before its date. A `memoryMib` for each ledger keeps its room from the others.
 
 ## Test
 

@@ -189,8 +189,9 @@ class CsvMeaningTest {
         .hasMessageContainingAll("row 3, amount", "cut off");
   }
 
+  /** A whole file that ends with no line break can have the very same bytes. */
   @Test
-  @ExpectedToFail("a whole file that ends with no line break can have the very same bytes")
+  @ExpectedToFail(value = "cut-off-only-row", withExceptions = AssertionError.class)
   void aCutInsideTheLastCellOfAFullRowIsRefused() {
     assertThatThrownBy(() -> parse(HEADER + ",hold\n" + A + ",", Conventions.DEFAULT))
         .hasMessageContaining("cut off");
@@ -250,8 +251,9 @@ class CsvMeaningTest {
         .hasMessageContaining("quote that");
   }
 
+  /** A whole export with such ids can have the very same bytes. */
   @Test
-  @ExpectedToFail("a whole export with such ids can have the very same bytes")
+  @ExpectedToFail(value = "run-on-number-accepted", withExceptions = AssertionError.class)
   void aRunOnThatLooksLikeTheOtherRowsIsRefused() {
     refused(
         "quote that",
