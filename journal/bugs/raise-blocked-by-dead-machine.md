@@ -14,7 +14,7 @@ With one machine silent, `limits --raise memory_mib` always failed, and said tha
 
 ## Fix
 
-The command first dials each replica. One runs if its machine takes the connection and keeps it. Every failure of such a replica then refuses the raise.
+The command first dials each replica. One runs if its machine takes the connection, and [no proxy turns the call away](raise-blocked-behind-proxy.md). Every failure of such a replica then refuses the raise.
 
 ## Test
 
@@ -22,4 +22,4 @@ The command first dials each replica. One runs if its machine takes the connecti
 
 ## Cost
 
-A memory raise takes 0.3 s more for each replica, and 5 s for a silent one. A replica that is cut off from the operator is passed over, and checks at its next start.
+A memory raise takes 5 s more for each silent machine. A replica that is [out of the operator's reach](raise-skips-unreachable-replica.md) is passed over.

@@ -3,12 +3,12 @@ package org.tidewater.cli.operate;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
@@ -31,8 +31,8 @@ import picocli.CommandLine.Option;
 public final class LimitsCommand extends LedgerCommand {
   private static final int DIAL_MILLIS = 5_000;
 
-  /** A proxy takes a connection for a replica that is down too, but closes it at once. */
-  private static final int KEPT_MILLIS = 300;
+  /** Longer than a proxy tries a replica that is down, and shorter than a handshake may take. */
+  private static final Duration SILENCE = Duration.ofSeconds(8);
 
   @Option(
       names = "--raise",
@@ -73,37 +73,50 @@ public final class LimitsCommand extends LedgerCommand {
    */
   private void requireHeaps(int memoryMib) throws IOException {
     ClientProfile profile = readProfile();
+    List<String> addresses = profile.addresses();
     ClientOptions once = ClientOptions.DEFAULT.withTimeout(timeout()).withoutRetries();
-    // All are found first, since a check keeps the room only for a while.
-    int[] running =
-        IntStream.range(0, profile.addresses().size())
-            .filter(replica -> listens(profile.addresses().get(replica)))
-            .toArray();
+    // All are dialled first, since a check keeps the room only for a while.
+    List<Boolean> listening = addresses.stream().map(LimitsCommand::listens).toList();
     try (Connector connector = new Connector(1)) {
-      for (int replica : running) {
+      for (int replica = 0; replica < addresses.size(); replica++) {
         LedgerClient client = connector.client(profile, once.pinnedTo(replica));
-        try {
-          client.operator().prepareRaise(Json.name(Limit.MEMORY_MIB), memoryMib).join();
-        } catch (CompletionException e) {
-          throw e.getCause() instanceof ApiException refusal && refusal.error().retry()
-              ? unsure(replica, refusal)
-              : e;
+        if (!listening.get(replica) || !prepare(client, replica, memoryMib)) {
+          System.err.printf(
+              "Replica %d is not at %s, so its heap is not checked.%n",
+              replica, addresses.get(replica));
         }
       }
     }
   }
 
-  /** A paused process answers nothing, but its machine still takes a connection and keeps it. */
+  /**
+   * Returns false if the call was turned away early, as a proxy does for a replica that is down.
+   */
+  private boolean prepare(LedgerClient client, int replica, int memoryMib) {
+    long startNanos = System.nanoTime();
+    try {
+      client.operator().prepareRaise(Json.name(Limit.MEMORY_MIB), memoryMib).join();
+      return true;
+    } catch (CompletionException e) {
+      if (!(e.getCause() instanceof ApiException refusal && refusal.error().retry())) {
+        throw e;
+      }
+      Duration waited = Duration.ofNanos(System.nanoTime() - startNanos);
+      if (refusal.wasReplied()
+          || waited.compareTo(SILENCE) >= 0
+          || waited.compareTo(timeout()) >= 0) {
+        throw unsure(replica, refusal);
+      }
+      return false;
+    }
+  }
+
+  /** A paused process answers nothing, but its machine still takes a connection. */
   private static boolean listens(String address) {
     InetSocketAddress named = ClientProfile.socketAddress(address);
     try (Socket socket = new Socket()) {
       socket.connect(new InetSocketAddress(named.getHostString(), named.getPort()), DIAL_MILLIS);
-      socket.setSoTimeout(KEPT_MILLIS);
-      try {
-        return socket.getInputStream().read() >= 0;
-      } catch (SocketTimeoutException _) {
-        return true;
-      }
+      return true;
     } catch (IOException _) {
       return false;
     }

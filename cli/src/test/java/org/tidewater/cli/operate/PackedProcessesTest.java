@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
@@ -150,22 +152,61 @@ class PackedProcessesTest {
   @Test
   void butOneWhoseMachineIsSilentIs() throws IOException {
     network.processes().getLast().kill();
-    ClientProfile real = network.profile(ledgers.getFirst());
     try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         Socket first = new Socket();
         Socket second = new Socket()) {
       // With its backlog full it drops every dial, as a machine that is off does.
       first.connect(silent.getLocalSocketAddress());
       second.connect(silent.getLocalSocketAddress());
-      List<String> addresses = new ArrayList<>(real.addresses());
-      addresses.set(2, "127.0.0.1:" + silent.getLocalPort());
-      new ClientProfile(real.ledger(), addresses, real.caFile(), real.token())
-          .write(network.folder().profileFile(ledgers.getFirst()));
+      readdressLast(silent.getLocalPort());
 
       CommandRun raise = run("limits --raise memory_mib=1000 --ledger " + ledgers.getFirst());
 
       assertThat(raise.exitCode()).as(raise.err()).isZero();
     }
+  }
+
+  @Test
+  void andSoIsOneThatItsProxyGivesUpOn() throws IOException {
+    network.processes().getLast().kill();
+    try (ServerSocket proxy = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      Thread.startVirtualThread(() -> hangUpAtTheFirstByte(proxy));
+      readdressLast(proxy.getLocalPort());
+
+      CommandRun raise = run("limits --raise memory_mib=1000 --ledger " + ledgers.getFirst());
+
+      assertThat(raise.exitCode()).as(raise.err()).isZero();
+    }
+  }
+
+  private static void hangUpAtTheFirstByte(ServerSocket proxy) {
+    while (!proxy.isClosed()) {
+      try (Socket caller = proxy.accept()) {
+        var _ = caller.getInputStream().read();
+      } catch (IOException _) {
+        // The caller has gone, or the test is over.
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "raise-skips-unreachable-replica", withExceptions = AssertionError.class)
+  void aRaiseIsRefusedWhileARunningReplicaIsOutOfTheOperatorsReach() throws IOException {
+    try (Socket unheard = new Socket()) {
+      unheard.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      readdressLast(unheard.getLocalPort());
+
+      assertThat(run("limits --raise memory_mib=1000 --ledger " + ledgers.getFirst()).exitCode())
+          .isOne();
+    }
+  }
+
+  private void readdressLast(int port) throws IOException {
+    ClientProfile real = network.profile(ledgers.getFirst());
+    List<String> addresses = new ArrayList<>(real.addresses());
+    addresses.set(2, "127.0.0.1:" + port);
+    new ClientProfile(real.ledger(), addresses, real.caFile(), real.token())
+        .write(network.folder().profileFile(ledgers.getFirst()));
   }
 
   @Test
