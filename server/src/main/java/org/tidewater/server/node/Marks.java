@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +40,7 @@ final class Marks implements Closeable {
   private static final int LINE_BYTES = 128;
 
   private static final Pattern LINE =
-      Pattern.compile("(?m)^([A-Za-z0-9][\\w.-]{0,62}) (\\d{1,9}) (\\d{1,18}) *\n");
+      Pattern.compile("(?m)^(([A-Za-z0-9][\\w.-]{0,62}) (\\d{1,9}) (\\d{1,18})) (\\d{1,10}) *\n");
 
   /** A busy host's marks move in every turn, and its log needs the disk more. */
   private static final int SYNC_GAP_MILLIS = 1_000;
@@ -62,9 +63,12 @@ final class Marks implements Closeable {
     if (Files.exists(path)) {
       Matcher line = LINE.matcher(Files.readString(path, ISO_8859_1));
       while (line.find()) {
-        marks.put(
-            new LedgerName(line.group(1)),
-            new Position(Integer.parseInt(line.group(2)), Long.parseLong(line.group(3))));
+        // One rotten digit at one replica would otherwise stop its whole group.
+        if (checksum(line.group(1)) == Long.parseLong(line.group(5))) {
+          marks.put(
+              new LedgerName(line.group(2)),
+              new Position(Integer.parseInt(line.group(3)), Long.parseLong(line.group(4))));
+        }
       }
     }
     return marks;
@@ -128,9 +132,16 @@ final class Marks implements Closeable {
 
   private void write(RandomAccessFile to, int number) throws IOException {
     Position mark = written[number];
-    String line = replicas.get(number).name() + " " + mark.term() + " " + mark.index();
+    String text = replicas.get(number).name() + " " + mark.term() + " " + mark.index();
+    String line = text + " " + checksum(text);
     to.seek((long) number * LINE_BYTES);
     to.write((line + " ".repeat(LINE_BYTES - 1 - line.length()) + "\n").getBytes(ISO_8859_1));
+  }
+
+  private static long checksum(String text) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(text.getBytes(ISO_8859_1));
+    return checksum.getValue();
   }
 
   private void warnOnce(IOException cause) {

@@ -45,6 +45,17 @@ class MarksTest {
   }
 
   @Test
+  void aMarkWithARottenDigitIsNotBelieved(@TempDir Path home) throws IOException {
+    try (Marks marks = new Marks(home, new HostId("host"))) {
+      marks.begin(List.of(replica(ALDER, () -> new Position(3, 40))));
+      Path file = home.resolve("known/host.marks");
+      Files.writeString(file, Files.readString(file).replace(" 40 ", " 50 "));
+
+      assertThat(marks.read()).isEmpty();
+    }
+  }
+
+  @Test
   void eachMoveIsSyncedWithinASecondAndNothingElseIs(@TempDir Path home) throws IOException {
     List<Runnable> jobs = new ArrayList<>();
     Background background = (work, completion) -> jobs.addAll(List.of(work, completion));
