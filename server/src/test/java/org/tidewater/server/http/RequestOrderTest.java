@@ -10,20 +10,28 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.json.Batch;
+import org.tidewater.api.json.CredentialRequest;
 import org.tidewater.api.json.CredentialRole;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.text.Tokens;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.server.config.HeapClaims;
 
 /** Requests on one connection take effect in the order in which they were sent. */
 class RequestOrderTest extends WithClient {
   private static final Pattern STATUS = Pattern.compile("HTTP/1.1 (\\d+)");
   private static final String LAST = head("GET health", OPERATOR, "Connection: close");
+  private static final String REVOKE = post("credentials/revoke", "{\"name\":\"r\"}");
 
   private final Instant deadline = Instant.now().plusSeconds(600);
 
@@ -99,11 +107,73 @@ class RequestOrderTest extends WithClient {
     ScriptedReplica replica = new ScriptedReplica(rig.csd, 0);
     EmbeddedChannel channel =
         rig.connect(
-            replica, post("credentials/revoke", "{\"name\":\"r\"}") + head("GET status", "r"));
+            replica, REVOKE + head("GET status", "r"));
     replica.turn();
     channel.runPendingTasks();
 
     assertThat(statuses(replies(channel))).containsExactly(200, 401);
+  }
+
+  @Test
+  void aRevocationDoesNotOvertakeAnIssue() throws Exception {
+    client.credentials().issue("r", null, CredentialRole.READER, null, "old").join();
+    rig.send(OPERATOR, "POST", "credentials/revoke", "{\"name\":\"r\"}");
+
+    assertThat(statuses(exchange(issue("new") + REVOKE))).containsExactly(200, 200, 200);
+    assertThat(rig.send("new", "GET", "whoami", "").statusCode()).isEqualTo(401);
+  }
+
+  @Test
+  void aRevocationIsNotAnsweredWithTheCredentialThatIsIssuedBehindIt() {
+    client.credentials().issue("r", null, CredentialRole.READER, null, "old").join();
+    ScriptedReplica replica = new ScriptedReplica(rig.csd, 0);
+    replica.answeringLate = true;
+    EmbeddedChannel channel = rig.connect(replica, REVOKE + issue("new"));
+    runOut(replica, channel);
+    replica.answeringLate = false;
+    runOut(replica, channel);
+
+    String replies = replies(channel);
+    assertThat(statuses(replies)).containsExactly(200, 200);
+    int second = replies.lastIndexOf("HTTP/1.1");
+    assertThat(replies.substring(0, second)).contains("revoked_at");
+    assertThat(replies.substring(second)).doesNotContain("revoked_at");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"limits/raise", "limits/prepare"})
+  void aWriteDoesNotOvertakeARaiseThatAsksTheProcesssOtherLedgers(String path) {
+    LedgerName other = new LedgerName("housemate");
+    CompletableFuture<Integer> itsLimit = new CompletableFuture<>();
+    HeapClaims.OWN.add(other, () -> itsLimit);
+    try {
+      ScriptedReplica replica = new ScriptedReplica(rig.csd, 0);
+      EmbeddedChannel channel =
+          rig.connect(
+              replica, post(path, "{\"limit\":\"memory_mib\",\"value\":1}") + instruct("in"));
+      runOut(replica, channel);
+      assertThat(replica.submissions).hasValue(0);
+
+      itsLimit.complete(0);
+      runOut(replica, channel);
+      assertThat(statuses(replies(channel))).hasSize(2).endsWith(201);
+    } finally {
+      HeapClaims.OWN.remove(other);
+    }
+  }
+
+  private static void runOut(ScriptedReplica replica, EmbeddedChannel channel) {
+    do {
+      replica.turn();
+      channel.runPendingTasks();
+    } while (replica.status().backlog() > 0);
+  }
+
+  private static String issue(String token) {
+    return post(
+        "credentials",
+        Json.MAPPER.writeValueAsString(
+            new CredentialRequest("r", null, CredentialRole.READER, null, Tokens.sha256(token))));
   }
 
   /** Over a real socket, with a last request that closes it. */

@@ -58,6 +58,9 @@ final class ScriptedReplica implements Replica {
   /** While true, it sits on writes and says that their outcome is unknown. Later they arrive. */
   volatile boolean delaying;
 
+  /** While true, it carries writes out and keeps their answers, to give them all together. */
+  volatile boolean answeringLate;
+
   /** While true, a stream's read of its events meets a damaged page. */
   volatile boolean damaged;
 
@@ -99,6 +102,7 @@ final class ScriptedReplica implements Replica {
   private final Ledger ledger;
   private final int place;
   private final Queue<Runnable> calls = new ArrayDeque<>();
+  private final Queue<Runnable> lateAnswers = new ArrayDeque<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private final List<Command.Request> delayed = new CopyOnWriteArrayList<>();
   private long seenOutcomes;
@@ -118,6 +122,9 @@ final class ScriptedReplica implements Replica {
   void turn() {
     while (!unconfirmed && !awaitingConfirmation.isEmpty()) {
       awaitingConfirmation.remove().accept(sound);
+    }
+    while (!answeringLate && !lateAnswers.isEmpty()) {
+      lateAnswers.remove().run();
     }
     for (int due = calls.size(); due > 0 && connected && !slow; due--) {
       calls.remove().run();
@@ -151,6 +158,8 @@ final class ScriptedReplica implements Replica {
           }
           if (!awaited.getAsBoolean()) {
             done.accept(new Answer.Failed<>(Failure.UNKNOWN_OUTCOME));
+          } else if (answeringLate) {
+            lateAnswers.add(() -> done.accept(answer));
           } else {
             done.accept(losingResults ? new Answer.Ok<>(List.of()) : answer);
           }

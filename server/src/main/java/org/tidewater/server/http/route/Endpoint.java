@@ -134,12 +134,18 @@ public enum Endpoint {
     };
   }
 
-  /** A file takes many entries of the log, and the procedures named here take none. */
+  /**
+   * Only a write that goes straight to the log, whole, may run beside others. One that first waits
+   * would be overtaken, and one that first looks at the books would miss those ahead of it.
+   */
   public RequestOrder.Kind kind() {
     return switch (this) {
-      case UPLOAD, HAND_OVER, VOUCH, VOUCH_FOR_CLOCKS, EXCUSE, PUBLISH_CARD ->
-          RequestOrder.Kind.ALONE;
-      default -> method.equals("GET") ? RequestOrder.Kind.READ : RequestOrder.Kind.WRITE;
+      case OPEN, INSTRUCT, MOVE, ISSUE, REDEEM -> RequestOrder.Kind.WRITE;
+      case OPEN_BATCH, INSTRUCT_BATCH, MOVE_BATCH, ISSUE_BATCH, REDEEM_BATCH ->
+          RequestOrder.Kind.WRITE;
+      case CANCEL, HOLD, RELEASE, PRIORITISE -> RequestOrder.Kind.WRITE;
+      case REVOKE_CREDENTIAL, SUSPEND, DRAIN, RESUME, CLEAR_ALARMS -> RequestOrder.Kind.WRITE;
+      default -> method.equals("GET") ? RequestOrder.Kind.READ : RequestOrder.Kind.ALONE;
     };
   }
 
