@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param priorityRevision while it is open: rises with each change of priority
  * @param ticket for a trade's seller and a transfer's receiver
  * @param dueAt while it holds a lock, when it becomes overdue
- * @param event the number of its outcome, once it has one
+ * @param event the number of its outcome, once it has one, if the caller may read that client's
+ *     events
  * @param consistency of a look-up or the answer to a control; a listing has one for its whole page
  */
 public record InstructionState(

@@ -54,12 +54,18 @@ public final class InstructionViews {
         Instant.ofEpochMilli(finished.finishedMillis()));
   }
 
+  /** For an instruction that is open, or for a viewer who may read this client's events. */
   public static InstructionState state(ClientId client, Instruction instruction, long nowMillis) {
-    return state(client, instruction, nowMillis, null);
+    return state(client, instruction, nowMillis, null, true);
   }
 
+  /** {@code numbered} says whether the viewer may know the number of its outcome. */
   public static InstructionState state(
-      ClientId client, Instruction instruction, long nowMillis, @Nullable Consistency consistency) {
+      ClientId client,
+      Instruction instruction,
+      long nowMillis,
+      @Nullable Consistency consistency,
+      boolean numbered) {
     String reference = instruction.reference().value();
     Order order = instruction.order();
     Standing standing = instruction.standing();
@@ -76,7 +82,7 @@ public final class InstructionViews {
         timeline(instruction),
         issuedTicket(instruction),
         moment(instruction.dueMillis()),
-        event(instruction),
+        numbered ? event(instruction) : null,
         moment(instruction.finishedMillis()),
         order instanceof Order.Settle settle ? request(reference, settle) : null,
         order instanceof Order.Move(var from, var to, var leg)

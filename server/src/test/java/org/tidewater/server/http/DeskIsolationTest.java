@@ -71,6 +71,58 @@ class DeskIsolationTest {
     assertThat(fundedPayment(true)).containsExactlyElementsOf(fundedPayment(false));
   }
 
+  @Test
+  void aSupervisorsInstructionsDoNotCountItsWorkForAnotherDesk() throws Exception {
+    assertThat(supervised(true)).containsExactlyElementsOf(supervised(false));
+  }
+
+  @Test
+  void whoeverMayReadAClientsEventsIsToldTheirNumbers() throws Exception {
+    try (Office office = new Office(folder, deadline)) {
+      office.succeed("emea", "accounts", new OpenAccount("bank/emea/a"));
+      office.succeed("emea", "instructions", office.receipt("in", "bank/emea/a").build());
+      for (String token : List.of("emea", "head", ApiRig.RESERVE)) {
+        assertThat(
+                List.of(
+                    office.succeed(token, "instructions/in/cancel?client=emea", Map.of()),
+                    office.succeed(token, "instructions/in?client=emea", null)))
+            .allMatch(state -> state.path("event").asLong(0) == 1);
+      }
+    }
+  }
+
+  /** What a desk sees of the instructions that a wider client has given on its accounts. */
+  private List<String> supervised(boolean busy) throws Exception {
+    try (Office office = new Office(folder, deadline)) {
+      office.fund("emea", "bank/emea/a");
+      office.fund("emea", "bank/emea/b");
+      if (busy) {
+        office.fund("apac", "bank/apac/a");
+        office.fund("apac", "bank/apac/b");
+        office.succeed("head", "moves", MoveRequest.of("x", "bank/apac/a", "bank/apac/b", EURO, 1));
+      }
+      office.succeed(
+          "head", "moves", MoveRequest.of("moved", "bank/emea/a", "bank/emea/b", EURO, 1));
+      String ticket = office.ticket(new Secret(1, 2, 3, 4).hash()).text();
+      office.succeed(
+          "head", "instructions", office.payment("open", "bank/emea/a", ticket).hold(true).build());
+      View view = new View(office, "emea");
+      view.add("instructions/open/cancel?client=head", Map.of());
+      view.add("instructions/open/cancel?client=head", Map.of());
+      view.add("instructions/open/advice?client=head", null);
+      view.add("instructions/moved?client=head", null);
+      view.add("instructions/moved?client=head&consistency=as_it_stands", null);
+      // The operator's issues to the other desk come before this one.
+      office.fund("emea", "bank/emea/c");
+      view.add("instructions/bank%2Femea%2Fc?client=operator", null);
+      assertThat(view.lines).allMatch(line -> line.contains(" 200 "));
+      view.add("instructions/open/hold?hold_revision=0&client=head", Map.of());
+      view.add("advices?client=head", null);
+      readEverything(view);
+      return view.lines;
+    }
+  }
+
   /** The desk's own cash comes by a transfer, and then it funds a short payment by a move. */
   private List<String> fundedPayment(boolean otherHolds) throws Exception {
     try (Office office = new Office(folder, deadline)) {

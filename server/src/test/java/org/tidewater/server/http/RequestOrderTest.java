@@ -105,9 +105,7 @@ class RequestOrderTest extends WithClient {
   void aRequestThatWaitedBehindItsOwnRevocationIsRefused() {
     client.credentials().issue("r", null, CredentialRole.READER, null, "r").join();
     ScriptedReplica replica = new ScriptedReplica(rig.csd, 0);
-    EmbeddedChannel channel =
-        rig.connect(
-            replica, REVOKE + head("GET status", "r"));
+    EmbeddedChannel channel = rig.connect(replica, REVOKE + head("GET status", "r"));
     replica.turn();
     channel.runPendingTasks();
 

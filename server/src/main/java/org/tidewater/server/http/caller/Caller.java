@@ -6,7 +6,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.Json;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Access;
@@ -14,6 +16,7 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Rights;
@@ -22,6 +25,7 @@ import org.tidewater.ledger.tape.PageLostException;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
+import org.tidewater.server.translate.InstructionViews;
 
 /**
  * Who sent a request, and to which ledger.
@@ -82,6 +86,19 @@ public record Caller(
   /** Whether it may read that client's events. */
   public boolean mayFollow(ClientId other, Ledger books) {
     return subtree().covers(books.credentials().subtreeOf(other));
+  }
+
+  /**
+   * Any client's instruction, as this caller may see it. A wider client's event numbers would count
+   * its work for other desks.
+   */
+  public InstructionState view(ClientId owner, Instruction instruction, Consistency consistency) {
+    return InstructionViews.state(
+        owner,
+        instruction,
+        replica().agreedMillis(),
+        consistency,
+        mayFollow(owner, replica().inspect()));
   }
 
   public void require(Rights needed, @Nullable String field) {

@@ -23,7 +23,6 @@ import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.route.Request;
-import org.tidewater.server.translate.InstructionViews;
 import org.tidewater.server.translate.Refusals;
 
 /** Looks one instruction up. One that the caller may not see is refused as if it were not there. */
@@ -141,7 +140,6 @@ public final class LookUps {
   }
 
   private InstructionState state(Instruction instruction) {
-    return InstructionViews.state(
-        client, instruction, caller.replica().agreedMillis(), consistency);
+    return caller.view(client, instruction, consistency);
   }
 }

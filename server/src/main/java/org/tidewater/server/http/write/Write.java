@@ -188,15 +188,13 @@ public final class Write<T> {
 
   private static ItemResult<Object> describe(
       Caller caller, Command.Request command, Result result, Reply reply) {
-    long nowMillis = caller.replica().agreedMillis();
     return switch (result) {
       case Result.Refused refused -> ItemResult.failed(reply.verdict(Refusals.of(refused)));
       case Result.Accepted accepted ->
           ItemResult.of(
               command instanceof Control control
-                  ? InstructionViews.state(
-                      control.client(), accepted.instruction(), nowMillis, Consistency.AS_IT_STANDS)
-                  : InstructionViews.receipt(accepted, nowMillis));
+                  ? caller.view(control.client(), accepted.instruction(), Consistency.AS_IT_STANDS)
+                  : InstructionViews.receipt(accepted, caller.replica().agreedMillis()));
       case Result.Done _ ->
           ItemResult.of(
               command instanceof Command.Open(var account)
