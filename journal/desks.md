@@ -30,6 +30,7 @@ and anyone there could expect the hash again and claim a second payment.
 
 The second instruction is accepted and **shadowed**. It looks as it would at another ledger, waiting for the other side, and sends nothing. Our first version shadowed it for good.
 Then a desk that took a ticket by mistake and cancelled would have left the rightful one waiting until its deadline, with nothing to show why. The ticket now passes on.
+Attempts that lock first [gave the shadow away](bugs/desk-learns-neighbour-took-ticket.md), and a payment's still do.
 
 `own_ticket` was kept. It tells the holder of a ticket that the seller is on the same ledger, which both must know to instruct as internal.
 

@@ -23,7 +23,6 @@ import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.Wire;
-import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Instruction;
@@ -61,12 +60,12 @@ public final class Write<T> {
   private static final int LONG_BATCH_BYTES = 8 << 10;
 
   private final Class<T> type;
-  private final BiFunction<ClientId, T, Command.Request> toCommand;
+  private final BiFunction<Caller, T, Command.Request> toCommand;
   private final ObjectReader reader;
   private final ObjectReader batchReader;
   private final Executor longBatches;
 
-  Write(Class<T> type, Executor longBatches, BiFunction<ClientId, T, Command.Request> toCommand) {
+  Write(Class<T> type, Executor longBatches, BiFunction<Caller, T, Command.Request> toCommand) {
     this.longBatches = longBatches;
     this.type = type;
     this.toCommand = toCommand;
@@ -112,12 +111,11 @@ public final class Write<T> {
 
   /** Any thread may call it. */
   public Command.Request command(Caller caller, T document) {
-    return toCommand.apply(caller.client(), document);
+    return toCommand.apply(caller, document);
   }
 
   public void one(Caller caller, ByteBuf body, Reply reply) {
-    submit(
-        caller, toCommand.apply(caller.client(), type.cast(Documents.read(reader, body))), reply);
+    submit(caller, toCommand.apply(caller, type.cast(Documents.read(reader, body))), reply);
   }
 
   /**
@@ -145,8 +143,7 @@ public final class Write<T> {
     Map<Integer, ApiError> invalid = new TreeMap<>();
     for (int i = 0; i < items.size(); i++) {
       try {
-        commands.add(
-            toCommand.apply(caller.client(), Fields.required("items", items.get(i), type::cast)));
+        commands.add(toCommand.apply(caller, Fields.required("items", items.get(i), type::cast)));
       } catch (ApiException e) {
         invalid.put(i, e.error());
       }

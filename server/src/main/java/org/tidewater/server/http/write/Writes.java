@@ -11,6 +11,7 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.server.translate.Orders;
 
@@ -41,15 +42,18 @@ public final class Writes {
     return new Write<>(
         type,
         longBatches,
-        (client, document) -> {
+        (caller, document) -> {
           Reference reference = Orders.reference(references.apply(document));
-          return instruct(client, reference, orders.apply(document));
+          return instruct(caller.client(), caller.subtree(), reference, orders.apply(document));
         });
   }
 
-  Command.Instruct instruct(ClientId client, Reference reference, Order order) {
+  Command.Instruct instruct(ClientId client, Subtree subtree, Reference reference, Order order) {
     boolean needsSecret = order instanceof Order.Settle settle && settle.holdsSecret();
-    boolean needsTag = order instanceof Order.Settle purchase && purchase.mayBid();
+    // A desk sends nothing for a ticket that another has used, so a bid would tell it that none
+    // has.
+    boolean needsTag =
+        order instanceof Order.Settle purchase && purchase.mayBid() && subtree.isWhole();
     return new Command.Instruct(
         client,
         reference,

@@ -8,14 +8,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Tag;
 
 class WritesTest {
   @ParameterizedTest
@@ -26,7 +29,7 @@ class WritesTest {
     assertThat(
             Stream.generate(Writes::new)
                 .limit(3)
-                .map(writes -> writes.instruct(new ClientId("desk"), new Reference("r"), order)))
+                .map(writes -> instruct(writes, Subtree.WHOLE, order)))
         .extracting(command -> command.entropy())
         .doesNotHaveDuplicates();
   }
@@ -34,16 +37,30 @@ class WritesTest {
   /** A tag goes up both trees, and the entropy behind the pauses must never leave the ledger. */
   @Test
   void aPurchaseHasAFreshTagThatIsNoOnesEntropy() {
-    Split cash = Split.of(Asset.of("EUR"), new Amount(1), new AccountPath("main"));
-    Split shares = Split.of(Asset.of("US0378331005"), new Amount(1), new AccountPath("main"));
-    Order order =
-        new Order.Settle(Side.RECEIVE, shares, cash, new Deadline(1), Scope.NETWORK, 0, null);
+    Order order = purchase();
     Writes writes = new Writes();
     assertThat(
-            Stream.generate(() -> writes.instruct(new ClientId("desk"), new Reference("r"), order))
+            Stream.generate(() -> instruct(writes, Subtree.WHOLE, order))
                 .limit(1_000)
                 .flatMap(command -> Stream.of(command.tag().bits(), command.entropy())))
         .doesNotContain(0L)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aDesksPurchaseHasNoTagAndSoMakesNoBid() {
+    Subtree desk = new Subtree(new AccountPath("main"));
+
+    assertThat(instruct(new Writes(), desk, purchase()).tag()).isEqualTo(Tag.NONE);
+  }
+
+  private static Order purchase() {
+    Split cash = Split.of(Asset.of("EUR"), new Amount(1), new AccountPath("main"));
+    Split shares = Split.of(Asset.of("US0378331005"), new Amount(1), new AccountPath("main"));
+    return new Order.Settle(Side.RECEIVE, shares, cash, new Deadline(1), Scope.NETWORK, 0, null);
+  }
+
+  private static Command.Instruct instruct(Writes writes, Subtree subtree, Order order) {
+    return writes.instruct(new ClientId("desk"), subtree, new Reference("r"), order);
   }
 }

@@ -1,0 +1,87 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+import static org.tidewater.ledger.TestNetwork.answer;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CredentialName;
+import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.protocol.value.Scope;
+
+/** A funded desk presents a ticket whose issuer is not ready, and watches until it expires. */
+class SharedTicketTest {
+  private static final Reference REFERENCE = new Reference("mine");
+  private static final Grant DESK =
+      new Grant(
+          new CredentialName("desk"),
+          new ClientId("desk"),
+          Rights.TRADER,
+          new Subtree(new AccountPath("fund")),
+          "1".repeat(64));
+
+  /** The server gives a desk's purchase no tag, and so it makes no bid. */
+  @Test
+  void aPurchaseLooksTheSameWhetherOrNotAnotherClientHasUsedItsTicket() {
+    Function<TestNetwork, Handle> seller =
+        net -> {
+          net.fund("alpha", SHARE, 1);
+          return net.sell("alpha", 2, 30);
+        };
+
+    assertThat(watch(seller, true)).isEqualTo(watch(seller, false));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "desk-learns-neighbour-took-ticket",
+      withExceptions = AssertionError.class)
+  void aPaymentLooksTheSameWhetherOrNotAnotherClientHasUsedItsTicket() {
+    Function<TestNetwork, Handle> receiver =
+        net -> {
+          Handle gone = net.expect("alpha", EURO, 30);
+          gone.cancel();
+          return gone;
+        };
+
+    assertThat(watch(receiver, true)).isEqualTo(watch(receiver, false));
+  }
+
+  private static List<List<?>> watch(Function<TestNetwork, Handle> issuer, boolean used) {
+    TestNetwork net = TestNetwork.standard();
+    net.apply("beta", new Access.Issue(DESK));
+    net.fund("beta", EURO, 30);
+    Order.Settle order = answer(issuer.apply(net).ticket(), Scope.NETWORK, 0);
+    if (used) {
+      net.instruct("beta", order.deferred(0, true));
+    }
+    net.run();
+    Command.Instruct request = new Command.Instruct(DESK.client(), REFERENCE, order, null);
+    Instruction seen =
+        ((Result.Accepted) net.apply("beta", new Access.Signed(DESK, request))).instruction();
+    List<List<?>> views = new ArrayList<>();
+    while (seen.standing() != null) {
+      views.add(List.of(seen.status(), seen.standing(), seen.timeline(), net.locked("beta", EURO)));
+      net.pass(250);
+      seen = net.ledgers.get("beta").lookUp(DESK.client(), REFERENCE);
+    }
+    views.add(List.of(seen.status(), seen.timeline(), seen.finishedMillis()));
+    return views;
+  }
+}
