@@ -1,7 +1,5 @@
 package org.tidewater.api.client;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -49,8 +47,12 @@ final class ReplyBuffer {
     return body.toByteArray();
   }
 
-  /** Throws if the body is not one of the API's errors. */
+  /** Throws if the body is not one of the API's errors. A gateway's own JSON has no {@code retry}. */
   ApiError error() {
-    return requireNonNull(Json.MAPPER.readValue(body.toByteArray(), ApiError.Reply.class).error());
+    byte[] json = bytes();
+    if (!Json.MAPPER.readTree(json).path("error").path("retry").isBoolean()) {
+      throw new IllegalStateException("the body is not an error of the API");
+    }
+    return Json.MAPPER.readValue(json, ApiError.Reply.class).error();
   }
 }

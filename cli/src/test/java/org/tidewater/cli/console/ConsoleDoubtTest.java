@@ -26,7 +26,7 @@ import org.tidewater.cli.local.NodeProcess;
 class ConsoleDoubtTest extends ConsoleFixture {
   private static final String NO_LEADER =
       """
-      new Response('{"error": {"code": "unavailable", "message": "no leader; try another"}}', {status: 503})\
+      new Response('{"error": {"code": "unavailable", "message": "no leader; try another", "retry": true}}', {status: 503})\
       """;
   private static final String LOST = "send().then(() => Promise.reject(new TypeError()))";
 
@@ -264,6 +264,32 @@ class ConsoleDoubtTest extends ConsoleFixture {
     browser.click("#instructions", "first");
 
     browser.sees("#detail", "first", "Cancel is in doubt");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "plain|{message: 'The upstream server is timing out'}",
+        "coded|{error: {code: 'gateway_timeout', message: 'timing out'}}",
+        "empty|null"
+      })
+  void aGatewaysOwnJsonLeavesAWriteInDoubt(String name, String body) {
+    String timedOut = "Response.json(" + body + ", {status: 504})";
+    String reference = "gateway-" + name;
+    desk(reference);
+    startInstruction("Sell", reference, reference + "/main");
+    intercept("/instructions$", "send().then(() => " + timedOut + ")");
+    browser.click("#instruct", "Instruct");
+    browser.sees("#instruct", "did not answer", reference, "may still take effect");
+    browser.click("#instruct", "Instruct");
+    browser.sees("#detail", reference, "Pending");
+
+    intercept("/cancel", timedOut);
+    cancel();
+
+    browser.sees("#detail", "Cancel is in doubt");
   }
 
   @Test

@@ -71,8 +71,9 @@ export class Ledger {
     }
     // A file with rows in doubt gets 504, and yet an answer for each row.
     if (response.ok || response.headers.has('tidewater-in-doubt')) return response;
-    const { error, problems } = await documentOf(response, request);
-    throw new ApiError(error, problems);
+    const refusal = await documentOf(response, request);
+    // A gateway's own error may be JSON too, even with a code. Only the ledger's says whether to retry.
+    throw typeof refusal?.error?.retry === 'boolean' ? new ApiError(refusal.error, refusal.problems) : unanswered(request);
   }
 }
 
