@@ -37,6 +37,7 @@ final class Call<T> implements Exchange {
   private final Function<byte[], T> reader;
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private @Nullable ScheduledFuture<?> timer;
+  private @Nullable Overtime overtime;
   private @Nullable ReplyBuffer reply;
   private @Nullable ApiError lastError;
   private long reachedNanos = System.nanoTime();
@@ -93,6 +94,10 @@ final class Call<T> implements Exchange {
               session
                   .loop()
                   .schedule(() -> timeOut(timeout), timeout.toNanos(), TimeUnit.NANOSECONDS);
+          overtime =
+              new Overtime(
+                  session.longestPatience(lane == Session.Lane.FILES),
+                  System.nanoTime() + timeout.toNanos());
           send();
         });
     return result;
@@ -116,6 +121,11 @@ final class Call<T> implements Exchange {
   @Override
   public int failedAttempts() {
     return failedAttempts;
+  }
+
+  @Override
+  public long overtimeNanos(long silentNanos) {
+    return requireNonNull(overtime).leftNanos(silentNanos);
   }
 
   @Override
@@ -173,6 +183,7 @@ final class Call<T> implements Exchange {
   public void onLost(Throwable cause, boolean sent) {
     inFlight = false;
     inDoubt |= sent && body != null;
+    requireNonNull(overtime).lost(cause, sent);
     String reason =
         session.profile().addresses().get(replica)
             + ": "

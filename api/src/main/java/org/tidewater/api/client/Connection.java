@@ -74,6 +74,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean closed;
   private boolean watching;
   private boolean inHeartbeat;
+  private boolean hasHeartbeats;
   private long heardNanos;
   private long unansweredBytes;
 
@@ -196,6 +197,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (part instanceof HttpResponse head) {
       screen.replied(head.headers());
       inHeartbeat = head.status().codeClass() == HttpStatusClass.INFORMATIONAL;
+      hasHeartbeats |= inHeartbeat;
       if (!inHeartbeat) {
         exchange.onHead(head);
       }
@@ -295,6 +297,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     Duration allowed = patience.apply(waiting.getFirst().failedAttempts());
     long silentNanos = System.nanoTime() - heardNanos;
     long leftNanos = allowed.toNanos() - silentNanos;
+    // Slowness explains neither a missing handshake nor heartbeats that have stopped.
+    if (secured && !hasHeartbeats) {
+      leftNanos = Math.max(leftNanos, waiting.getFirst().overtimeNanos(silentNanos));
+    }
     if (leftNanos > 0) {
       long nextNanos = Math.min(leftNanos, quietNanos - silentNanos % quietNanos);
       var _ = loop.schedule(this::watch, nextNanos, TimeUnit.NANOSECONDS);
@@ -302,7 +308,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         onQuiet.run();
       }
     } else {
-      close(new IOException("no answer for " + allowed.toMillis() + " ms"));
+      close(new Overtime.Silence(Duration.ofNanos(silentNanos)));
     }
   }
 }

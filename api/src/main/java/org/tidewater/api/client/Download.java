@@ -36,6 +36,7 @@ final class Download extends InputStream {
   private final Session session;
   private final String path;
   private final long giveUpNanos;
+  private final Overtime overtime;
   private final CompletableFuture<InputStream> begun = new CompletableFuture<>();
   private final BlockingQueue<ByteBuffer> pieces = new LinkedBlockingQueue<>();
   private volatile @Nullable Throwable failure;
@@ -54,6 +55,7 @@ final class Download extends InputStream {
     this.session = session;
     this.path = path;
     this.giveUpNanos = System.nanoTime() + session.options().timeout().toNanos();
+    this.overtime = new Overtime(session.longestPatience(false), giveUpNanos);
   }
 
   /** The stream blocks, so it must not be read on the client's event loop. */
@@ -149,6 +151,11 @@ final class Download extends InputStream {
     }
 
     @Override
+    public long overtimeNanos(long silentNanos) {
+      return overtime.leftNanos(silentNanos);
+    }
+
+    @Override
     void onBegun(HttpHeaders headers) {
       own.allowSilence(PATIENCE);
       begun.complete(Download.this);
@@ -187,6 +194,7 @@ final class Download extends InputStream {
         failure = cause;
         pieces.add(END);
       } else {
+        overtime.lost(cause, sent);
         onRefused(
             ApiError.of(
                 ErrorCode.UNAVAILABLE,

@@ -19,4 +19,9 @@ interface Exchange {
   default int failedAttempts() {
     return 0;
   }
+
+  /** How much longer it would wait after so long a silence, whatever its connection's patience. */
+  default long overtimeNanos(long silentNanos) {
+    return 0;
+  }
 }

@@ -309,6 +309,11 @@ final class Session {
         : options.silence().multipliedBy(Math.min(MAX_PATIENCE_FACTOR, 1 + rounds));
   }
 
+  /** The most that {@link #patience} grows to. */
+  Duration longestPatience(boolean forFiles) {
+    return patience(MAX_PATIENCE_FACTOR * replicas, forFiles);
+  }
+
   private boolean mayRoam() {
     return options.retries() && options.pinned().isEmpty();
   }

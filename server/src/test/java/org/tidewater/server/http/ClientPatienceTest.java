@@ -57,6 +57,8 @@ class ClientPatienceTest {
       "HTTP/1.1 429 Busy\r\nretry-after: 60\r\ncontent-length: 61\r\n\r\n"
           + "{\"error\":{\"code\":\"overloaded\",\"message\":\"busy\",\"retry\":true}}";
   private static final String ENDLESS = OK + "transfer-encoding: chunked\r\n\r\n";
+  private static final ClientOptions HASTY =
+      new ClientOptions(Duration.ofSeconds(30), Duration.ofMillis(401), true, OptionalInt.empty());
 
   private interface Script {
     void answer(int replica, String path, Channel channel);
@@ -136,6 +138,77 @@ class ClientPatienceTest {
     var _ = client.follow(0, _ -> {});
 
     assertThat(client.files().upload(new byte[1], Map.of())).succeedsWithin(Duration.ofSeconds(40));
+  }
+
+  @Test
+  void aFileThatTakesLongerThanTheLongestUsualSilenceIsAnswered() throws Exception {
+    LedgerClient client = behindProxy(ClientOptions.DEFAULT, answeringAfter(26_000));
+
+    assertThat(client.files().upload(new byte[1], Map.of())).succeedsWithin(Duration.ofSeconds(90));
+  }
+
+  @Test
+  void soAreACallADownloadAndAFileForOneReplica() throws Exception {
+    Script slow = answeringAfter(3_000);
+    ClientOptions pinned = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(2)).pinnedTo(0);
+
+    assertThat(
+            CompletableFuture.allOf(
+                behindProxy(HASTY, slow).events(0, 1),
+                behindProxy(HASTY, slow).history().auditExport(Consistency.FRESH),
+                behindProxy(pinned, slow).files().upload(new byte[1], Map.of())))
+        .succeedsWithin(Duration.ofSeconds(40));
+  }
+
+  /** Tries of 0.4 to 2 s take 6 s, the next takes 8 s, and the last would take 32 s. */
+  @Test
+  void patienceEndsWithItsCallAndHoldsUpNoOther() throws Exception {
+    Script script =
+        (_, path, channel) -> {
+          if ((path.contains("events") && !path.contains("after=1")) || path.contains("audit")) {
+            channel.config().setAutoRead(false);
+          } else {
+            say(channel, 0, OK + NO_EVENTS);
+          }
+        };
+    ClientOptions options = HASTY.withTimeout(Duration.ofSeconds(18));
+    LedgerClient client = behindProxy(options, script);
+    CompletableFuture<?> download =
+        behindProxy(options, script).history().auditExport(Consistency.FRESH);
+
+    assertThatThrownBy(client.events(0, 1)::join).hasMessageContaining("gave up");
+
+    assertThat(client.events(1, 1)).succeedsWithin(Duration.ofSeconds(10));
+    assertThatThrownBy(() -> download.get(5, SECONDS)).hasMessageContaining("no answer");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'message':'timing out'}",
+        "{'error':{'code':504,'message':'timing out'}}",
+        "{'error':{'code':'GatewayTimeout','message':'timing out'}}"
+      })
+  void aGatewaysOwnJsonIsNoRefusal(String json) throws Exception {
+    String reply =
+        "HTTP/1.1 504 Timeout\r\ncontent-length: %d\r\n\r\n%s"
+            .formatted(json.length(), json.replace('\'', '"'));
+    LedgerClient client =
+        serve(ClientOptions.DEFAULT.withoutRetries(), (_, _, channel) -> say(channel, 0, reply));
+
+    assertThatThrownBy(client.open("main")::join).hasMessageContaining("unknown_outcome");
+  }
+
+  private static Script answeringAfter(int millis) {
+    return (_, path, channel) -> say(channel, path.contains("card") ? 0 : millis, OK + NO_EVENTS);
+  }
+
+  /** One address, which sends no heartbeats. */
+  private LedgerClient behindProxy(ClientOptions options, Script script) throws IOException {
+    ClientProfile all = listen(script);
+    return connector.client(
+        new ClientProfile(all.ledger(), all.addresses().subList(0, 1), all.caFile(), all.token()),
+        options);
   }
 
   @Test
@@ -265,7 +338,7 @@ class ClientPatienceTest {
       addresses.add(address.toString());
     }
     Path caFile =
-        Files.writeString(folder.resolve("ca.pem"), authority.identity().certificatePem());
+        Files.writeString(Files.createTempFile(folder, "ca", ".pem"), authority.identity().certificatePem());
     return new ClientProfile("csd", addresses, caFile, "token");
   }
 
