@@ -40,6 +40,7 @@ public final class Messages {
   private final XMLStreamReader xml;
   private final Encodings encodings;
   private final Problems problems;
+  private final Wrappers wrappers = new Wrappers();
   private long number;
   private int elements;
 
@@ -73,6 +74,7 @@ public final class Messages {
         case XMLStreamConstants.START_DOCUMENT -> encodings.next(xml.getCharacterEncodingScheme());
         case XMLStreamConstants.CHARACTERS -> refuseMessageAsText();
         case XMLStreamConstants.START_ELEMENT -> enter(kind, root, action);
+        case XMLStreamConstants.END_ELEMENT -> leave(kind);
         default -> {}
       }
     }
@@ -90,7 +92,19 @@ public final class Messages {
       header(kind);
     } else if (name.equals(root) || isOtherMessage(kind)) {
       offer(kind, root, action);
+    } else {
+      wrappers.enter(name, number);
     }
+  }
+
+  private void leave(String kind) {
+    wrappers
+        .leave(number)
+        .ifPresent(name -> problems.add(otherKind(++number, kind, Problems.quote(name))));
+  }
+
+  private static Problem otherKind(long number, String kind, String found) {
+    return new Problem(number, "", "expected a " + kind + " message, not " + found);
   }
 
   /** All that a Document holds is taken for a message, so none of it is passed over. */
@@ -110,7 +124,7 @@ public final class Messages {
   }
 
   private void refuseMessageAsText() {
-    if (!xml.isWhiteSpace() && MESSAGE_AS_TEXT.matcher(xml.getText()).find()) {
+    if (!xml.isWhiteSpace() && (MESSAGE_AS_TEXT.matcher(xml.getText()).find() || Wrappers.quotesMessage(xml.getText()))) {
       problems.add(
           new Problem(
               ++number, "", "this message is in CDATA or escaped text; give it as plain XML"));
@@ -150,7 +164,7 @@ public final class Messages {
           Problems.quote(message.name())
               + " of "
               + Problems.quote(namespace.substring(namespace.lastIndexOf(':') + 1));
-      problems.add(new Problem(number, "", "expected a " + kind + " message, not " + found));
+      problems.add(otherKind(number, kind, found));
     }
   }
 

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.files.FileException;
 import org.tidewater.files.Problem;
@@ -344,6 +345,58 @@ class Sese023Test {
       assertThatThrownBy(() -> read("<All>" + SALE + "<Msg>" + hidden + "</Msg></All>"))
           .hasMessageContaining("row 2");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SctiesFincgInstr/TxId=2",
+        "IntraPosMvmntInstr/TxId=2",
+        "IntraBalMvmntInstr/Id/TxId=2",
+        "SctiesSttlmTxAllgmtNtfctn/TxId=2",
+        "TrfOutInstr/MsgId/Id=2",
+        "CorpActnInstr/CorpActnGnlInf/CorpActnEvtId=2",
+        "RedOrdr/MltplOrdrDtls/IndvOrdrDtls/OrdrRef=2",
+        "FIToFICstmrCdtTrf/GrpHdr/MsgId=2",
+        "CstmrCdtTrfInitn/GrpHdr/MsgId=2",
+        "CxlTx/MsgHdr/MsgId=2",
+        "sese.001.001.01/RltdRef/Ref=2",
+        "Misspelt/QtyAndAcctDtls/SfkpgAcct/Id=f"
+      })
+  void noMessageOfAnotherKindPassesForAWrapper(String path) {
+    String other = element(path);
+    String name = path.substring(0, path.indexOf('/'));
+
+    assertThatThrownBy(() -> read("<All>" + SALE + other + "</All>"))
+        .hasMessageContainingAll("row 2", name);
+    assertThatThrownBy(() -> read(other + SALE)).hasMessageContainingAll("row 1", name);
+    assertThatThrownBy(() -> read("<All>" + SALE + "<![CDATA[" + other + "]]></All>"))
+        .hasMessageContainingAll("row 2", "CDATA");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Meta/TxId=1",
+        "GrpHdr/MsgId=1",
+        "AckReq=true",
+        "RoutingInstr/QueueId=7",
+        "PyldDesc/PyldData/PyldIdr=1",
+        "Trailer/Count=1"
+      })
+  void aWrapperMayHaveNamesAndNotesInTheStyleOfAMessage(String path) {
+    String note = element(path);
+
+    assertThat(read("<SttlmInstr><MsgId>1</MsgId>" + note + SALE + note + "</SttlmInstr>"))
+        .isEqualTo(read(SALE));
+    assertThat(read("<All><![CDATA[" + note + "]]>" + SALE + "</All>")).isEqualTo(read(SALE));
+  }
+
+  @Test
+  @ExpectedToFail(value = "bare-iso-instruction-skipped", withExceptions = AssertionError.class)
+  void aBareMessageWithANameOfNoUsualFormIsRefused() {
+    assertThatThrownBy(() -> read(SALE + element("RsltnOfInvstgtn/Assgnmt/Id=2")))
+        .hasMessageContaining("row 2");
   }
 
   /** The message with one more element, given as {@code A/B=text}. */
