@@ -34,7 +34,9 @@ final class Overtime {
   }
 
   void lost(Throwable cause, boolean sent) {
-    if (sent && cause instanceof Silence silence && silence.length.compareTo(longestPatience) >= 0) {
+    if (sent
+        && cause instanceof Silence silence
+        && silence.length.compareTo(longestPatience) >= 0) {
       allowedNanos = GROWTH * silence.length.toNanos();
     }
   }

@@ -47,7 +47,9 @@ final class ReplyBuffer {
     return body.toByteArray();
   }
 
-  /** Throws if the body is not one of the API's errors. A gateway's own JSON has no {@code retry}. */
+  /**
+   * Throws if the body is not one of the API's errors. A gateway's own JSON has no {@code retry}.
+   */
   ApiError error() {
     byte[] json = bytes();
     if (!Json.MAPPER.readTree(json).path("error").path("retry").isBoolean()) {

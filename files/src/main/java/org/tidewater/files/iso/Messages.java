@@ -124,7 +124,9 @@ public final class Messages {
   }
 
   private void refuseMessageAsText() {
-    if (!xml.isWhiteSpace() && (MESSAGE_AS_TEXT.matcher(xml.getText()).find() || Wrappers.quotesMessage(xml.getText()))) {
+    if (!xml.isWhiteSpace()
+        && (MESSAGE_AS_TEXT.matcher(xml.getText()).find()
+            || Wrappers.quotesMessage(xml.getText()))) {
       problems.add(
           new Problem(
               ++number, "", "this message is in CDATA or escaped text; give it as plain XML"));

@@ -338,7 +338,8 @@ class ClientPatienceTest {
       addresses.add(address.toString());
     }
     Path caFile =
-        Files.writeString(Files.createTempFile(folder, "ca", ".pem"), authority.identity().certificatePem());
+        Files.writeString(
+            Files.createTempFile(folder, "ca", ".pem"), authority.identity().certificatePem());
     return new ClientProfile("csd", addresses, caFile, "token");
   }
 
