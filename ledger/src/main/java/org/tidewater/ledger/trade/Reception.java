@@ -107,7 +107,7 @@ public final class Reception {
         batch,
         move -> {
           Instruction earlier = lookUpBriefly(move.client(), move.reference());
-          return earlier != null && earlier.order().equals(move.order());
+          return earlier != null && earlier.order().equals(move.order()) ? earlier.event() : 0;
         });
   }
 

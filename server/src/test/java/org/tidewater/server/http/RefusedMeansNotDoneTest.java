@@ -317,6 +317,41 @@ class RefusedMeansNotDoneTest extends WithClient {
   }
 
   @Test
+  void anOlderDebitThatABatchRepeatsHidesNoCredit() throws IOException {
+    client.open(List.of("c", "d")).join();
+    client.issue(SupplyRequest.of("i", "a", SHARES, 1)).join();
+    client.issue(SupplyRequest.of("j", "b", SHARES, 1)).join();
+    MoveRequest old = MoveRequest.of("old", "a", "c", SHARES, 1);
+    client.move(List.of(old)).join();
+    List<MoveRequest> moves =
+        List.of(
+            MoveRequest.of("pay", "a", "d", SHARES, 1),
+            MoveRequest.of("fill", "b", "a", SHARES, 1),
+            old);
+    client.move(moves).join();
+
+    assertThat(resend("moves/batch", Json.MAPPER.writeValueAsString(Map.of("items", moves))))
+        .contains("unknown_outcome");
+  }
+
+  @Test
+  void whatMovesBehindBroughtAndTookAgainIsNotHeldBack() throws IOException {
+    client.open(List.of("c", "d")).join();
+    client.issue(SupplyRequest.of("i", "b", SHARES, 1)).join();
+    List<MoveRequest> moves =
+        List.of(
+            MoveRequest.of("pay", "a", "d", SHARES, 1),
+            MoveRequest.of("fill", "b", "a", SHARES, 1),
+            MoveRequest.of("on", "a", "c", SHARES, 1));
+    client.move(moves).join();
+    client.issue(SupplyRequest.of("j", "a", SHARES, 1)).join();
+
+    assertThat(resend("moves/batch", Json.MAPPER.writeValueAsString(Map.of("items", moves))))
+        .contains(" 200 ", "\"reference\":\"pay\"")
+        .doesNotContain("error");
+  }
+
+  @Test
   void aCheckRefusesTwoSpellingsOfOneReference() throws Exception {
     String rows = row("Z\u00fcrich", "a", "") + row("Zu\u0308rich", "a", "");
 
