@@ -136,6 +136,28 @@ class ConsoleDoubtTest extends ConsoleFixture {
     assertThat(browser.find("#instruct").isDisplayed()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"unavailable", "overloaded"})
+  void norAreAFilesRowsCalledNotTaken(String code) throws IOException {
+    String account = "file-" + code + "/main";
+    desk("file-" + code);
+    choose("reset.csv", account);
+    String answer =
+        "new Response('row,result,error_code,error_field,error_message\\n2,send_again,%s,,later\\n')"
+            .formatted(code);
+    intercept("/files", "send().then(() => " + answer + ")", 2);
+    browser.click("#upload", "Check");
+    browser.sees("#upload-report", "0 would be accepted, 1 not taken yet");
+    browser.click("#upload", "Send");
+    browser.sees("#upload-report", "0 accepted, 1 in doubt, and 0 refused. Send the file again");
+    browser.sees("#upload-doubts", "reset.csv", "may still take effect");
+
+    browser.click("#upload", "Send");
+
+    browser.sees("#upload-report", "0 accepted, 1 sent before");
+    assertThat(browser.text("#upload")).doesNotContain("may still take effect");
+  }
+
   @Test
   void aPointBeforeThreeDigitsIsNotGuessedAt() {
     desk("points");

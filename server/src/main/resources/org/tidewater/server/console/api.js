@@ -5,6 +5,12 @@ import { capitalised } from './format.js';
 const PATIENCE_MILLIS = 15_000;
 const FILE_PATIENCE_MILLIS = 600_000;
 
+/**
+ * Whether a write that failed so may have acted, or may yet. A browser sends a request again by itself if its
+ * connection is reset, so an answer that was given without the books may be to the second copy of a write that acted.
+ */
+export const leavesDoubt = (code) => ['unknown_outcome', 'unreachable', 'unavailable', 'overloaded'].includes(code);
+
 export class ApiError extends Error {
   /** `problems` lists a malformed file's errors by row. */
   constructor({ code, field, message }, problems = []) {
@@ -12,12 +18,8 @@ export class ApiError extends Error {
     Object.assign(this, { code, field, reason: message, problems });
   }
 
-  /**
-   * Whether a write that failed so may have acted, or may yet. A browser sends a request again by itself if its
-   * connection is reset, so an answer that was given without the books may be to the second copy of a write that acted.
-   */
   get inDoubt() {
-    return ['unknown_outcome', 'unreachable', 'unavailable', 'overloaded'].includes(this.code);
+    return leavesDoubt(this.code);
   }
 }
 

@@ -1,6 +1,6 @@
 // The form that checks or sends a file of instructions.
 
-import { ApiError } from './api.js';
+import { ApiError, leavesDoubt } from './api.js';
 import { byId, clearProblem, download, el, labelOf, onSubmit, quoted, redraw, showResult } from './dom.js';
 import { Doubts } from './doubts.js';
 import { grouped, UNSETTLED } from './format.js';
@@ -50,17 +50,18 @@ async function digestOf(input) {
 
 async function check(session, file, conventions) {
   const rows = rowsOf(await session.ledger.upload({ ...conventions, dry_run: 'true' }, file));
-  return [tally(rows, 'would be accepted'), errorsOf(rows)];
+  return [tally(rows, 'would be accepted', 0), errorsOf(rows)];
 }
 
 /** An edited file may hold rows that are in doubt, but only the same content can end that doubt. */
 async function send(session, file, digest, conventions, doubts) {
   const answer = await doubts.during(digest, (resent) => session.ledger.upload(conventions, file, resent), file.name);
   const rows = rowsOf(answer);
-  doubts.set(digest, rows.some(isInDoubt), file.name);
+  const inDoubt = rows.filter((row) => leavesDoubt(row.error_code)).length;
+  doubts.set(digest, inDoubt > 0, file.name);
   await download(`${file.name.replace(/\.[^.]*$/, '')}-answer.csv`, new Response(answer));
   session.changed();
-  return [[tally(rows, 'accepted'), ' The answer is in your downloads.'], errorsOf(rows)];
+  return [[tally(rows, 'accepted', inDoubt), ' The answer is in your downloads.'], errorsOf(rows)];
 }
 
 /** The ledger's own CSV, as an object for each row. Every line of it ends in a line feed. */
@@ -73,12 +74,9 @@ function rowsOf(csv) {
   return lines.slice(1, -1).map((cells) => Object.fromEntries(lines[0].map((title, i) => [title, cells[i]])));
 }
 
-const isInDoubt = (row) => row.error_code === 'unknown_outcome';
-
-function tally(rows, accepted) {
+function tally(rows, accepted, inDoubt) {
   const count = (test) => rows.filter(test).length;
   const ended = count(({ result, status }) => result === 'sent_before' && UNSETTLED.includes(status));
-  const inDoubt = count(isInDoubt);
   const others = [
     [count(({ result }) => result === 'sent_before') - ended, 'sent before'],
     [ended, 'sent before and ended unsettled'],
