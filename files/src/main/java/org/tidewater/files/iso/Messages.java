@@ -44,6 +44,13 @@ public final class Messages {
   private long number;
   private int elements;
 
+
+  /** The headers outside any wrapper, and how many messages came before the last of them. */
+  private long bareHeaders;
+
+  private long beforeBareHeader = -1;
+  private boolean headersLead;
+
   private Messages(XMLStreamReader xml, Problems problems) {
     this.xml = xml;
     this.encodings = new Encodings(xml.getEncoding());
@@ -80,6 +87,11 @@ public final class Messages {
     }
     if (number == 0) {
       throw problems.stop(0, "there is no " + kind + " message (" + root + ") in this XML");
+    }
+    // A header may end a file in which every message has its own behind it.
+    if (beforeBareHeader == number && (headersLead || bareHeaders != number)) {
+      throw problems.stop(
+          number + 1, "no message follows this header, so the file may have been cut off");
     }
   }
 
@@ -135,6 +147,11 @@ public final class Messages {
 
   /** Its faults go under the next message's number. Any one of them stops the whole file. */
   private void header(String kind) throws XMLStreamException {
+    if (wrappers.isEmpty()) {
+      bareHeaders++;
+      beforeBareHeader = number;
+      headersLead |= number == 0;
+    }
     elements = 0;
     Element found = element();
     // A wrapper may keep the mark of a copy in a header of its own design.

@@ -284,6 +284,23 @@ class Sese023Test {
   }
 
   @Test
+  void aFileThatIsCutOffBeforeAMessageIsRefused() {
+    for (String before : List.of(HEADER + SALE, SALE + SALE.replace("D-1", "D-2"))) {
+      assertThatThrownBy(() -> read(before + HEADER + "\n")).hasMessageContaining("cut off");
+    }
+    assertThatThrownBy(() -> read(HEADER + SALE + "<?xml version='1.0'?>\n"))
+        .isInstanceOf(FileException.class);
+  }
+
+  @Test
+  void aHeaderMayFollowItsMessage() {
+    String second = SALE.replace("D-1", "D-2");
+
+    assertThat(read(SALE + HEADER + second + HEADER)).hasSize(2);
+    assertThat(read("<All>" + SALE + second + HEADER + "</All>")).hasSize(2);
+  }
+
+  @Test
   void aHeaderMayDescribeItsMessageAndAWrapperHidesNothing() {
     String described =
         element("MsgDefIdr=sese.023.001.11")
