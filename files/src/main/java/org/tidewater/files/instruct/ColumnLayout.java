@@ -61,16 +61,16 @@ final class ColumnLayout {
   private final List<@Nullable Column> columns = new ArrayList<>();
   private final List<Use> uses = new ArrayList<>();
   private final Set<Integer> reported = new HashSet<>();
+  private final Twins twins;
   private final int lastRead;
 
   ColumnLayout(CsvHeader header, List<String> ignored, Problems problems) {
     this.header = header;
     this.problems = problems;
+    twins = new Twins(header.titles());
     Set<String> skipped = keys(ignored);
     for (int position = 0; position < header.width(); position++) {
-      boolean skip =
-          skipped.contains(Titles.key(name(position)))
-              || (isTooLongToQuote(position) && skipped.contains(Titles.key(place(position))));
+      boolean skip = isIgnored(position, skipped);
       columns.add(skip ? null : ColumnSynonyms.column(name(position)));
       uses.add(skip ? Use.IGNORED : Use.UNKNOWN);
     }
@@ -179,6 +179,19 @@ final class ColumnLayout {
     return row.getFieldCount() < header.width() && lastRead >= row.getFieldCount() - 1;
   }
 
+  private boolean isIgnored(int position, Set<String> skipped) {
+    boolean byTitle = skipped.contains(Titles.key(name(position)));
+    List<Integer> alike = twins.of(name(position));
+    if (byTitle && !alike.isEmpty()) {
+      throw problems.stop(
+          header.line(),
+          ("%s names both '%s' and '%s', so ignoring it would also drop the one that is read;"
+                  + " name the one to ignore in that way, by its place")
+              .formatted(Problems.quote(name(position)), place(alike.get(0)), place(alike.get(1))));
+    }
+    return byTitle || (goesByPlace(position) && skipped.contains(Titles.key(place(position))));
+  }
+
   /** A column's own name goes before a synonym. */
   private void place(Column column) {
     List<Integer> named = new ArrayList<>();
@@ -216,14 +229,16 @@ final class ColumnLayout {
     return Titles.key(title).isEmpty() ? place(position) : title.strip();
   }
 
-  /** A comma would part it in two, and a long title would be quoted only in part. */
+  /** A comma would part it in two. */
   private String asOption(int position) {
     return Problems.quote(
-        isTooLongToQuote(position) ? place(position) : name(position).replace(",", ""));
+        goesByPlace(position) ? place(position) : name(position).replace(",", ""));
   }
 
-  private boolean isTooLongToQuote(int position) {
-    return name(position).replace(",", "").length() > Problems.MAX_QUOTED;
+  /** A long title would be quoted only in part, and a twin's names another column too. */
+  private boolean goesByPlace(int position) {
+    return name(position).replace(",", "").length() > Problems.MAX_QUOTED
+        || !twins.of(name(position)).isEmpty();
   }
 
   private static String place(int position) {

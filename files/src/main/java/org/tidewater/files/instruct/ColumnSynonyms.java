@@ -44,7 +44,9 @@ final class ColumnSynonyms {
   private ColumnSynonyms() {}
 
   static @Nullable Column column(String title) {
-    return COLUMNS.get(Titles.key(title));
+    Column column = COLUMNS.get(Titles.key(title));
+    // "Internal #" is a desk's own serial number, and its first few would pass for steps.
+    return column == Column.INTERNAL && title.contains("#") ? null : column;
   }
 
   /** Whether it tells of a trade, and cannot change how it settles. */

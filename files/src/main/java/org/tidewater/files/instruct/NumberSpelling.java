@@ -16,11 +16,18 @@ final class NumberSpelling {
   private static final Pattern GAP = Pattern.compile("[\\h'’]");
 
   private static final Pattern EXPONENT = Pattern.compile("\\d([.,]\\d{1,30})?[eE][-+]?\\d{1,2}");
+
+  /** Three decimals, or thousands with a gap left out, as in 2500,000. */
+  private static final Pattern HALF_GROUPED = Pattern.compile("[1-9]\\d{3,}[.,]\\d{3}");
+
   private static final int GROUP_DIGITS = 3;
   private static final int MAX_LENGTH = 60;
 
   private final @Nullable DecimalMark chosen;
   private final Set<DecimalMark> seen = EnumSet.noneOf(DecimalMark.class);
+
+  /** Whether a number has a decimal comma that is not just before three digits with a spare zero. */
+  private boolean commaIsProved;
 
   NumberSpelling(@Nullable DecimalMark chosen) {
     this.chosen = chosen;
@@ -38,6 +45,9 @@ final class NumberSpelling {
     List<DecimalMark> fitting = fitting(text);
     if (fitting.size() == 1) {
       seen.add(fitting.getFirst());
+      commaIsProved |=
+          fitting.getFirst() == DecimalMark.COMMA
+              && !(HALF_GROUPED.matcher(text).matches() && text.endsWith("0"));
     }
   }
 
@@ -57,9 +67,12 @@ final class NumberSpelling {
               + (chosen == DecimalMark.COMMA ? "1250,50" : "1250.50")
               + ", with no sign or symbol");
     }
+    if (chosen == null && mayBeHalfGrouped(text, fitting.getFirst(), scale, separator)) {
+      throw twoReadings();
+    }
     String digits = GAP.matcher(text).replaceAll("");
-    boolean twoReadings = fitting.stream().map(mark -> mark.plain(digits)).distinct().count() > 1;
-    return (twoReadings ? settle(text, scale, separator) : fitting.getFirst()).plain(digits);
+    boolean open = fitting.stream().map(mark -> mark.plain(digits)).distinct().count() > 1;
+    return (open ? settle(text, scale, separator) : fitting.getFirst()).plain(digits);
   }
 
   /** As {@link #plain}, but any reading will do, even one that the file or the user rules out. */
@@ -84,6 +97,16 @@ final class NumberSpelling {
     return number.toPlainString();
   }
 
+  /** If the file has the other decimal mark, or leads one to expect it and these are spare. */
+  private boolean mayBeHalfGrouped(String text, DecimalMark mark, int scale, char separator) {
+    boolean otherIsLikely =
+        mark == DecimalMark.POINT
+            ? seen.contains(DecimalMark.COMMA)
+            : seen.contains(DecimalMark.POINT)
+                || (separator == ',' && !commaIsProved && scale < GROUP_DIGITS);
+    return otherIsLikely && HALF_GROUPED.matcher(text).matches();
+  }
+
   private DecimalMark settle(String text, int scale, char separator) {
     // Where the comma is the decimal mark, spreadsheets separate fields with something else. But
     // someone who types 2.500 there may mean thousands, and its spare zero would pass as a decimal.
@@ -102,7 +125,11 @@ final class NumberSpelling {
         return mark;
       }
     }
-    throw new IllegalArgumentException(
+    throw twoReadings();
+  }
+
+  private static IllegalArgumentException twoReadings() {
+    return new IllegalArgumentException(
         "this could be thousands or decimals; say which mark is decimal with --decimal-mark (decimal_mark in the API): point or comma");
   }
 

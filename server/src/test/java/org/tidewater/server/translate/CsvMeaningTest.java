@@ -104,6 +104,85 @@ class CsvMeaningTest {
     refused("repeats amount", HEADER + ",Amount", A + ",1");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "Value Date, Value date, 2031-03-18, 2031-03-19, settlement_date",
+    "ISD, ISD, 2031-03-18, 2031-03-19, settlement_date",
+    "hold, Hold #, true, 77, hold",
+    "internal, Internal #, 0, 1, internal"
+  })
+  void ignoringAColumnDoesNotDropItsTwin(
+      String title, String twin, String cell, String other, String key) {
+    String[] lines = {String.join(",", HEADER, title, twin), String.join(",", A, cell, other)};
+    assertThatThrownBy(() -> read(ignoring(twin), lines))
+        .hasMessageContainingAll("row 1", "'column 9'", "'column 10'");
+    assertThat(read(ignoring("column 10"), lines).getFirst()).containsEntry(key, cell);
+  }
+
+  @Test
+  void aSerialNumberDoesNotMakeATradeInternal() {
+    refused("--ignore-columns 'Internal #'", HEADER + ",Internal #", A + ",1");
+    assertThat(read(ignoring("Internal #"), HEADER + ",Internal #", A + ",1"))
+        .isEqualTo(read(HEADER, A));
+  }
+
+  @Test
+  void theAdviceNamesATwinByItsPlace() {
+    refused(
+        "--ignore-columns 'column 10'",
+        HEADER + ",Value Date,Value date",
+        A + ",2031-03-18,2031-03-19");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Fees", "Account"})
+  void twinsThatAreNotReadAreIgnoredTogether(String title) {
+    assertThat(read(ignoring(title), String.join(",", HEADER, title, title), A + ",x,y"))
+        .isEqualTo(read(HEADER, A));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          , | 100,2500.00 | 100,"2500,000"     | amount: '2500,000'
+          , | 100,2500.00 | "1250,000",2500.00 | quantity: '1250,000'
+          , | 100,2500    | "1250,000",2500    | quantity: '1250,000'
+          ; | 100;2500,00 | 1250.000;2500,00   | quantity: '1250.000'
+          ; | 100;2500.00 | 100;2500,000       | amount: '2500,000'
+          """)
+  void thousandsWithAGapLeftOutAreNotTakenForDecimals(
+      String separator, String first, String second, String problem) {
+    String terms = TERMS.replace(",", separator);
+    refused(
+        "row 3, " + problem + ": this could be thousands or decimals",
+        HEADER.replace(",", separator),
+        "A" + terms + first,
+        "B" + terms + second);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          , | USD | "1250,000","2500,00" | 2500.00
+          , | USD | 1250.000,2500.000    | 2500.00
+          , | USD | 1250.000,"2,500.00"  | 2500.00
+          , | KWD | 1250,"2500,125"      | 2500.125
+          , | KWD | "1250,000","2500,125" | 2500.125
+          ; | USD | 1250,000;2500,000    | 2500.00
+          ; | USD | 1250.000;2500        | 2500.00
+          """)
+  void threeDecimalsAreReadWhereNothingSpeaksAgainstThem(
+      String separator, String currency, String cells, String amount) {
+    String terms = TERMS.replace(",", separator).replace("USD", currency);
+    assertThat(only(HEADER.replace(",", separator), "A" + terms + cells))
+        .containsEntry("quantity", "1250")
+        .containsEntry("amount", amount);
+  }
+
   @Test
   void passesOverWhatOnlyDescribes() {
     assertThat(
