@@ -19,20 +19,31 @@ import tools.jackson.databind.ObjectReader;
 
 /** Sends a list of any length as batches within the server's limits, one after another. */
 final class BatchCall<T> {
+  /** What becomes of an item that a full ledger puts off. */
+  enum Overload {
+    RETURN,
+    /** After the rest of the list, which does not wait for it. */
+    RESEND,
+    /** Only while nothing behind it has been judged, so the rest of the list waits for it. */
+    RESEND_IN_ORDER
+  }
+
   private static final long RETRY_MILLIS = 1_000L * Wire.RETRY_AFTER_SECONDS;
+  private static final ApiError HELD_BACK =
+      ApiError.of(ErrorCode.OVERLOADED, null, "not sent, because an earlier item met overload");
 
   private final Session session;
   private final String path;
   private final List<?> items;
   private final ObjectReader reader;
-  private final boolean resends;
+  private final Overload overload;
   private final List<ItemResult<T>> results;
   private final CompletableFuture<List<ItemResult<T>>> done = new CompletableFuture<>();
   private final long startedNanos = System.nanoTime();
   private final List<Integer> overloaded = new ArrayList<>();
   private boolean answered;
 
-  BatchCall(Session session, String path, List<?> items, ObjectReader reader, boolean resends) {
+  BatchCall(Session session, String path, List<?> items, ObjectReader reader, Overload overload) {
     this.session = session;
     this.path = path;
     this.items = List.copyOf(items);
@@ -40,7 +51,7 @@ final class BatchCall<T> {
     ItemResult<T> unsent =
         ItemResult.failed(
             ApiError.of(ErrorCode.UNAVAILABLE, null, "not sent, because an earlier batch failed"));
-    this.resends = resends;
+    this.overload = overload;
     this.results = new ArrayList<>(Collections.nCopies(items.size(), unsent));
   }
 
@@ -63,7 +74,7 @@ final class BatchCall<T> {
     }
     int to = from + count;
     Call<Batch.Reply<T>> call = new Call<>(session, Session.Lane.WRITES, path, body, reader);
-    if (!resends) {
+    if (overload == Overload.RETURN) {
       call.failOnOverload();
     }
     var _ =
@@ -72,11 +83,11 @@ final class BatchCall<T> {
               for (int i = from; i < to; i++) {
                 keep(places.get(i), reply.results().get(i - from), call);
               }
-              send(places, to);
+              goOn(places, to);
             })
             .exceptionally(failure -> {
               ApiError error = ApiException.errorOf(failure);
-              if (!resends && error != null && error.code() == ErrorCode.OVERLOADED) {
+              if (overload == Overload.RETURN && error != null && error.code() == ErrorCode.OVERLOADED) {
                 places
                     .subList(from, to)
                     .forEach(place -> keep(place, ItemResult.failed(error), call));
@@ -86,6 +97,18 @@ final class BatchCall<T> {
               }
               return null;
             });
+  }
+
+  private void goOn(List<Integer> places, int from) {
+    if (overload != Overload.RESEND_IN_ORDER || overloaded.isEmpty()) {
+      send(places, from);
+      return;
+    }
+    for (int place : places.subList(from, places.size())) {
+      refuse(place, HELD_BACK);
+      overloaded.add(place);
+    }
+    finishRound();
   }
 
   private void keep(int place, ItemResult<T> result, Call<?> call) {
@@ -98,6 +121,9 @@ final class BatchCall<T> {
     }
     if (error != null && error.code() == ErrorCode.OVERLOADED) {
       overloaded.add(place);
+    } else if (overload == Overload.RESEND_IN_ORDER
+        && (error == null || !error.code().isLasting())) {
+      overloaded.clear();
     }
   }
 
@@ -122,7 +148,7 @@ final class BatchCall<T> {
   private void finishRound() {
     Duration spent = Duration.ofNanos(System.nanoTime() - startedNanos).plusMillis(RETRY_MILLIS);
     if (overloaded.isEmpty()
-        || !resends
+        || overload == Overload.RETURN
         || !session.options().retries()
         || spent.compareTo(session.options().timeout()) > 0) {
       done.complete(Collections.unmodifiableList(results));

@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.tidewater.api.client.BatchCall.Overload;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Batch;
@@ -98,7 +99,7 @@ public final class LedgerClient implements AutoCloseable {
 
   /** As {@link #instruct(List)}, but an overloaded item is returned at once, not sent again. */
   public CompletableFuture<List<ItemResult<Receipt>>> offer(List<InstructionRequest> instructions) {
-    return new BatchCall<Receipt>(session, "instructions/batch", instructions, RECEIPTS, false)
+    return new BatchCall<Receipt>(session, "instructions/batch", instructions, RECEIPTS, Overload.RETURN)
         .start();
   }
 
@@ -107,7 +108,7 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   public CompletableFuture<List<ItemResult<Receipt>>> move(List<MoveRequest> moves) {
-    return batch(MOVES, moves, RECEIPTS);
+    return spendInOrder(MOVES, moves);
   }
 
   public CompletableFuture<Receipt> issue(SupplyRequest issue) {
@@ -123,7 +124,7 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   public CompletableFuture<List<ItemResult<Receipt>>> redeem(List<SupplyRequest> redemptions) {
-    return batch("redemptions/batch", redemptions, RECEIPTS);
+    return spendInOrder("redemptions/batch", redemptions);
   }
 
   /** Hold, release and priority, and listings of open instructions and locks. */
@@ -241,7 +242,12 @@ public final class LedgerClient implements AutoCloseable {
 
   private <T> CompletableFuture<List<ItemResult<T>>> batch(
       String path, List<?> items, ObjectReader reader) {
-    return new BatchCall<T>(session, path, items, reader, true).start();
+    return new BatchCall<T>(session, path, items, reader, Overload.RESEND).start();
+  }
+
+  /** These are booked or refused at once, so their order decides which of them get the funds. */
+  private CompletableFuture<List<ItemResult<Receipt>>> spendInOrder(String path, List<?> items) {
+    return new BatchCall<Receipt>(session, path, items, RECEIPTS, Overload.RESEND_IN_ORDER).start();
   }
 
   private static ObjectReader batchReader(Class<?> item) {
