@@ -235,7 +235,8 @@ public final class Subscription implements AutoCloseable {
           listener.accept(outcome);
           last = seen;
         }
-      } catch (RuntimeException e) {
+      } catch (Throwable e) {
+        // If it escaped, it would pass for a lost connection, and the event would come again.
         fail(e);
       }
     }

@@ -167,6 +167,29 @@ class ClientFailoverTest extends WithClient {
   }
 
   @Test
+  void aListenerThatThrowsAnErrorEndsItsSubscription() {
+    client.issue(issue(1)).join();
+    BlockingQueue<Outcome> events = new LinkedBlockingQueue<>();
+    Error thrown = new AssertionError("in the listener");
+
+    var subscription =
+        client.follow(
+            0,
+            outcome -> {
+              if (events.add(outcome) && events.size() == 1) {
+                throw thrown;
+              }
+            });
+
+    assertThat(subscription.ended())
+        .failsWithin(Duration.ofSeconds(20))
+        .withThrowableThat()
+        .withCause(thrown);
+    assertThat(events).hasSize(1);
+    assertThat(subscription.last()).isZero();
+  }
+
+  @Test
   void anExpiredCursorIsAnError() {
     client.issue(LongStream.range(0, 5_000).mapToObj(ClientFailoverTest::issue).toList()).join();
     synchronized (rig.csd) {
