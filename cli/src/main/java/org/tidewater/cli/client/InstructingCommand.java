@@ -39,9 +39,13 @@ abstract class InstructingCommand extends LedgerCommand {
     } catch (CompletionException e) {
       ApiError error = ApiException.errorOf(e);
       if (error != null && error.code() == ErrorCode.UNKNOWN_OUTCOME) {
-        note("Look it up, or send it again, under the reference " + reference());
+        noteDoubt();
       }
       throw e;
     }
+  }
+
+  final void noteDoubt() {
+    note("Look it up, or send it again, under the reference " + reference());
   }
 }

@@ -84,10 +84,26 @@ abstract class SettlingCommand extends InstructingCommand {
       return !receipt.status().isFinal() || receipt.status() == InstructionStatus.SETTLED;
     }
     out().flush();
-    InstructionState state =
-        Polling.ENDLESS.poll(() -> lookUp(client), now -> now.status().isFinal());
+    InstructionState state = outcome(client);
     print(state, DocumentText.headline(state));
     return state.status() == InstructionStatus.SETTLED;
+  }
+
+  /** The instruction is in the books, so a look-up that fails must not read as its end. */
+  private InstructionState outcome(LedgerClient client) {
+    try {
+      return Polling.ENDLESS.poll(() -> lookUp(client), now -> now.status().isFinal());
+    } catch (CompletionException e) {
+      ApiError error = ApiException.errorOf(e);
+      if (error == null) {
+        throw e;
+      }
+      noteDoubt();
+      throw new ApiException(
+          ErrorCode.UNKNOWN_OUTCOME,
+          null,
+          "it was accepted, and may still settle, but the wait failed: " + error.message());
+    }
   }
 
   /** The conflict may be with an earlier run's copy, which came just after the look-up. */

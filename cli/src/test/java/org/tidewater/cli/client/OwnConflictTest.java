@@ -15,6 +15,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -25,23 +26,41 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Receipt;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.cli.live.CommandRun;
 import org.tidewater.server.pki.Authority;
 import org.tidewater.server.pki.Identity;
 
-/** A try with a relative deadline can conflict with the unanswered one before it. */
+/** What {@code instruct} says when the ledger gives some answers, and then stops answering. */
 class OwnConflictTest {
-  private final Queue<ErrorCode> answers =
-      new ArrayDeque<>(
-          List.of(
-              ErrorCode.UNKNOWN_REFERENCE,
-              ErrorCode.UNKNOWN_OUTCOME,
-              ErrorCode.REFERENCE_CONFLICT));
+  /** Each is an error's code, or a receipt. */
+  private final Queue<Object> answers = new ArrayDeque<>();
+
+  @TempDir Path folder;
+
+  /** A try with a relative deadline can conflict with the unanswered one before it. */
+  @Test
+  void itIsInDoubtIfTheLedgerThenStopsAnswering() throws Exception {
+    answers.addAll(
+        List.of(
+            ErrorCode.UNKNOWN_REFERENCE, ErrorCode.UNKNOWN_OUTCOME, ErrorCode.REFERENCE_CONFLICT));
+
+    assertThat(instruct().err()).contains("unknown_outcome", "under the reference instruct-");
+  }
 
   @Test
-  void itIsInDoubtIfTheLedgerThenStopsAnswering(@TempDir Path folder) throws Exception {
+  void aWaitThatIsCutShortSaysThatTheTradeMayStillSettle() throws Exception {
+    answers.add(ErrorCode.UNKNOWN_REFERENCE);
+    answers.add(new Receipt("sale", InstructionStatus.PENDING, true, null, null));
+
+    assertThat(instruct("--reference=sale", "--wait").err())
+        .contains("unknown_outcome", "may still settle", "under the reference sale");
+  }
+
+  private CommandRun instruct(String... options) throws Exception {
     Authority authority = new Authority("alder");
     HttpsServer server =
         HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -55,8 +74,8 @@ class OwnConflictTest {
               "alder", List.of("127.0.0.1:" + server.getAddress().getPort()), ca, Tokens.draw())
           .write(profile);
 
-      CommandRun run =
-          CommandRun.of(
+      List<String> arguments =
+          new ArrayList<>(
               List.of(
                   "instruct",
                   "--side=sell",
@@ -68,9 +87,11 @@ class OwnConflictTest {
                   "--deadline=10m",
                   "--timeout=10",
                   "--profile=" + profile));
+      arguments.addAll(List.of(options));
+      CommandRun run = CommandRun.of(arguments);
 
       assertThat(answers).isEmpty();
-      assertThat(run.err()).contains("unknown_outcome", "under the reference instruct-");
+      return run;
     } finally {
       server.stop(0);
     }
@@ -79,12 +100,14 @@ class OwnConflictTest {
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       exchange.getRequestBody().readAllBytes();
-      ErrorCode code = Objects.requireNonNullElse(answers.poll(), ErrorCode.UNAVAILABLE);
-      byte[] body =
-          Json.MAPPER
-              .writeValueAsString(new ApiError.Reply(ApiError.of(code, null, "no")))
-              .getBytes(UTF_8);
-      exchange.sendResponseHeaders(code.httpStatus(), body.length);
+      Object answer = Objects.requireNonNullElse(answers.poll(), ErrorCode.UNAVAILABLE);
+      int status = 201;
+      if (answer instanceof ErrorCode code) {
+        status = code.httpStatus();
+        answer = new ApiError.Reply(ApiError.of(code, null, "no"));
+      }
+      byte[] body = Json.MAPPER.writeValueAsString(answer).getBytes(UTF_8);
+      exchange.sendResponseHeaders(status, body.length);
       exchange.getResponseBody().write(body);
     }
   }
