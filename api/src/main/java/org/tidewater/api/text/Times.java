@@ -12,6 +12,7 @@ import org.tidewater.protocol.value.Deadline;
 /** Deadlines as RFC 3339 text. */
 public final class Times {
   private static final long YEAR_10000_SECONDS = 253_402_300_800L;
+  private static final String UNKNOWN_OFFSET = "-00:00";
 
   private Times() {}
 
@@ -39,13 +40,22 @@ public final class Times {
         : ITU.parseDateTime(text).toInstant();
   }
 
+  /** A client's date and time. RFC 3339 spells UTC as -00:00 too, which ITU refuses. */
+  public static Instant withOffset(String text) {
+    String known =
+        text.endsWith(UNKNOWN_OFFSET)
+            ? text.substring(0, text.length() - UNKNOWN_OFFSET.length()) + "Z"
+            : text;
+    return ITU.parseLenient(known).toOffsetDatetime().toInstant();
+  }
+
   /**
    * Needs an offset, since two parties may be in different zones. Drops what is under a
    * millisecond.
    */
   public static Deadline parse(String text) {
     try {
-      return new Deadline(ITU.parseLenient(text).toOffsetDatetime().toInstant().toEpochMilli());
+      return new Deadline(withOffset(text).toEpochMilli());
     } catch (DateTimeException | ArithmeticException e) {
       throw new IllegalArgumentException(
           "a deadline is a date and time with an offset, such as 2030-01-31T17:00:00Z", e);

@@ -1,12 +1,12 @@
 package org.tidewater.server.statement;
 
-import com.ethlo.time.ITU;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.text.Times;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.posting.StatementQuery;
 import org.tidewater.protocol.value.Asset;
@@ -29,7 +29,7 @@ public record Period(@Nullable Instant from, @Nullable Instant to) {
     try {
       // Not read as a deadline, whose years are few: "all time" is often 0001-01-01 to 9999-12-31.
       String moment = text.contains(":") ? text : text + "T00:00:00Z";
-      return ITU.parseLenient(moment).toOffsetDatetime().toInstant();
+      return Times.withOffset(moment);
     } catch (IllegalArgumentException | DateTimeException e) {
       throw new IllegalArgumentException(
           "must be a date, such as 2030-01-31, or a date and time with an offset, such as 2030-01-31T17:00:00Z",
