@@ -112,8 +112,10 @@ public final class Documents {
   private static String expected(@Nullable Class<?> type) {
     if (type == String.class) {
       return "a string, in quotes";
-    } else if (type == Integer.class) {
+    } else if (type == Integer.class || type == Long.class) {
       return "a whole number, without quotes";
+    } else if (type == Boolean.class) {
+      return "true or false, without quotes";
     } else if (type != null && type.isEnum()) {
       return Fields.choices(type.getEnumConstants());
     }

@@ -107,6 +107,14 @@ class BadRequestTest {
   }
 
   @Test
+  void saysHowATruthValueIsSpelled() throws Exception {
+    String body = VALID.replace("}", ",\"hold\":\"false\"}");
+
+    assertThat(rig.send(DESK, "POST", "instructions", body).body())
+        .contains("\"field\":\"hold\"", "true or false, without quotes");
+  }
+
+  @Test
   void namesTheAllocationOfABlockWhoseAccountIsNotOpen() throws Exception {
     String block =
         """
