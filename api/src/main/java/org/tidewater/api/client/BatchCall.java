@@ -87,7 +87,9 @@ final class BatchCall<T> {
             })
             .exceptionally(failure -> {
               ApiError error = ApiException.errorOf(failure);
-              if (overload == Overload.RETURN && error != null && error.code() == ErrorCode.OVERLOADED) {
+              if (overload == Overload.RETURN
+                  && error != null
+                  && error.code() == ErrorCode.OVERLOADED) {
                 places
                     .subList(from, to)
                     .forEach(place -> keep(place, ItemResult.failed(error), call));

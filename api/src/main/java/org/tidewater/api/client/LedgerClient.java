@@ -99,7 +99,8 @@ public final class LedgerClient implements AutoCloseable {
 
   /** As {@link #instruct(List)}, but an overloaded item is returned at once, not sent again. */
   public CompletableFuture<List<ItemResult<Receipt>>> offer(List<InstructionRequest> instructions) {
-    return new BatchCall<Receipt>(session, "instructions/batch", instructions, RECEIPTS, Overload.RETURN)
+    return new BatchCall<Receipt>(
+            session, "instructions/batch", instructions, RECEIPTS, Overload.RETURN)
         .start();
   }
 

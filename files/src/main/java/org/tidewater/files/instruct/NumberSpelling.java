@@ -26,7 +26,9 @@ final class NumberSpelling {
   private final @Nullable DecimalMark chosen;
   private final Set<DecimalMark> seen = EnumSet.noneOf(DecimalMark.class);
 
-  /** Whether a number has a decimal comma that is not just before three digits with a spare zero. */
+  /**
+   * Whether a number has a decimal comma that is not just before three digits with a spare zero.
+   */
   private boolean commaIsProved;
 
   NumberSpelling(@Nullable DecimalMark chosen) {

@@ -44,7 +44,6 @@ public final class Messages {
   private long number;
   private int elements;
 
-
   /** The headers outside any wrapper, and how many messages came before the last of them. */
   private long bareHeaders;
 
