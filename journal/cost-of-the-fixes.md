@@ -34,7 +34,27 @@ And again with marks written in each turn, entries weighed by their blocks, and 
 
 A trade now takes 14% more processor time, and its median wait is 50 ms longer. Both are outside the spread of the release's runs.
 
+And last with [checksums on the tables](bugs/diverged-answers-first.md), and lulls. Other tenants took processor time from the first run of each.
+
+| Build | CPU a trade, ms | Median wait, ms | p99 wait, ms |
+|---|---|---|---|
+| `a0f63cd2` | 0.380, 0.286, 0.257 | 296, 234, 227 | 1,058, 386, 327 |
+| `46537659` | 0.389, 0.336, 0.359 | 305, 276, 278 | 868, 498, 501 |
+
+By the medians, a trade takes 26% more processor time than in the release, and waits 44 ms longer.
+
 This load is about half the rate that those cores hold, so it says nothing of the peak.
+
+The full network at 5,000 a second for a minute, with `bench --faults 1`, was timed in the same way on 32 cores, before those checksums. All runs settled 100% of the ideal count, with none half done or late.
+
+| Build | CPU a trade, ms | p99 wait, ms |
+|---|---|---|
+| `a0f63cd2` | 3.73, 3.75, 3.55 | 536, 406, 457 |
+| `94b7cd8c` | 4.61, 4.33, 4.35 | 1,128, 557, 584 |
+
+The run that missed 1 s lost processor time to other tenants.
+
+A desk's purchase [makes no bid](bugs/desk-learns-neighbour-took-ticket.md), and none of these loads has desks.
 
 ## Availability
 

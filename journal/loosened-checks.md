@@ -124,6 +124,9 @@ which is still less than the 15 s that are promised. A request that follows anot
 | Any replica that was behind counted as failed, so a bug that left a group with no leader was its own excuse | `catchesASureDealWhoseReleaseMetAGroupThatHadNoLeaderAndNoFault` |
 | It added up both parties' lost time, even time that cost the deal nothing | `catchesASureDealWhoseMakerWasStrandedOnlyBeforeItsTakerCame` |
 
+A second checker read this version, `0ef328e4`, and accepted it, with the next section's. It named two narrower gaps, which remain. A replica that a bug keeps from catching up after its own fault counts as harmed for as long.
+And a leaderless spell that a bug causes within 1.5 s of a clock's mending lengthens the closing trade's allowance.
+
 **One such seed still fails.** In 81002306 at `d76009a4` a taker tried four replicas of five in turn. Three were cut off or paused. The other was the leader, and was cut off 15 µs after the try, sooner than a packet can travel.
 No replica that could commit had the request until its deadline was too near, and each try ended as [the manual allows](../docs/replication.md). The product did no wrong, but the oracle counts that try as through, and has not been loosened.
 
