@@ -7,14 +7,18 @@ import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 import static org.tidewater.ledger.command.Status.SETTLED;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Split;
 import org.tidewater.protocol.value.Deadline;
 
 /** Both sides of a funded crowd have room for 40 EXPECTs, and instructed it in opposite orders. */
@@ -54,6 +58,39 @@ class GridlockTest {
   void andOneBehindSalesThatAreMoreUrgentAndHaveNoBuyers() {
     sell(TRADES / 2, net.in(59_000));
     assertSettlesWithin(40_000, buy(sell(TRADES, deadline), false));
+  }
+
+  @Test
+  void aPriorityKeepsItsSharesIfItsBuyerHasRoom() {
+    assertThat(contestsLostBehind(0)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "no-room-loses-priority", withExceptions = AssertionError.class)
+  void andWhileItsBuyerWaitsForRoom() {
+    assertThat(contestsLostBehind(TRADES)).isZero();
+  }
+
+  /** On each of fifteen accounts, sales of priority 1 and 9 need the same share. */
+  private long contestsLostBehind(int unmatchedReceipts) {
+    Order receipt = Orders.receipt(split(SHARE, 1), deadline).deferred(dateMillis, false);
+    for (int i = 0; i < unmatchedReceipts; i++) {
+      net.instruct("beta", receipt);
+    }
+    List<Handle> lower = new ArrayList<>();
+    for (AccountPath account : Orders.open(net, "alpha", "desk/%d", 15)) {
+      Split share = Orders.spread(SHARE, List.of(account), 1);
+      net.instruct("alpha", new Order.Move(TestNetwork.MAIN, account, share.leg()));
+      List<Handle> sales =
+          Stream.of(1, 9)
+              .map(priority -> Orders.sale(share, deadline, priority))
+              .map(sale -> net.instruct("alpha", sale.deferred(dateMillis + 2_000, false)))
+              .toList();
+      buy(sales, false);
+      lower.add(sales.getFirst());
+    }
+    net.pass(50_000);
+    return lower.stream().filter(sale -> sale.status() == SETTLED).count();
   }
 
   private List<Handle> sell(int count, Deadline by) {
