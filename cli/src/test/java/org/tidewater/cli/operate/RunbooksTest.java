@@ -244,8 +244,12 @@ class RunbooksTest {
     live.succeed("restore --config", config(), "--from", backup(), "--export", export);
     live.succeed("audit verify", export);
 
-    // A second try, with one machine's last disk gone.
     follow("restore", "If it is behind");
+    live.adoptProcesses();
+    live.awaitWhole();
+    trading.awaitMoreSettled();
+
+    // A second try, with one machine's last disk gone.
     follow("restore", "Restore");
     terminal.type("rm -r .tidewater/nodes/alder-0/data.aside; ./tidewater up");
     assertThat(live.fail("condition --ledger alder --wait=60")).contains("alder is frozen");
