@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.port.HostId;
@@ -15,9 +16,18 @@ import org.tidewater.replica.port.HostId;
  *
  * @param members the hosts of this ledger's three or five replicas, this one included
  * @param neighbours the same list for each of the ledger's neighbours
+ * @param keeper the same at each of its replicas
  */
 public record ReplicaConfig(
-    LedgerConfig ledger, List<HostId> members, Map<LedgerName, List<HostId>> neighbours) {
+    LedgerConfig ledger,
+    List<HostId> members,
+    Map<LedgerName, List<HostId>> neighbours,
+    @Nullable KeeperConfig keeper) {
+  public ReplicaConfig(
+      LedgerConfig ledger, List<HostId> members, Map<LedgerName, List<HostId>> neighbours) {
+    this(ledger, members, neighbours, null);
+  }
+
   public ReplicaConfig {
     members = List.copyOf(members);
     neighbours = Collections.unmodifiableMap(new TreeMap<>(neighbours));
@@ -27,6 +37,10 @@ public record ReplicaConfig(
       throw new IllegalArgumentException(
           ledger.name() + " needs hosts for exactly its neighbours, " + ledger.neighbours());
     }
+  }
+
+  public ReplicaConfig keptBy(KeeperConfig other) {
+    return new ReplicaConfig(ledger, members, neighbours, other);
   }
 
   public LedgerName name() {
