@@ -54,6 +54,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [A flat book](flat-book.md) | How are balances and postings laid out, and how is a large book read without a pause? |
 | [Files](files.md) | Who reads a file, what becomes of its good rows, and how is a long account named? |
 | [A truthful console](console-truth.md) | How does a page add up, and know that its figures are old? |
+| [Declared totals](declared-totals.md) | How is a damaged file told from a whole one, when their bytes can be the same? |
 | [Misread files](misread-files.md) | Which columns are passed over, how is a shifted cell seen, and when are two references one? |
 | [True listings and messages](true-listings.md) | How does a listing miss no row, and what may an ISO 20022 message say or leave unread? |
 | [Whole pages](whole-pages.md) | How does a torn write spare what was synced, and how is rot told from a write that never ended? |

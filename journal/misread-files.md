@@ -32,7 +32,7 @@ several lines is refused if it holds a row's worth of separators.
 |---|---|
 | Suspect any one to three digits before a cell of three | Refuses the ordinary `100,250.00` |
 | Refuse if the joined cells also make a valid instruction | Spares that row, since joined it has no amount. But one `10,250,77124` under quantity, amount and an id refuses a whole export |
-| The same, unless no row is short and the file speaks for this one | Chosen. Its price adds up, or rows that cannot be joined have cells of the same shapes |
+| The same, unless no row is short and the file speaks for this one | Chosen for 0.3.0, and [narrowed](declared-totals.md#run-on-numbers) since. Its price adds up, or rows that cannot be joined have cells of the same shapes |
 
 Quoted cells are never joined, so the advice to quote can always be followed. What remains is a typed file in which only the split row leaves
 a cell out, and the split's tail has the very length of the numbers in that column.

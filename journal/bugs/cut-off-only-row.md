@@ -14,12 +14,12 @@ A short last row was refused only if whole rows came before it, and no other sho
 
 ## Fix
 
-`Ending` refuses any short last row with no line break, and a last amount with fewer decimals than all before it. Other cuts in the last column leave the bytes of a whole file, so no reader can see them.
+`Ending` refuses any short last row with no line break, and a last amount with fewer decimals than all before it. 0.3.0 believed any last row with all its cells, so a hold was lost, and `fund-1` paid for `fund-12`. Such a row now needs a line break if its last cell [could go on](../declared-totals.md#the-last-cell).
 
 ## Test
 
-`CsvMeaningTest.aCutIsSeenWhateverRowsComeBeforeIt`, and `RandomCsvTest`. `aCutInsideTheLastCellOfAFullRowIsRefused` is expected to fail.
+`CsvMeaningTest.aCutIsSeenWhateverRowsComeBeforeIt`, `aCutInsideTheLastCellOfAFullRowIsRefused`, `DamagedFileTest` and `RandomCsvTest`.
 
 ## Cost
 
-A typed file whose last row leaves cells out needs a final line break.
+A typed file whose last row leaves cells out, or ends in an account, needs a final line break.

@@ -18,8 +18,8 @@ Only an amount shaped like `d,ddd.dd`, or a number before a remark, was suspecte
 
 ## Test
 
-`CsvMeaningTest.aNumberThatMayRunOnIsRefusedByItsField`, and `RandomCsvTest`. `aRunOnThatLooksLikeTheOtherRowsIsRefused` shows what is left, and is expected to fail: a whole export can have the very same bytes.
+`CsvMeaningTest.aNumberThatMayRunOnIsRefusedByItsField`, and `RandomCsvTest`. `aRunOnThatLooksLikeTheOtherRowsIsRefused` was expected to fail in 0.3.0, which believed a row whose cells were shaped like those of other rows. Only arithmetic speaks for a row now: [totals](../declared-totals.md), a price, or ids that count up.
 
 ## Cost
 
-A small file with rows such as `100,250,77123` under quantity, amount and an id needs quotes. `instruct --check` on 100,000 rows of that layout, the worst, took 3.3 and 3.6 s against 2.7 and 2.8 s, on a busy machine.
+A file with rows such as `100,250,77123` under quantity, amount and an id needs quotes or a total. `instruct --check` on 100,000 rows of that layout, the worst, took 3.3 and 3.6 s against 2.7 and 2.8 s, on a busy machine.

@@ -14,7 +14,7 @@ Every row could be joined, so none could speak for the others.
 
 ## Fix
 
-A later column of ids speaks for them all, if through five rows or more it counts up by one, or keeps one length of four digits or more.
+A later column of ids speaks for them all, if it counts up by one. 0.3.0 also believed ids of one length, which let a split number through. Such an export now states a [total](../declared-totals.md).
 
 ## Test
 

@@ -54,6 +54,11 @@ public final class Problems {
     return new FileException(source, all);
   }
 
+  /** Those of rows that are still being checked are not among them. */
+  public int count() {
+    return found.size();
+  }
+
   public void throwIfAny() {
     if (!found.isEmpty()) {
       throw new FileException(source, byRow());

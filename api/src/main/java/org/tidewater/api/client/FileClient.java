@@ -75,8 +75,8 @@ public final class FileClient {
   }
 
   /**
-   * {@code options} are the endpoint's parameters, such as {@code dry_run} and {@code format}. It
-   * fails with {@code unknown_outcome} if any row is in doubt.
+   * {@code options} are the endpoint's parameters, such as {@code dry_run}, {@code count} and
+   * {@code control_total}. It fails with {@code unknown_outcome} if any row is in doubt.
    */
   public CompletableFuture<Answer> upload(byte[] file, Map<String, String> options) {
     return offer(file, options)

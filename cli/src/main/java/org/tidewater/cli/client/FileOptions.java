@@ -1,9 +1,11 @@
 package org.tidewater.cli.client;
 
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -11,11 +13,14 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.FileReport.Format;
 import org.tidewater.api.json.Json;
+import org.tidewater.files.Total;
 import org.tidewater.files.instruct.Conventions;
 import org.tidewater.files.instruct.DateOrder;
 import org.tidewater.files.instruct.DecimalMark;
+import org.tidewater.files.instruct.Declared;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.InstructionRow;
+import org.tidewater.server.translate.Fields;
 import org.tidewater.server.translate.FileRules;
 import picocli.CommandLine.Option;
 
@@ -29,7 +34,11 @@ final class FileOptions {
           "--decimal-mark",
           "--date-order",
           "--zone",
-          "--ignore-columns");
+          "--ignore-columns",
+          "--ignore-elements",
+          "--count",
+          "--control-total",
+          "--quantity-total");
 
   private static final int AFTER_ONE_INSTRUCTION = 70;
 
@@ -81,13 +90,63 @@ final class FileOptions {
       description = "Columns of FILE that have no bearing on settlement.")
   private List<String> ignored = new ArrayList<>();
 
+  @Option(
+      names = "--ignore-elements",
+      order = AFTER_ONE_INSTRUCTION,
+      split = ",",
+      paramLabel = "NAME",
+      description = "Likewise, elements in the wrapper of a sese.023.")
+  private List<String> ignoredElements = new ArrayList<>();
+
+  @Option(
+      names = "--count",
+      order = AFTER_ONE_INSTRUCTION,
+      paramLabel = "ROWS",
+      description = "Refuses FILE unless it has this many rows or messages.")
+  private @Nullable String count;
+
+  @Option(
+      names = "--control-total",
+      order = AFTER_ONE_INSTRUCTION,
+      paramLabel = "DECIMAL",
+      description = "Refuses FILE unless its amounts add up to this, whatever their currency.")
+  private @Nullable String controlTotal;
+
+  @Option(
+      names = "--quantity-total",
+      order = AFTER_ONE_INSTRUCTION,
+      paramLabel = "SHARES",
+      description = "Likewise, its quantities.")
+  private @Nullable String quantityTotal;
+
   Conventions conventions() {
-    return new Conventions(decimalMark, dateOrder, zone, ignored);
+    return new Conventions(decimalMark, dateOrder, zone, ignored, ignoredElements);
+  }
+
+  Map<Total, BigDecimal> totals() {
+    Map<Total, BigDecimal> totals = new EnumMap<>(Total.class);
+    for (Total total : Total.values()) {
+      String text =
+          switch (total) {
+            case COUNT -> count;
+            case CONTROL_TOTAL -> controlTotal;
+            case QUANTITY_TOTAL -> quantityTotal;
+          };
+      if (text != null) {
+        totals.put(total, Fields.required(total.parameter(), text, total::parse));
+      }
+    }
+    return totals;
   }
 
   List<InstructionRow> read(Path file, byte[] bytes) {
     return InstructionFile.read(
-        file.toString(), bytes, conventions(), new FileRules(), InstructionFile.MAX_ROWS);
+        file.toString(),
+        bytes,
+        conventions(),
+        new Declared(totals(), null, false),
+        new FileRules(),
+        InstructionFile.MAX_ROWS);
   }
 
   /** The same choices, as the API takes them. */
@@ -105,6 +164,10 @@ final class FileOptions {
     if (!ignored.isEmpty()) {
       parameters.put("ignore_columns", String.join(",", ignored));
     }
+    if (!ignoredElements.isEmpty()) {
+      parameters.put("ignore_elements", String.join(",", ignoredElements));
+    }
+    totals().forEach((total, figure) -> parameters.put(total.parameter(), figure.toPlainString()));
     return parameters;
   }
 

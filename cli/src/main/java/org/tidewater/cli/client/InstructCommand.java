@@ -119,6 +119,11 @@ public final class InstructCommand extends SettlingCommand {
         refuseIdle("on a FILE, whose rows have their own terms", name);
       }
     }
+    try {
+      var _ = options.totals();
+    } catch (ApiException e) {
+      throw misuse(e.error().toString());
+    }
     if (options.check) {
       refuseIdle(
           "with --check, which asks no ledger",
@@ -169,6 +174,8 @@ public final class InstructCommand extends SettlingCommand {
     byte[] bytes = InstructionFile.load(path);
     if (InstructionFile.isXml(bytes)) {
       options.conventions().onlyForCsv().forEach(name -> refuseIdle("on a sese.023", "--" + name));
+    } else {
+      refuseIdle("on a CSV file", "--ignore-elements");
     }
     return bytes;
   }

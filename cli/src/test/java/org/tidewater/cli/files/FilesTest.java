@@ -71,6 +71,24 @@ class FilesTest {
   }
 
   @Test
+  void aFileThatLacksARowOfItsTotalsIsNotCarriedOut() throws Exception {
+    String first = row("counted-1", "sell", 10, FUNDED) + "\n";
+    String cut = write("cut.csv", HEADER + first);
+    String whole = write("whole.csv", HEADER + first + first.replace("counted-1", "counted-2"));
+
+    for (String total : List.of("--count 2", "--quantity-total 20")) {
+      assertThat(live.fail("instruct --check " + total, cut)).contains("cut off");
+      assertThat(live.fail("instruct --ledger alder " + total, cut)).contains("cut off");
+    }
+    assertThat(live.fail("instruct --ledger alder --control-total 0.01", whole))
+        .contains("control_total: the sender gives 0.01");
+    assertThat(live.fail("lookup --ledger alder counted-1")).contains("unknown_reference");
+    live.succeed("instruct --ledger alder --count 2 --quantity-total 20", whole);
+    live.succeed("cancel --ledger alder counted-1");
+    live.succeed("cancel --ledger alder counted-2");
+  }
+
+  @Test
   void aSellersTicketsComeBackAsAFileAndABuyerSettlesABlock() throws Exception {
     String sales =
         write(

@@ -38,6 +38,9 @@ public final class CsvScanner {
   public interface RowAction {
     /** {@code quoted} has the positions of the cells in quotes, and holds only during the call. */
     void accept(CsvRecord row, BitSet quoted);
+
+    /** For each row above the header. */
+    default void acceptTitle(CsvRecord row) {}
   }
 
   private final List<String> required;
@@ -63,6 +66,9 @@ public final class CsvScanner {
       for (CsvRecord row : rows) {
         long number = row.getStartingLineNumber();
         line = number + lineBreaks(row);
+        if (number < header.line()) {
+          action.acceptTitle(row);
+        }
         if (number <= header.line() || isBlankFrom(0, row)) {
           continue;
         }

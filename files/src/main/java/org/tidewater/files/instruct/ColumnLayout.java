@@ -174,11 +174,6 @@ final class ColumnLayout {
     }
   }
 
-  /** Whether a column that is read lies beyond the row's last cell, or is that cell. */
-  boolean endsEarly(CsvRecord row) {
-    return row.getFieldCount() < header.width() && lastRead >= row.getFieldCount() - 1;
-  }
-
   private boolean isIgnored(int position, Set<String> skipped) {
     boolean byTitle = skipped.contains(Titles.key(name(position)));
     List<Integer> alike = twins.of(name(position));

@@ -8,20 +8,24 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.files.Problems;
 
 /**
- * How to read what a CSV file leaves open.
+ * How to read what a file leaves open.
  *
  * @param zone of times that state none
  * @param ignoredColumns titles that the user says have no bearing on settlement
+ * @param ignoredElements the same, for the wrapper of an XML file
  */
 public record Conventions(
     @Nullable DecimalMark decimalMark,
     @Nullable DateOrder dateOrder,
     ZoneId zone,
-    List<String> ignoredColumns) {
-  public static final Conventions DEFAULT = new Conventions(null, null, ZoneOffset.UTC, List.of());
+    List<String> ignoredColumns,
+    List<String> ignoredElements) {
+  public static final Conventions DEFAULT =
+      new Conventions(null, null, ZoneOffset.UTC, List.of(), List.of());
 
   public Conventions {
     ignoredColumns = List.copyOf(ignoredColumns);
+    ignoredElements = List.copyOf(ignoredElements);
   }
 
   /** The options that were given, and that promise a reading which a sese.023 would not get. */
@@ -33,6 +37,13 @@ public record Conventions(
             ignoredColumns.isEmpty() ? "" : "ignore-columns")
         .filter(option -> !option.isEmpty())
         .toList();
+  }
+
+  void refuseForCsv(Problems problems) {
+    if (!ignoredElements.isEmpty()) {
+      throw problems.stop(
+          0, "--ignore-elements (ignore_elements in the API) is for XML, and has no effect on CSV");
+    }
   }
 
   void refuseForXml(Problems problems) {

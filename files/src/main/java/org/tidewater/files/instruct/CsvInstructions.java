@@ -1,20 +1,36 @@
 package org.tidewater.files.instruct;
 
+import static java.util.Objects.requireNonNull;
+
+import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.text.AssetCodes;
+import org.tidewater.files.Claim;
 import org.tidewater.files.FileException;
+import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
+import org.tidewater.files.Total;
 import org.tidewater.files.csv.CsvScanner.RowAction;
 
-/** Reads a CSV file twice: to learn how it spells numbers and dates, and then for its rows. */
+/**
+ * Reads a CSV file twice: to learn how it spells numbers and dates and what totals it states, and
+ * then for its rows.
+ */
 final class CsvInstructions {
   /**
    * What a spreadsheet leaves of a long number, of a failed formula in any language, or of text
@@ -28,35 +44,51 @@ final class CsvInstructions {
     String plain(String text, int scale, char separator);
   }
 
+  private static final int MAX_STATED = 100;
+
+  /** A total, as a row of the file spells it. */
+  private record Stated(long row, Total total, String text, char separator) {}
+
   private final ApiRules rules;
   private final List<String> ignored;
   private final NumberSpelling numbers;
   private final TimeSpelling times;
-  private final RowShapes shapes = new RowShapes();
+  private final RowWitnesses witnesses = new RowWitnesses();
+  private final Set<Total> totalled = EnumSet.noneOf(Total.class);
+  private final List<Stated> stated = new ArrayList<>();
+  private int largestScale;
+  private @Nullable Ending ending;
 
   // Most rows have the deadline of the row before, and reading a time is the costliest step.
   private String lastObserved = "";
   private String lastDeadline = "";
   private String lastPlainDeadline = "";
 
-  CsvInstructions(Conventions conventions, ApiRules rules) {
+  CsvInstructions(Conventions conventions, Declared declared, ApiRules rules) {
+    totalled.addAll(declared.totals().keySet());
     this.rules = rules;
     ignored = conventions.ignoredColumns();
     numbers = new NumberSpelling(conventions.decimalMark());
     times = new TimeSpelling(conventions.dateOrder(), conventions.zone());
   }
 
-  void read(byte[] bytes, Problems problems, Consumer<InstructionDraft> action) {
+  /** {@code claims} is given the totals that the file states, after its last row. */
+  void read(
+      byte[] bytes, Problems problems, Consumer<InstructionDraft> action, Consumer<Claim> claims) {
     try {
       pass(bytes, new Problems(problems.source()), this::observing);
     } catch (FileException _) {
       // The second pass meets the same problems, and reports them with all the others.
     }
     pass(bytes, problems, layout -> drafting(layout, action));
+    requireNonNull(ending).check(bytes, problems);
+    for (Stated each : stated) {
+      claim(each, problems, claims);
+    }
   }
 
   private void pass(byte[] bytes, Problems problems, Function<ColumnLayout, RowAction> reader) {
-    Ending ending = new Ending();
+    stated.clear();
     try {
       ColumnLayout.scanner(ignored)
           .read(
@@ -64,25 +96,67 @@ final class CsvInstructions {
               problems,
               header -> {
                 ColumnLayout layout = new ColumnLayout(header, ignored, problems);
-                ending.start(layout);
-                RowAction action = reader.apply(layout);
-                return (row, quoted) -> {
-                  ending.note(layout, row, quoted);
-                  if (layout.check(row)) {
-                    action.accept(row, quoted);
-                  }
-                };
+                return sorting(layout, reader.apply(layout), problems);
               });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    ending.check(bytes, problems);
+  }
+
+  /** Keeps the rows that state totals, and hands on the others. */
+  private RowAction sorting(ColumnLayout layout, RowAction action, Problems problems) {
+    Ending end = new Ending(layout, totalled.contains(Total.CONTROL_TOTAL));
+    ending = end;
+    char separator = layout.header().separator();
+    return new RowAction() {
+      @Override
+      public void acceptTitle(CsvRecord row) {
+        keep(row, TotalRows.labelled(row, separator));
+      }
+
+      @Override
+      public void accept(CsvRecord row, BitSet quoted) {
+        Map<Total, String> totals = TotalRows.of(layout, row);
+        if (!totals.isEmpty()) {
+          end.noteTotals();
+          keep(row, totals);
+          return;
+        }
+        end.note(row, quoted);
+        if (layout.check(row)) {
+          action.accept(row, quoted);
+        }
+      }
+
+      private void keep(CsvRecord row, Map<Total, String> totals) {
+        long number = row.getStartingLineNumber();
+        totals.forEach((total, text) -> stated.add(new Stated(number, total, text, separator)));
+        totalled.addAll(totals.keySet());
+        if (stated.size() > MAX_STATED) {
+          throw problems.stop(number, "a file states at most " + MAX_STATED + " totals");
+        }
+      }
+    };
+  }
+
+  private void claim(Stated each, Problems problems, Consumer<Claim> claims) {
+    int scale = each.total == Total.CONTROL_TOTAL ? largestScale : 0;
+    BigDecimal figure;
+    try {
+      figure = new BigDecimal(numbers.plainTotal(each.text, scale, each.separator));
+    } catch (IllegalArgumentException e) {
+      problems.add(
+          new Problem(
+              each.row, each.total.parameter(), Problems.quote(each.text) + ": " + e.getMessage()));
+      return;
+    }
+    claims.accept(new Claim(each.total, List.of(figure), "row " + each.row, 0));
   }
 
   private RowAction observing(ColumnLayout layout) {
-    RunOns runOns = new RunOns(layout, shapes);
-    return (row, quoted) -> {
-      runOns.observe(row, quoted);
+    RunOns runOns = new RunOns(layout, witnesses, totalled);
+    return (row, _) -> {
+      runOns.observe(row);
       numbers.observe(layout.text(row, Column.QUANTITY));
       numbers.observe(layout.text(row, Column.AMOUNT));
       observeTime(layout.text(row, Column.DEADLINE));
@@ -91,10 +165,11 @@ final class CsvInstructions {
   }
 
   private RowAction drafting(ColumnLayout layout, Consumer<InstructionDraft> action) {
-    RunOns runOns = new RunOns(layout, shapes);
+    RunOns runOns = new RunOns(layout, witnesses, totalled);
     return (row, quoted) -> {
       long number = row.getStartingLineNumber();
       InstructionDraft draft = draft(layout, number, row.getFields(), numbers::plain);
+      largestScale = Math.max(largestScale, scale(layout.text(row, Column.CURRENCY)));
       runOns.check(
           row,
           quoted,

@@ -2,98 +2,138 @@ package org.tidewater.files.instruct;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
+import org.tidewater.files.iso.Aliases;
 
 /**
  * Refuses a CSV file that may have been cut off in its last row. A line break shows that a row is
- * whole, but many programs write none after the last, so a row with all its cells is believed.
+ * whole, but many programs write none after the last. Such a row is believed, unless it could be
+ * the start of another, with a difference that nothing else would catch.
  */
 final class Ending {
   /** What an empty row is made of. UTF-16 adds the zeros. */
   private static final String BLANKS = " \t,;|\0";
 
-  private static final String ANY_CURRENCY = "";
-  private static final int CODE_LENGTH = 3;
-  private static final int MAX_CURRENCIES = 500;
-
+  private static final String SHORT = "the row has fewer fields than the header";
+  private static final String OPEN =
+      "the file stops in this cell, which could be the start of another value";
   private static final String ADVICE =
       ", so the file may have been cut off; if it is whole, end it with a line break";
 
-  /** The file's layout, until it has a row. */
-  private @Nullable ColumnLayout rowless;
+  private static final Pattern ENDS_IN_ZONE =
+      Pattern.compile("(?i)(Z|UTC|GMT|[+-]\\d\\d:?\\d\\d)$");
+  private static final Pattern ENDS_IN_ONE_DIGIT = Pattern.compile("\\D\\d$");
 
-  /** By currency, how all its amounts so far have ended, such as ".00". Empty if they differ. */
-  private final Map<String, String> endings = new HashMap<>();
+  private final ColumnLayout layout;
+  private final boolean amountsAreTotalled;
+  private @Nullable CsvRecord last;
+  private boolean lastIsQuoted;
 
-  private @Nullable Problem doubt;
+  // What the rows before the last have shown.
+  private boolean hasRows;
+  private boolean hasAmounts;
+  private boolean amountsAreInFull = true;
+  private boolean datesHaveTimes;
 
-  void start(ColumnLayout layout) {
-    rowless = layout;
+  Ending(ColumnLayout layout, boolean amountsAreTotalled) {
+    this.layout = layout;
+    this.amountsAreTotalled = amountsAreTotalled;
   }
 
-  void note(ColumnLayout layout, CsvRecord row, BitSet quoted) {
-    rowless = null;
-    long number = row.getStartingLineNumber();
-    int last = row.getFieldCount() - 1;
-    doubt = null;
-    if (layout.endsEarly(row)) {
-      Column column = layout.read(last + 1) == null ? layout.read(last) : layout.read(last + 1);
-      doubt =
-          new Problem(
-              number,
-              column == null ? "" : column.title(),
-              "the row has fewer fields than the header" + ADVICE);
-    } else if (layout.read(last) == Column.AMOUNT
-        && breaksTheHabit(layout.text(row, Column.CURRENCY), layout.text(row, Column.AMOUNT))
-        && !quoted.get(last)) {
-      doubt =
-          new Problem(
-              number, Column.AMOUNT.title(), "lacks the decimals of all before it" + ADVICE);
-    }
+  void note(CsvRecord row, BitSet quoted) {
+    noteTotals();
+    last = row;
+    lastIsQuoted = quoted.get(row.getFieldCount() - 1);
   }
 
-  /** The first amount of a currency is compared with all others, or has all its own decimals. */
-  private boolean breaksTheHabit(String currency, String amount) {
-    if (amount.isEmpty() || currency.length() != CODE_LENGTH) {
-      return false;
-    }
-    int decimals = RowShapes.decimals(amount);
-    String ending =
-        decimals < 2 ? "" : amount.charAt(amount.length() - decimals - 1) + "0".repeat(decimals);
-    String usual = endings.getOrDefault(currency, endings.getOrDefault(ANY_CURRENCY, ""));
-    boolean whole =
-        usual.isEmpty()
-            || usual.equals(ending)
-            || (!endings.containsKey(currency) && ending.equals(inFull(currency, usual.charAt(0))));
-    for (String key : List.of(currency, ANY_CURRENCY)) {
-      if (endings.size() < MAX_CURRENCIES || endings.containsKey(key)) {
-        endings.merge(key, ending, (before, now) -> before.equals(now) ? now : "");
+  /** For a row that is no instruction. If it is cut, its total is wrong. */
+  void noteTotals() {
+    hasRows = true;
+    if (last != null) {
+      if (!layout.text(last, Column.AMOUNT).isEmpty()) {
+        hasAmounts = true;
+        amountsAreInFull = amountsAreInFull && hasAmountInFull(last);
       }
+      datesHaveTimes |= layout.text(last, Column.SETTLEMENT_DATE).contains(":");
     }
-    return !whole;
-  }
-
-  /** The ending of an amount that has all the decimals of its currency. */
-  private static String inFull(String currency, char mark) {
-    int scale = CsvInstructions.scale(currency);
-    return scale == 0 ? "" : mark + "0".repeat(scale);
+    last = null;
   }
 
   void check(byte[] bytes, Problems problems) {
-    if (rowless != null) {
-      rowless.checkLoneHeader();
+    if (!hasRows) {
+      layout.checkLoneHeader();
     }
-    int last = bytes.length - 1;
-    while (last > 0 && BLANKS.indexOf(bytes[last]) >= 0) {
-      last--;
+    if (last == null || endsInLineBreak(bytes)) {
+      return;
     }
-    if (doubt != null && bytes[last] != '\n' && bytes[last] != '\r') {
-      problems.add(doubt);
+    CsvRecord row = last;
+    int cells = row.getFieldCount();
+    boolean isShort = cells < layout.header().width();
+    // A cell that is missing says more than the one before it.
+    IntStream.concat(
+            IntStream.range(cells, layout.header().width()),
+            lastIsQuoted ? IntStream.empty() : IntStream.of(cells - 1))
+        .mapToObj(layout::read)
+        .filter(column -> column != null && mayGoOn(row, column, layout.text(row, column), isShort))
+        .findFirst()
+        .ifPresent(column ->
+            problems.add(
+                new Problem(
+                    row.getStartingLineNumber(),
+                    column.title(),
+                    (isShort ? SHORT : OPEN) + ADVICE)));
+  }
+
+  /**
+   * The other side states the quantity, the amount and the deadline too, and a difference refuses
+   * the trade. So those are doubted only where the file itself shows a cut.
+   */
+  private boolean mayGoOn(CsvRecord row, Column column, String cell, boolean isShort) {
+    boolean hasCash = !layout.text(row, Column.CURRENCY).isEmpty();
+    return switch (column) {
+      case SIDE, TICKET -> false; // No part of one passes, and a ledger refuses a lack of one.
+      case ISIN, CURRENCY, QUANTITY -> isShort;
+      case AMOUNT -> isShort || lacksTheUsualDecimals(row);
+      case DEADLINE -> isShort || cell.isEmpty();
+      case REFERENCE -> true;
+      case SECURITIES_ACCOUNT ->
+          cell.isEmpty() ? layout.text(row, Column.CASH_ACCOUNT).isEmpty() : !Aliases.isAlias(cell);
+      case CASH_ACCOUNT -> cell.isEmpty() ? hasCash : !Aliases.isAlias(cell);
+      case SETTLEMENT_DATE -> cell.isEmpty() || dateMayGoOn(cell, isShort);
+      case PRIORITY, INTERNAL, HOLD, BLOCK -> cell.isEmpty();
+    };
+  }
+
+  private boolean dateMayGoOn(String cell, boolean isShort) {
+    return cell.contains(":")
+        ? !ENDS_IN_ZONE.matcher(cell).find()
+        : isShort || datesHaveTimes || ENDS_IN_ONE_DIGIT.matcher(cell).find();
+  }
+
+  private boolean lacksTheUsualDecimals(CsvRecord row) {
+    return hasAmounts
+        && amountsAreInFull
+        && !amountsAreTotalled
+        && layout.text(row, Column.TICKET).isEmpty()
+        && !layout.text(row, Column.AMOUNT).isEmpty()
+        && !hasAmountInFull(row);
+  }
+
+  /** Whether it has just the decimals of its currency. */
+  private boolean hasAmountInFull(CsvRecord row) {
+    int scale = CsvInstructions.scale(layout.text(row, Column.CURRENCY));
+    return scale == 0 || NumberSpelling.decimals(layout.text(row, Column.AMOUNT)) == scale;
+  }
+
+  private static boolean endsInLineBreak(byte[] bytes) {
+    int end = bytes.length - 1;
+    while (end > 0 && BLANKS.indexOf(bytes[end]) >= 0) {
+      end--;
     }
+    return bytes[end] == '\n' || bytes[end] == '\r';
   }
 }

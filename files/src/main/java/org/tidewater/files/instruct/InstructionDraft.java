@@ -17,6 +17,7 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.api.text.SettlementDay;
+import org.tidewater.files.Encoding;
 import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
 import org.tidewater.protocol.value.Asset;
@@ -78,6 +79,7 @@ final class InstructionDraft {
     if (!has(Column.SETTLEMENT_DATE)) {
       require(Column.DEADLINE);
     }
+    check(Column.REFERENCE, Encoding::refuseGarbled);
     check(Column.REFERENCE, rules::checkReference);
     check(Column.SECURITIES_ACCOUNT, rules::checkAccount);
     check(Column.CASH_ACCOUNT, rules::checkAccount);

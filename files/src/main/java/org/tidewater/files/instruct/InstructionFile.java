@@ -13,10 +13,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.files.Claim;
+import org.tidewater.files.Encoding;
 import org.tidewater.files.FileException;
 import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
@@ -44,6 +47,7 @@ public final class InstructionFile {
   private final Checkers<Checked> checkers = new Checkers<>(this::add);
   private final ApiRules rules;
   private final Problems problems;
+  private final Tally tally;
   private final int maxRows;
   private final List<InstructionRow> rows = new ArrayList<>();
   private final Map<String, Use> uses = new HashMap<>();
@@ -53,6 +57,7 @@ public final class InstructionFile {
   private InstructionFile(String source, ApiRules rules, int maxRows) {
     this.rules = rules;
     this.problems = new Problems(source, checkers::catchUp);
+    this.tally = new Tally(problems);
     this.maxRows = maxRows;
   }
 
@@ -76,21 +81,32 @@ public final class InstructionFile {
    * @param source what error messages call the file
    */
   public static List<InstructionRow> read(
-      String source, byte[] bytes, Conventions conventions, ApiRules rules, int maxRows) {
+      String source,
+      byte[] bytes,
+      Conventions conventions,
+      Declared declared,
+      ApiRules rules,
+      int maxRows) {
     InstructionFile file = new InstructionFile(source, rules, maxRows);
     Problems problems = file.problems;
     if (bytes.length == 0) {
       throw problems.stop(0, "the file is empty");
     } else if (WORKBOOK.matcher(start(bytes)).lookingAt()) {
       throw problems.stop(0, "this is a workbook or an archive; save the sheet as \"CSV UTF-8\"");
-    } else if (isXml(bytes)) {
-      conventions.refuseForXml(problems);
-      Sese023.read(bytes, problems, file::check);
-    } else {
-      new CsvInstructions(conventions, rules)
-          .read(bytes, problems, draft -> file.check(COLUMNS, () -> draft));
     }
-    return file.finish();
+    Encoding.checkMark(bytes, problems);
+    if (declared.encoding() != null) {
+      Encoding.check(bytes, declared.encoding(), "Content-Type", problems);
+    }
+    if (isXml(bytes)) {
+      conventions.refuseForXml(problems);
+      Sese023.read(bytes, conventions.ignoredElements(), problems, file::check, file::claim);
+    } else {
+      conventions.refuseForCsv(problems);
+      new CsvInstructions(conventions, declared, rules)
+          .read(bytes, problems, draft -> file.check(COLUMNS, () -> draft), file::claim);
+    }
+    return file.finish(declared);
   }
 
   /** Whether it would be read as a sese.023. */
@@ -109,6 +125,11 @@ public final class InstructionFile {
           InstructionDraft draft = drafting.get();
           return new Checked(draft, draft.finish(rules));
         });
+  }
+
+  private void claim(Claim claim) {
+    checkers.catchUp();
+    tally.check(claim);
   }
 
   private void add(Checked checked) {
@@ -137,6 +158,7 @@ public final class InstructionFile {
       }
       return;
     }
+    tally.add(instruction);
     InstructionRow row = new InstructionRow(draft.number(), instruction);
     Block block = blocks.get(instruction.reference());
     if (!inBlock) {
@@ -148,8 +170,14 @@ public final class InstructionFile {
     }
   }
 
-  private List<InstructionRow> finish() {
+  private List<InstructionRow> finish(Declared declared) {
     checkers.catchUp();
+    new TreeMap<>(declared.totals())
+        .forEach(
+            (total, figure) -> tally.check(new Claim(total, List.of(figure), "the sender", 0)));
+    if (declared.totalsRequired()) {
+      tally.requireTotals();
+    }
     for (Block block : blocks.values()) {
       InstructionRow whole = block.finish(rules, problems);
       if (whole != null) {

@@ -77,6 +77,14 @@ final class NumberSpelling {
     return (open ? settle(text, scale, separator) : fitting.getFirst()).plain(digits);
   }
 
+  /** As {@link #plain}, for a figure whose length nothing else limits. */
+  String plainTotal(String text, int scale, char separator) {
+    if (text.length() > MAX_LENGTH) {
+      throw new IllegalArgumentException("a number has at most " + MAX_LENGTH + " characters");
+    }
+    return plain(text, scale, separator);
+  }
+
   /** As {@link #plain}, but any reading will do, even one that the file or the user rules out. */
   String anyReading(String text, int scale, char separator) {
     try {
@@ -146,6 +154,12 @@ final class NumberSpelling {
         && text.charAt(point) == '.'
         && isWhole(text.substring(0, point))
         && isWhole(text.substring(point + 1));
+  }
+
+  /** How many digits follow the last point or comma. */
+  static int decimals(String number) {
+    int mark = Math.max(number.lastIndexOf('.'), number.lastIndexOf(','));
+    return mark < 0 ? 0 : number.length() - mark - 1;
   }
 
   static boolean fits(String text, DecimalMark mark) {

@@ -5,16 +5,21 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.files.Problems;
+import org.tidewater.files.Total;
 import org.tidewater.files.csv.CsvRow;
 
 /**
  * Finds numbers that an unquoted comma may have split. In a row that leaves its last cell out, such
  * a number makes the width look right. So the row is read again with those cells joined, and is
- * refused if that gives another instruction.
+ * refused if that gives another instruction, unless some arithmetic shows which is meant.
  */
 final class RunOns {
   /** A row that can be joined in more ways is refused untried. */
@@ -22,19 +27,23 @@ final class RunOns {
 
   private static final int MAX_GROUPS = 8;
   private static final int MAX_DECIMALS = 3;
+  private static final Pattern NUMBER = Pattern.compile("\\d{1,30}(\\.\\d{1,30})?");
 
   /** A row with some cells joined. {@code position} is that of the first {@code number} made. */
   private record Reading(List<String> cells, int position, String number) {}
 
   private final ColumnLayout layout;
-  private final RowShapes shapes;
+  private final RowWitnesses witnesses;
+  private final Set<Total> totalled;
   private final List<Integer> numberPositions;
   private final int pricePosition;
   private final int serialPosition;
 
-  RunOns(ColumnLayout layout, RowShapes shapes) {
+  /** {@code totalled} has the totals that are stated for the file. */
+  RunOns(ColumnLayout layout, RowWitnesses witnesses, Set<Total> totalled) {
     this.layout = layout;
-    this.shapes = shapes;
+    this.witnesses = witnesses;
+    this.totalled = totalled;
     numberPositions = layout.header().separator() == ',' ? layout.numberPositions() : List.of();
     pricePosition = layout.pricePosition();
     serialPosition =
@@ -42,14 +51,8 @@ final class RunOns {
   }
 
   /** For each row, before any is checked. */
-  void observe(CsvRecord row, BitSet quoted) {
-    shapes.noteWidth(layout, row);
-    if (serialPosition >= 0) {
-      shapes.noteSerial(CsvRow.text(row, serialPosition));
-    }
-    if (mayRunOn(row) && readings(row, quoted).isEmpty()) {
-      shapes.add(layout, row, layout.lastAnchor(row) + 1);
-    }
+  void observe(CsvRecord row) {
+    witnesses.note(layout, row, serialPosition);
   }
 
   /** {@code reader} gives the instruction that some cells make, or null if they make none. */
@@ -59,19 +62,23 @@ final class RunOns {
       Function<List<String>, @Nullable InstructionRequest> reader,
       InstructionDraft draft) {
     List<Reading> readings = mayRunOn(row) ? readings(row, quoted) : List.of();
-    if (readings.isEmpty() || isBorneOut(row, readings.getFirst().position)) {
+    if (readings.isEmpty() || isBorneOut(row)) {
       return;
     }
     InstructionRequest asWritten = reader.apply(row.getFields());
     for (Reading reading : readings) {
       InstructionRequest joined = isLikely(reading) ? reader.apply(reading.cells) : null;
-      if (readings.size() > MAX_READINGS || (joined != null && !joined.equals(asWritten))) {
+      if (readings.size() > MAX_READINGS || (joined != null && !isRuledOut(joined, asWritten))) {
         Column column = layout.read(reading.position);
         draft.refuse(
             column == null ? layout.header().titles().get(reading.position) : column.title(),
             Problems.quote(reading.number)
                 + " may be one number that runs on into the next cell; quote that number, or if"
-                + " they are several, quote each");
+                + " they are several, quote each, or give "
+                + (column == Column.QUANTITY
+                    ? "--quantity-total (quantity_total"
+                    : "--control-total (control_total")
+                + " in the API)");
         return;
       }
     }
@@ -81,25 +88,30 @@ final class RunOns {
     return !numberPositions.isEmpty() && numberPositions.getLast() > layout.lastAnchor(row);
   }
 
-  /** In a file whose rows are all full, its other rows or its own price can speak for a row. */
-  private boolean isBorneOut(CsvRecord row, int from) {
-    if (shapes.leavesCellsOut()) {
-      return false;
-    }
-    if (shapes.hasSerialsInPlace()) {
-      return true;
-    }
+  /** In a file whose rows are all full, its serial numbers or a row's price can speak for it. */
+  private boolean isBorneOut(CsvRecord row) {
+    return !witnesses.leavesCellsOut() && (witnesses.hasSerialsInPlace() || addsUp(row));
+  }
+
+  private boolean addsUp(CsvRecord row) {
     String quantity = layout.text(row, Column.QUANTITY);
     String amount = layout.text(row, Column.AMOUNT);
     String price = pricePosition < 0 ? "" : CsvRow.text(row, pricePosition);
-    if (!List.of(quantity, amount, price).stream().allMatch(RowShapes::isNumber)) {
-      return shapes.hasTheLikeOf(layout, row, from);
+    if (!Stream.of(quantity, amount, price).allMatch(NUMBER.asMatchPredicate())) {
+      return false;
     }
-    BigDecimal paid = new BigDecimal(amount);
-    BigDecimal gap = new BigDecimal(quantity).multiply(new BigDecimal(price)).subtract(paid).abs();
-    // Fees can explain a tenth. A price that is further out speaks against the row.
-    return gap.compareTo(BigDecimal.ONE) < 0
-        || (gap.compareTo(paid.movePointLeft(1)) < 0 && shapes.hasTheLikeOf(layout, row, from));
+    BigDecimal cost = new BigDecimal(quantity).multiply(new BigDecimal(price));
+    return cost.subtract(new BigDecimal(amount)).abs().compareTo(BigDecimal.ONE) < 0;
+  }
+
+  /** The row as written is held to the totals, so a reading that would change one is not meant. */
+  private boolean isRuledOut(InstructionRequest joined, @Nullable InstructionRequest asWritten) {
+    return asWritten != null
+        && (joined.equals(asWritten)
+            || (totalled.contains(Total.CONTROL_TOTAL)
+                && !Objects.equals(joined.amount(), asWritten.amount()))
+            || (totalled.contains(Total.QUANTITY_TOTAL)
+                && !Objects.equals(joined.quantity(), asWritten.quantity())));
   }
 
   /** Nobody gives decimals to shares and none to their price, as 100,250.00,7 would if joined. */
@@ -159,7 +171,7 @@ final class RunOns {
       return true;
     }
     // Shares have no decimals, and a lone digit is at home under a title such as priority.
-    int decimals = RowShapes.decimals(text);
+    int decimals = NumberSpelling.decimals(text);
     return NumberSpelling.fits(text, DecimalMark.COMMA)
         && decimals <= MAX_DECIMALS
         && (layout.read(start) != Column.QUANTITY || text.endsWith(",00"))

@@ -11,12 +11,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.tidewater.api.json.InstructionRequest.Side;
 import org.tidewater.api.text.SettlementDay;
+import org.tidewater.files.Claim;
 import org.tidewater.files.Problems;
 import org.tidewater.files.iso.Aliases;
 import org.tidewater.files.iso.Element;
@@ -82,14 +84,20 @@ final class Sese023 {
 
   /** Gives the action each message's size, and a step that any thread may take to draft it. */
   static void read(
-      byte[] bytes, Problems problems, BiConsumer<Integer, Supplier<InstructionDraft>> action) {
+      byte[] bytes,
+      List<String> ignored,
+      Problems problems,
+      BiConsumer<Integer, Supplier<InstructionDraft>> action,
+      Consumer<Claim> claims) {
     Messages.read(
         bytes,
         "sese.023",
         ROOT,
+        ignored,
         problems,
         (number, message) ->
-            action.accept(message.size(), () -> new Sese023(number, message).draft()));
+            action.accept(message.size(), () -> new Sese023(number, message).draft()),
+        claims);
   }
 
   private InstructionDraft draft() {

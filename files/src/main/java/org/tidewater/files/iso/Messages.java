@@ -7,12 +7,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import javax.xml.XMLConstants;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
+import org.tidewater.files.Claim;
 import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
 
@@ -35,12 +37,10 @@ public final class Messages {
   /** How ISO 20022 names its requests and reports on securities, for those with no namespace. */
   private static final Pattern MESSAGE_NAME = Pattern.compile("Scties[A-Z]\\w*(Req|Advc|Conf|Rpt)");
 
-  private static final Pattern MESSAGE_AS_TEXT = Pattern.compile("<(\\w+:)?(Document|Scties[A-Z])");
-
   private final XMLStreamReader xml;
   private final Encodings encodings;
   private final Problems problems;
-  private final Wrappers wrappers = new Wrappers();
+  private final Wrappers wrappers;
   private long number;
   private int elements;
 
@@ -50,9 +50,10 @@ public final class Messages {
   private long beforeBareHeader = -1;
   private boolean headersLead;
 
-  private Messages(XMLStreamReader xml, Problems problems) {
+  private Messages(XMLStreamReader xml, byte[] bytes, Wrappers wrappers, Problems problems) {
+    this.wrappers = wrappers;
     this.xml = xml;
-    this.encodings = new Encodings(xml.getEncoding());
+    this.encodings = new Encodings(xml, bytes, problems);
     this.problems = problems;
   }
 
@@ -61,11 +62,24 @@ public final class Messages {
    *
    * @param kind such as {@code sese.023}
    * @param root the element that a Document of that kind holds
+   * @param ignored elements of a wrapper that the user says have no bearing on settlement
+   * @param claims is given each total that a wrapper states, after the last message in it
    */
   public static void read(
-      byte[] bytes, String kind, String root, Problems problems, BiConsumer<Long, Element> action) {
+      byte[] bytes,
+      String kind,
+      String root,
+      List<String> ignored,
+      Problems problems,
+      BiConsumer<Long, Element> action,
+      Consumer<Claim> claims) {
     try {
-      new Messages(new BoundedReader(factory(), bytes), problems).scan(kind, root, action);
+      new Messages(
+              new BoundedReader(factory(), bytes),
+              bytes,
+              new Wrappers(ignored, problems, claims),
+              problems)
+          .scan(kind, root, action);
     } catch (XMLStreamException | WstxLazyException e) {
       throw problems.stop(0, explain(e));
     }
@@ -78,12 +92,13 @@ public final class Messages {
         case XMLStreamConstants.DTD ->
             throw problems.stop(0, "a DOCTYPE is not allowed, as no DTD or entity is ever loaded");
         case XMLStreamConstants.START_DOCUMENT -> encodings.next(xml.getCharacterEncodingScheme());
-        case XMLStreamConstants.CHARACTERS -> refuseMessageAsText();
+        case XMLStreamConstants.CHARACTERS -> wrappers.text(xml.getText().strip(), number);
         case XMLStreamConstants.START_ELEMENT -> enter(kind, root, action);
-        case XMLStreamConstants.END_ELEMENT -> leave(kind);
+        case XMLStreamConstants.END_ELEMENT -> wrappers.leave(number);
         default -> {}
       }
     }
+    wrappers.finish();
     if (number == 0) {
       throw problems.stop(0, "there is no " + kind + " message (" + root + ") in this XML");
     }
@@ -101,17 +116,14 @@ public final class Messages {
       document(kind, root, action);
     } else if (Header.NAMES.contains(name) || name.equals(Header.COPY)) {
       header(kind);
-    } else if (name.equals(root) || isOtherMessage(kind)) {
+    } else if (name.equals(root) || (isOtherMessage(kind) && !wrappers.ignores(name))) {
       offer(kind, root, action);
     } else {
       wrappers.enter(name, number);
+      for (Element attribute : attributes()) {
+        wrappers.value(attribute.name().substring(1), attribute.text(), number);
+      }
     }
-  }
-
-  private void leave(String kind) {
-    wrappers
-        .leave(number)
-        .ifPresent(name -> problems.add(otherKind(++number, kind, Problems.quote(name))));
   }
 
   private static Problem otherKind(long number, String kind, String found) {
@@ -125,22 +137,16 @@ public final class Messages {
     for (int event = xml.next(); event != XMLStreamConstants.END_ELEMENT; event = xml.next()) {
       if (event == XMLStreamConstants.START_ELEMENT) {
         offer(kind, root, action);
-      } else if (event == XMLStreamConstants.CHARACTERS) {
-        refuseMessageAsText();
+      } else if (event == XMLStreamConstants.CHARACTERS && !xml.isWhiteSpace()) {
+        problems.add(
+            new Problem(
+                ++number,
+                "",
+                "this Document holds text, such as CDATA or base64; give its message as plain XML"));
       }
     }
     if (number == before) {
       problems.add(new Problem(++number, "", "this Document is empty"));
-    }
-  }
-
-  private void refuseMessageAsText() {
-    if (!xml.isWhiteSpace()
-        && (MESSAGE_AS_TEXT.matcher(xml.getText()).find()
-            || Wrappers.quotesMessage(xml.getText()))) {
-      problems.add(
-          new Problem(
-              ++number, "", "this message is in CDATA or escaped text; give it as plain XML"));
     }
   }
 
@@ -191,15 +197,7 @@ public final class Messages {
       throw problems.stop(number, "a message has at most " + MAX_ELEMENTS_IN_MESSAGE + " elements");
     }
     String name = xml.getLocalName();
-    List<Element> children = new ArrayList<>();
-    for (int i = 0; i < xml.getAttributeCount(); i++) {
-      if (XMLConstants.W3C_XML_SCHEMA_INSTANCE_NS_URI.equals(xml.getAttributeNamespace(i))) {
-        continue;
-      }
-      children.add(
-          new Element(
-              "@" + xml.getAttributeLocalName(i), xml.getAttributeValue(i).strip(), List.of()));
-    }
+    List<Element> children = attributes();
     String text = "";
     for (int event = xml.next(); event != XMLStreamConstants.END_ELEMENT; event = xml.next()) {
       if (event == XMLStreamConstants.START_ELEMENT) {
@@ -212,6 +210,18 @@ public final class Messages {
       }
     }
     return new Element(name, encodings.certain(text.strip()), children);
+  }
+
+  private List<Element> attributes() {
+    List<Element> attributes = new ArrayList<>();
+    for (int i = 0; i < xml.getAttributeCount(); i++) {
+      if (!XMLConstants.W3C_XML_SCHEMA_INSTANCE_NS_URI.equals(xml.getAttributeNamespace(i))) {
+        attributes.add(
+            new Element(
+                "@" + xml.getAttributeLocalName(i), xml.getAttributeValue(i).strip(), List.of()));
+      }
+    }
+    return attributes;
   }
 
   private static String explain(Exception failure) {

@@ -19,6 +19,7 @@ import org.tidewater.files.FileException;
 import org.tidewater.files.instruct.Conventions;
 import org.tidewater.files.instruct.DateOrder;
 import org.tidewater.files.instruct.DecimalMark;
+import org.tidewater.files.instruct.Declared;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.InstructionRow;
 
@@ -128,7 +129,8 @@ class CsvInstructionsTest {
   @Test
   void optionsSettleWhatTheFileLeavesOpen() {
     Conventions berlin =
-        new Conventions(DecimalMark.COMMA, DateOrder.DMY, ZoneId.of("Europe/Berlin"), List.of());
+        new Conventions(
+            DecimalMark.COMMA, DateOrder.DMY, ZoneId.of("Europe/Berlin"), List.of(), List.of());
 
     assertThat(read(file(";", "1.000", "10", "01/02/2030 17:00"), berlin).getFirst())
         .containsEntry("quantity", "1000")
@@ -251,7 +253,8 @@ class CsvInstructionsTest {
   }
 
   private static List<Map<String, String>> read(byte[] bytes, Conventions conventions) {
-    return InstructionFile.read("trades.csv", bytes, conventions, new FileRules(), MAX_ROWS)
+    return InstructionFile.read(
+            "trades.csv", bytes, conventions, Declared.NOTHING, new FileRules(), MAX_ROWS)
         .stream()
         .map(InstructionRow::columns)
         .toList();

@@ -13,11 +13,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.files.FileException;
 import org.tidewater.files.instruct.Conventions;
 import org.tidewater.files.instruct.DateOrder;
 import org.tidewater.files.instruct.DecimalMark;
+import org.tidewater.files.instruct.Declared;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.InstructionRow;
 
@@ -268,9 +268,7 @@ class CsvMeaningTest {
         .hasMessageContainingAll("row 3, amount", "cut off");
   }
 
-  /** A whole file that ends with no line break can have the very same bytes. */
   @Test
-  @ExpectedToFail(value = "cut-off-only-row", withExceptions = AssertionError.class)
   void aCutInsideTheLastCellOfAFullRowIsRefused() {
     assertThatThrownBy(() -> parse(HEADER + ",hold\n" + A + ",", Conventions.DEFAULT))
         .hasMessageContaining("cut off");
@@ -325,14 +323,13 @@ class CsvMeaningTest {
   @Test
   void aRunOnIsRefusedEvenIfTheJoinedNumberWouldBeRefusedToo() {
     refused("quote that", HEADER + ",Notes", A.replace("USD", "KWD").replace("2500.00", "12,500"));
-    Conventions point = new Conventions(DecimalMark.POINT, null, ZoneOffset.UTC, List.of());
+    Conventions point =
+        new Conventions(DecimalMark.POINT, null, ZoneOffset.UTC, List.of(), List.of());
     assertThatThrownBy(() -> read(point, HEADER + ",Notes", A.replace("2500.00", "2500,50")))
         .hasMessageContaining("quote that");
   }
 
-  /** A whole export with such ids can have the very same bytes. */
   @Test
-  @ExpectedToFail(value = "run-on-number-accepted", withExceptions = AssertionError.class)
   void aRunOnThatLooksLikeTheOtherRowsIsRefused() {
     refused(
         "quote that",
@@ -351,7 +348,7 @@ class CsvMeaningTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"Line No, 8, 1", "Trade ID, 77123, 311"})
+  @CsvSource({"Line No, 8, 1", "Trade ID, 77123, 1"})
   void regularSerialNumbersShowThatEveryRowIsWhole(String title, int first, int step) {
     List<String> lines = new ArrayList<>(List.of(HEADER + "," + title));
     for (int n = 0; n < 6; n++) {
@@ -425,7 +422,8 @@ class CsvMeaningTest {
 
   @Test
   void theOrderOfADateIsTakenFromTheUserOrFromDatesLikeIt() {
-    Conventions dayFirst = new Conventions(null, DateOrder.DMY, ZoneOffset.UTC, List.of());
+    Conventions dayFirst =
+        new Conventions(null, DateOrder.DMY, ZoneOffset.UTC, List.of(), List.of());
     assertThat(read(dayFirst, HEADER + ",ISD", A + ",18-03-31").getFirst())
         .containsEntry("settlement_date", "2031-03-18");
     assertThat(read(HEADER + ",ISD", A + ",01.03.2031", B + ",3/19/2031").getFirst())
@@ -440,7 +438,7 @@ class CsvMeaningTest {
     "2031-03-18T21:00:00-05:00, UTC, 2031-03-19T02:00:00Z, 2031-03-19T23:59:59Z"
   })
   void theCutOffIsThatOfTheDayAsWritten(String cell, String zone, String opens, String deadline) {
-    Conventions local = new Conventions(null, null, ZoneId.of(zone), List.of());
+    Conventions local = new Conventions(null, null, ZoneId.of(zone), List.of(), List.of());
     String row = A.replace("2031-03-20T17:00:00Z", cell);
     assertThat(read(local, HEADER.replace("deadline", "settlement_date"), row).getFirst())
         .containsEntry("settlement_date", opens)
@@ -489,14 +487,14 @@ class CsvMeaningTest {
 
   @Test
   void anOptionForCsvIsRefusedWithXml() {
-    Conventions tokyo = new Conventions(null, null, ZoneId.of("Asia/Tokyo"), List.of());
+    Conventions tokyo = new Conventions(null, null, ZoneId.of("Asia/Tokyo"), List.of(), List.of());
     assertThatThrownBy(() -> parse("<Document/>", tokyo)).hasMessageContaining("--zone");
     assertThatThrownBy(() -> parse("<Document/>", ignoring("x")))
         .hasMessageContaining("--ignore-columns");
   }
 
   private static Conventions ignoring(String title) {
-    return new Conventions(null, null, ZoneOffset.UTC, List.of(title));
+    return new Conventions(null, null, ZoneOffset.UTC, List.of(title), List.of());
   }
 
   private static void refused(String reason, String... lines) {
@@ -520,7 +518,8 @@ class CsvMeaningTest {
   }
 
   private static List<Map<String, String>> parse(String text, Conventions conventions) {
-    return InstructionFile.read("f.csv", text.getBytes(UTF_8), conventions, new FileRules(), 10)
+    return InstructionFile.read(
+            "f.csv", text.getBytes(UTF_8), conventions, Declared.NOTHING, new FileRules(), 10)
         .stream()
         .map(InstructionRow::columns)
         .toList();

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.tidewater.files.FileException;
 import org.tidewater.files.instruct.Conventions;
+import org.tidewater.files.instruct.Declared;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.InstructionRow;
 
@@ -93,7 +94,7 @@ class RandomCsvTest {
       List<InstructionRow> meant = sheet.meant();
       for (int length = text.indexOf('\n'); length < text.length(); length++) {
         String cut = text.substring(0, length);
-        List<InstructionRow> rows = sheet.endsInLastColumn(cut) ? null : read(cut);
+        List<InstructionRow> rows = sheet.endsInAMatchedTerm(cut) ? null : read(cut);
         if (rows != null) {
           assertThat(rows).as("seed %d:%n%s", seed, cut).isEqualTo(meant.subList(0, rows.size()));
         }
@@ -104,7 +105,7 @@ class RandomCsvTest {
   private static @Nullable List<InstructionRow> read(String text) {
     try {
       return InstructionFile.read(
-          "f", text.getBytes(UTF_8), Conventions.DEFAULT, new FileRules(), 9);
+          "f", text.getBytes(UTF_8), Conventions.DEFAULT, Declared.NOTHING, new FileRules(), 9);
     } catch (FileException _) {
       return null;
     }
@@ -180,7 +181,12 @@ class RandomCsvTest {
 
     List<InstructionRow> meant() {
       return InstructionFile.read(
-          "f", plain(false).getBytes(UTF_8), Conventions.DEFAULT, new FileRules(), 9);
+          "f",
+          plain(false).getBytes(UTF_8),
+          Conventions.DEFAULT,
+          Declared.NOTHING,
+          new FileRules(),
+          9);
     }
 
     /** As the API spells each value: in quotes between commas, or bare between bars. */
@@ -211,10 +217,11 @@ class RandomCsvTest {
       return text.toString();
     }
 
-    /** There a cut can leave the very bytes of another whole file. */
-    boolean endsInLastColumn(String cut) {
+    /** A cut there leaves another number or time, which the other side's terms then refuse. */
+    boolean endsInAMatchedTerm(String cut) {
       String row = cut.substring(cut.lastIndexOf('\n') + 1).replaceAll("\"[^\"]*\"?", "");
-      return row.chars().filter(c -> c == locale.separator.charAt(0)).count() == titles.size() - 1;
+      return List.of("quantity", "amount", "deadline").contains(titles.getLast())
+          && row.chars().filter(c -> c == locale.separator.charAt(0)).count() == titles.size() - 1;
     }
 
     private String spell(String title, Object value) {

@@ -20,11 +20,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.files.FileException;
 import org.tidewater.files.Problem;
 import org.tidewater.files.instruct.Conventions;
+import org.tidewater.files.instruct.Declared;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.protocol.value.Secret;
@@ -397,7 +397,7 @@ class Sese023Test {
         "Meta/TxId=1",
         "GrpHdr/MsgId=1",
         "AckReq=true",
-        "RoutingInstr/QueueId=7",
+        "RoutingHdr/QueueId=7",
         "PyldDesc/PyldData/PyldIdr=1",
         "Trailer/Count=1"
       })
@@ -406,11 +406,11 @@ class Sese023Test {
 
     assertThat(read("<SttlmInstr><MsgId>1</MsgId>" + note + SALE + note + "</SttlmInstr>"))
         .isEqualTo(read(SALE));
-    assertThat(read("<All><![CDATA[" + note + "]]>" + SALE + "</All>")).isEqualTo(read(SALE));
+    assertThatThrownBy(() -> read("<All><![CDATA[" + note + "]]>" + SALE + "</All>"))
+        .hasMessageContaining("was not read");
   }
 
   @Test
-  @ExpectedToFail(value = "bare-iso-instruction-skipped", withExceptions = AssertionError.class)
   void aBareMessageWithANameOfNoUsualFormIsRefused() {
     assertThatThrownBy(() -> read(SALE + element("RsltnOfInvstgtn/Assgnmt/Id=2")))
         .hasMessageContaining("row 2");
@@ -509,6 +509,7 @@ class Sese023Test {
         "trades.xml",
         text.getBytes(UTF_8),
         Conventions.DEFAULT,
+        Declared.NOTHING,
         new FileRules(),
         InstructionFile.MAX_ROWS);
   }
@@ -518,6 +519,7 @@ class Sese023Test {
   }
 
   private static List<InstructionRow> rows(byte[] bytes) {
-    return InstructionFile.read("trades.xml", bytes, Conventions.DEFAULT, new FileRules(), 10);
+    return InstructionFile.read(
+        "trades.xml", bytes, Conventions.DEFAULT, Declared.NOTHING, new FileRules(), 10);
   }
 }

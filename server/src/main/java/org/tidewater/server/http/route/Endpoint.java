@@ -201,7 +201,17 @@ public enum Endpoint {
       case BALANCES ->
           List.of("account", "asset", "tree", "levels", "cursor", "limit", "all", "consistency");
       case UPLOAD ->
-          List.of("dry_run", "format", "decimal_mark", "date_order", "zone", "ignore_columns");
+          List.of(
+              "dry_run",
+              "format",
+              "decimal_mark",
+              "date_order",
+              "zone",
+              "count",
+              "control_total",
+              "quantity_total",
+              "ignore_elements",
+              "ignore_columns");
 
       case ADVICES -> List.of("after", "limit", "client", "consistency");
       case HOLDINGS -> List.of("account", "limit");

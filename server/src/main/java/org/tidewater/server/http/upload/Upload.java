@@ -9,17 +9,23 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.math.BigDecimal;
+import java.nio.charset.Charset;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
@@ -28,9 +34,11 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.Wire;
 import org.tidewater.files.FileException;
 import org.tidewater.files.Problem;
+import org.tidewater.files.Total;
 import org.tidewater.files.instruct.Conventions;
 import org.tidewater.files.instruct.DateOrder;
 import org.tidewater.files.instruct.DecimalMark;
+import org.tidewater.files.instruct.Declared;
 import org.tidewater.files.instruct.FileAnswers;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.InstructionRow;
@@ -60,6 +68,7 @@ public final class Upload implements Body {
   private final boolean dryRun;
   private final Format format;
   private final Conventions conventions;
+  private final Declared declared;
   private final UploadRoom room = UploadRoom.SHARED;
   private final long roomTaken;
   private final ScheduledFuture<?> timer;
@@ -80,9 +89,9 @@ public final class Upload implements Body {
             request.choice("decimal_mark", DecimalMark.values()),
             request.choice("date_order", DateOrder.values()),
             Objects.requireNonNullElse(request.parameter("zone", Upload::zone), ZoneOffset.UTC),
-            Objects.requireNonNullElse(
-                request.parameter("ignore_columns", titles -> List.of(titles.split(",", -1))),
-                List.of()));
+            names(request, "ignore_columns"),
+            names(request, "ignore_elements"));
+    declared = new Declared(totals(request), encoding(request), false);
     roomTaken =
         room.take(request.headers().getInt(HttpHeaderNames.CONTENT_LENGTH, room.maxBytes()));
     reply.noteOwnRoom();
@@ -182,7 +191,8 @@ public final class Upload implements Body {
   private HttpHeaders answer(SideJob sideJob, ByteChunks out) {
     List<InstructionRow> rows =
         AliasSearch.resolve(
-            InstructionFile.read("file", file.take(), conventions, new FileRules(), room.maxRows()),
+            InstructionFile.read(
+                "file", file.take(), conventions, declared, new FileRules(), room.maxRows()),
             caller.confine("account", null),
             sideJob);
     FileSubmission submission =
@@ -231,6 +241,27 @@ public final class Upload implements Body {
                 + problems.getFirst()
                 + more),
         problems);
+  }
+
+  private static List<String> names(Request request, String parameter) {
+    return Objects.requireNonNullElse(
+        request.parameter(parameter, names -> List.of(names.split(",", -1))), List.of());
+  }
+
+  private static Map<Total, BigDecimal> totals(Request request) {
+    Map<Total, BigDecimal> totals = new EnumMap<>(Total.class);
+    for (Total total : Total.values()) {
+      BigDecimal figure = request.parameter(total.parameter(), total::parse);
+      if (figure != null) {
+        totals.put(total, figure);
+      }
+    }
+    return totals;
+  }
+
+  private static @Nullable Charset encoding(Request request) {
+    String type = request.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
+    return HttpUtil.getCharset(type.replace("\"", ""), null);
   }
 
   private static ZoneId zone(String name) {

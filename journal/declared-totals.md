@@ -1,0 +1,46 @@
+# Declared totals
+
+## The problem
+
+0.3.0 told a damaged file from a whole one by how it looked. Three expected failures showed the limit: a cut last cell, a split number that looked like an id,
+and an ISO message with an unusual name. In each, a whole file could have the very same bytes. Every further guess had mended one side and broken the other.
+Meanwhile a file's own `NbOfTxs`, `Record count` and encoding were passed over.
+
+## Totals
+
+| Option | Verdict |
+|---|---|
+| A digest of the file | Sees everything, but no spreadsheet makes one, and it is mostly computed from the copy that is already cut |
+| A trailer of our own design | No existing export has it, and a cut removes it |
+| A count and sums, in the file or beside it | Chosen. Back offices already produce them, and they come from the source's records |
+
+Amounts are added across currencies, as ISO 20022's `CtrlSum` does. `Tally` keeps running sums, so each batch of an XML file is checked by one subtraction.
+
+## The last cell
+
+| Option | Verdict |
+|---|---|
+| Demand a final line break | Refuses whole files from every program that writes none |
+| Ask the ledger whether a longer account exists | `--check` has no ledger, and the same file would pass one day and fail the next |
+| Decide by column | Chosen. A side, an ISIN, a ticket or a flag has no valid start. An account, a reference and an empty optional cell do |
+
+A cut quantity, amount or deadline is valid too, but the other side states those, so it cannot settle. Refusing them would refuse every file that ends in yen.
+`RandomCsvTest` cuts its files at every byte. It used to excuse the whole last column, and now excuses only those three.
+
+## Run-on numbers
+
+The shapes of other rows, ids of one length and a price within a tenth each spoke for a row. All three are gone. What is left is arithmetic.
+The cost falls on an export whose quantity and amount come after its last date or code, and before an id that does not count up: a row such as `10,750,77123` is refused until a total is stated.
+
+## What a wrapper may hold
+
+| Option | Verdict |
+|---|---|
+| Know messages by their names (0.3.0) | A gap in the list loses a message in silence |
+| Refuse all that is not a message | Refuses every real envelope |
+| Pass over headers, signatures and single short values, and refuse the rest by name | Chosen. As with columns, a gap in the list costs an error and never a trade |
+
+## Garbled references
+
+UTF-8 that was read as Windows-1252 can be turned back, so the error quotes what was meant. The first rule, that the bytes are valid UTF-8, would have refused `CAFÉ–1`, whose two
+characters happen to make one rare letter. Letters that a program has replaced by `?` cannot be told from a reference that has one.
