@@ -22,6 +22,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.Credential;
 import org.tidewater.server.config.Heap;
+import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.disk.Folders;
 import org.tidewater.server.disk.PrivateFiles;
 import org.tidewater.server.pki.Authority;
@@ -193,6 +194,18 @@ public record NetworkFolder(Path path) {
   /** The authorities' private keys, which no process needs. */
   public Path authorities() {
     return path.resolve("authorities");
+  }
+
+  /** The operator's own copy, which outlives its machines. */
+  public Path ledgerKeysFile(String operator) {
+    return authorities().resolve(operator + "." + LedgerKeys.FILE);
+  }
+
+  /** Draws a key for each of a new operator's ledgers. */
+  public LedgerKeys drawLedgerKeys(String operator, List<LedgerName> ledgers) throws IOException {
+    LedgerKeys keys = LedgerKeys.NONE.drawnFor(ledgers);
+    PrivateFiles.write(ledgerKeysFile(operator), ConfigFiles.toJson(keys));
+    return keys;
   }
 
   public List<Path> configFiles(Plan plan) {

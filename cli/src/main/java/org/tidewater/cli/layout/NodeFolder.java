@@ -18,6 +18,7 @@ import org.tidewater.server.config.Address;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.Credential;
 import org.tidewater.server.config.CredentialList;
+import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.config.OperatorConfig;
@@ -56,7 +57,8 @@ public record NodeFolder(Path path) {
       NodeConfig config,
       Identity identity,
       Function<String, X509Certificate> authorities,
-      List<Credential> allowed)
+      List<Credential> allowed,
+      LedgerKeys keys)
       throws IOException {
     PrivateFiles.createDirectories(path);
     new Known(path).noteFounder();
@@ -69,10 +71,11 @@ public record NodeFolder(Path path) {
     PrivateFiles.write(
         path.resolve(config.credentials()),
         ConfigFiles.toJson(new CredentialList(CredentialList.VERSION, allowed)));
+    PrivateFiles.write(path.resolve(LedgerKeys.FILE), ConfigFiles.toJson(keys));
     Files.writeString(path.resolve(NetworkFolder.CONFIG), ConfigFiles.toJson(config));
   }
 
-  /** Starts a successor's folder with all but the key and the data. */
+  /** Starts a successor's folder with all but the certificate's key and the data. */
   public void copyTo(Path target, NodeConfig config) throws IOException {
     List<String> names =
         new ArrayList<>(
@@ -80,6 +83,7 @@ public record NodeFolder(Path path) {
                 config.certificate(),
                 config.credentials(),
                 NetworkFolder.JVM_OPTIONS,
+                LedgerKeys.FILE,
                 Cards.GIVEN));
     config.operators().values().forEach(operator -> names.add(operator.authority()));
     if (Files.isDirectory(path.resolve(Known.FOLDER))) {

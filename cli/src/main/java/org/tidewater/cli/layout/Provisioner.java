@@ -19,6 +19,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.Credential;
 import org.tidewater.server.config.Heap;
+import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.pki.Authority;
 
 /** Writes a new network's folder: keys, a configuration for each process, and client profiles. */
@@ -28,6 +29,7 @@ public final class Provisioner {
   private final Plan plan;
   private final NodeConfigs configs;
   private final Map<String, Authority> authorities = new HashMap<>();
+  private final Map<String, LedgerKeys> keys = new HashMap<>();
   private final Map<LedgerName, Credential> credentials = new HashMap<>();
 
   /** Each process will listen on {@code listenHost} or, if that is null, on its machine's name. */
@@ -76,6 +78,7 @@ public final class Provisioner {
     Authority authority = new Authority(operator);
     authorities.put(operator, authority);
     folder.writeAuthority(operator, authority);
+    keys.put(operator, folder.drawLedgerKeys(operator, ledgers));
     for (LedgerName ledger : ledgers) {
       List<String> addresses =
           configs.places(ledger).stream().map(place -> place.loop().api().toString()).toList();
@@ -91,7 +94,8 @@ public final class Provisioner {
             operator -> authority(operator).identity().certificate(),
             process.ledgers().stream()
                 .map(ledger -> Objects.requireNonNull(credentials.get(ledger)))
-                .toList());
+                .toList(),
+            Objects.requireNonNull(keys.get(process.operator())));
   }
 
   private Authority authority(String operator) {

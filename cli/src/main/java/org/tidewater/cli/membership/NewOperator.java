@@ -41,6 +41,7 @@ import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.Credential;
 import org.tidewater.server.config.Heap;
 import org.tidewater.server.config.LedgerEntry;
+import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.config.OperatorConfig;
 import org.tidewater.server.pki.Authority;
@@ -121,6 +122,7 @@ final class NewOperator {
         processes.stream().map(process -> jvmOptions(process, cores, memoryGb)).toList();
     folder.createEmpty();
     folder.writeAuthority(name.value(), authority);
+    LedgerKeys keys = folder.drawLedgerKeys(name.value(), List.of(name));
     List<String> doors =
         processes.stream().map(process -> process.loops().getFirst().api().toString()).toList();
     Credential credential = folder.writeProfile(name.value(), name, doors);
@@ -130,7 +132,8 @@ final class NewOperator {
           configs.get(process.replica()).withMemoryAtLeast(Heap.limitFitting(options)),
           authority.issue(List.of(process.machine())),
           operator -> requireNonNull(trusted.get(operator)),
-          List.of(credential));
+          List.of(credential),
+          keys);
       Files.write(home.path().resolve(NetworkFolder.JVM_OPTIONS), options.get(process.replica()));
       Files.writeString(
           home.path().resolve(Cards.GIVEN),

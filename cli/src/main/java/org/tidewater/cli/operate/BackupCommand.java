@@ -1,6 +1,5 @@
 package org.tidewater.cli.operate;
 
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -13,14 +12,14 @@ import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.disk.WholeFile;
 import org.tidewater.cli.client.LedgerCommand;
 import org.tidewater.cli.local.Polling;
-import org.tidewater.replica.backup.BackupReader;
+import org.tidewater.replica.backup.BackupFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "backup",
     description = {
-      "Saves a whole ledger to a file, while it goes on serving.",
+      "Saves a whole ledger to an encrypted file, while it goes on serving.",
       "Needs an operator's credential."
     })
 public final class BackupCommand extends LedgerCommand {
@@ -38,14 +37,14 @@ public final class BackupCommand extends LedgerCommand {
         InputStream download = source(client, connector).operator().backUp().join()) {
       bytes = WholeFile.save(file, download::transferTo, this::verify);
     }
-    try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+    try (InputStream in = Files.newInputStream(file)) {
 
       print(
           Map.of("file", file.toString(), "bytes", bytes),
           "wrote "
               + file
               + ": "
-              + RestoreCommand.describe(new BackupReader(in).heading())
+              + RestoreCommand.describe(new BackupFile(in).heading())
               + ", "
               + bytes
               + " bytes");
@@ -54,8 +53,8 @@ public final class BackupCommand extends LedgerCommand {
   }
 
   private void verify(Path draft) throws IOException {
-    try (InputStream in = new BufferedInputStream(Files.newInputStream(draft))) {
-      BackupReader backup = new BackupReader(in);
+    try (InputStream in = Files.newInputStream(draft)) {
+      BackupFile backup = new BackupFile(in);
       backup.verify();
       if (holdsLaterBooksThan(backup)) {
         throw new IOException(
@@ -68,12 +67,12 @@ public final class BackupCommand extends LedgerCommand {
   /**
    * A ledger that has lost its disks may serve empty books, and this file may be all that is left.
    */
-  private boolean holdsLaterBooksThan(BackupReader backup) {
-    try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
-      BackupReader present = new BackupReader(in);
-      String owner = present.enclosures().owner();
+  private boolean holdsLaterBooksThan(BackupFile backup) {
+    try (InputStream in = Files.newInputStream(file)) {
+      BackupFile present = new BackupFile(in);
+      String owner = present.owner();
       return present.heading().ledger().equals(backup.heading().ledger())
-          && (owner.isEmpty() || owner.equals(backup.enclosures().owner()))
+          && (owner.isEmpty() || owner.equals(backup.owner()))
           && present.heading().position().index() > backup.heading().position().index();
     } catch (IOException _) {
       // There is no backup there to lose.

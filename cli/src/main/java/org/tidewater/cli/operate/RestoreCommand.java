@@ -2,7 +2,6 @@ package org.tidewater.cli.operate;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -14,7 +13,7 @@ import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.backup.Backup;
-import org.tidewater.replica.backup.BackupReader;
+import org.tidewater.replica.backup.BackupFile;
 import org.tidewater.server.node.Restore;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,7 +33,10 @@ public final class RestoreCommand extends Subcommand {
   @Option(names = "--config", paramLabel = "FILE", description = "The replica's node.json.")
   private @Nullable Path config;
 
-  @Option(names = "--check", description = "Only reads the backup through, and says what it is of.")
+  @Option(
+      names = "--check",
+      description =
+          "Only reads the backup through, and says what it is of. With --config, it tries the key too.")
   private boolean check;
 
   @Option(
@@ -52,20 +54,20 @@ public final class RestoreCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
 
-    if (check == (config != null)) {
-      throw misuse("give either --config or --check");
-    }
-    require(
-        export == null || config != null, "--export needs --config, and does not go with --check");
+    require(check || config != null, "give --config, --check or both");
+    require(export == null || !check, "--export needs --config, and does not go with --check");
     if (check || export != null) {
       refuseIdle("when nothing is restored", "--accept-local-loss");
     }
-    try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
-      BackupReader backup = new BackupReader(in);
+    try (InputStream in = Files.newInputStream(file)) {
+      BackupFile backup = new BackupFile(in);
       String what = describe(backup.heading());
       if (config == null) {
         backup.verify();
         out().println(file + " is a whole backup of " + what);
+      } else if (check) {
+        Restore.check(config, backup);
+        out().println(file + " is a whole backup of " + what + ", and this replica's key opens it");
       } else if (export != null) {
         export(config, backup, export);
         out().println("wrote " + export + ", an audit export of " + what);
@@ -88,7 +90,7 @@ public final class RestoreCommand extends Subcommand {
     return 0;
   }
 
-  private static void export(Path config, BackupReader backup, Path file) throws IOException {
+  private static void export(Path config, BackupFile backup, Path file) throws IOException {
     Path scratch =
         Files.createTempDirectory(requireNonNull(file.toAbsolutePath().getParent()), ".tidewater-");
     try {

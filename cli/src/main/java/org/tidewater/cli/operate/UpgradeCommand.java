@@ -6,6 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.layout.Plan;
+import org.tidewater.cli.layout.ProcessPlan;
+import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.upgrade.EarlierRelease;
 import org.tidewater.server.upgrade.Upgrade;
 import picocli.CommandLine.Command;
@@ -45,12 +48,21 @@ public final class UpgradeCommand extends Subcommand {
     if (configs.isEmpty()) {
       NetworkFolder folder = new NetworkFolder(directory);
       try (var _ = folder.lock()) {
-        upgrade(folder.configFiles(folder.readPlan()));
+        Plan plan = folder.readPlan();
+        upgrade(folder.configFiles(plan));
+        keepKeys(folder, plan);
       }
     } else {
       upgrade(configs);
     }
     return 0;
+  }
+
+  private static void keepKeys(NetworkFolder folder, Plan plan) throws IOException {
+    for (ProcessPlan process : plan.processes()) {
+      LedgerKeys.read(folder.node(process).resolve(LedgerKeys.FILE))
+          .addTo(folder.ledgerKeysFile(process.operator()));
+    }
   }
 
   private void upgrade(List<Path> files) throws IOException, InterruptedException {

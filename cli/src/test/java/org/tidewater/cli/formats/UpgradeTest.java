@@ -33,6 +33,7 @@ import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.backup.Backup;
+import org.tidewater.replica.backup.BackupFile;
 import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.server.config.ConfigFiles;
@@ -155,7 +156,7 @@ class UpgradeTest {
         .issue(List.of("127.0.0.1"))
         .write(config.resolveSibling(node.certificate()), config.resolveSibling(node.privateKey()));
     try (InputStream in = Files.newInputStream(Samples.file("alder/backup.twb"))) {
-      Restore.into(config, new BackupReader(in));
+      Restore.into(config, new BackupFile(in));
     }
     return Samples.recover(config.getParent());
   }

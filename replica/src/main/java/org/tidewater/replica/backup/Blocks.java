@@ -19,13 +19,21 @@ final class Blocks {
 
   private Blocks() {}
 
+  static IOException damaged() {
+    return new IOException("the backup is damaged");
+  }
+
   static final class Writer {
     private final DataOutputStream out;
     private final CRC32C crc = new CRC32C();
 
     Writer(OutputStream stream) throws IOException {
+      this(stream, MAGIC);
+    }
+
+    Writer(OutputStream stream, int magic) throws IOException {
       out = new DataOutputStream(stream);
-      out.writeInt(MAGIC);
+      out.writeInt(magic);
       out.writeByte(VERSION);
       crc.update(VERSION);
     }
@@ -44,9 +52,13 @@ final class Blocks {
     private final CRC32C crc = new CRC32C();
 
     Reader(InputStream in) throws IOException {
+      this(in, MAGIC);
+    }
+
+    Reader(InputStream in, int magic) throws IOException {
       this.in = in;
       ByteReader start = new ByteReader(take(Integer.BYTES + 1));
-      if (start.readInt() != MAGIC) {
+      if (start.readInt() != magic) {
         throw new IOException("this is not a backup");
       }
       version = start.readByte();
@@ -90,10 +102,6 @@ final class Blocks {
         throw new IOException("the backup is cut short");
       }
       return bytes;
-    }
-
-    private static IOException damaged() {
-      return new IOException("the backup is damaged");
     }
   }
 }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.Tuning;
 
@@ -75,5 +76,9 @@ public record NodeConfig(
         loop.host(),
         loop.ledgers().stream().map(ledger -> ledger.toReplicaConfig(ladder, limits)).toList(),
         tuning);
+  }
+
+  public List<LedgerName> ledgerNames() {
+    return loops.stream().flatMap(loop -> loop.ledgers().stream()).map(LedgerEntry::name).toList();
   }
 }

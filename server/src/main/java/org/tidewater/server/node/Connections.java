@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Cards;
 import org.tidewater.api.operator.Certificates;
@@ -29,12 +31,15 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.backup.Backup;
+import org.tidewater.replica.backup.SealedBackup;
 import org.tidewater.replica.port.HostId;
+import org.tidewater.replica.seal.LedgerKey;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.config.ConfigException;
 import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.FixedSettings;
 import org.tidewater.server.config.LedgerEntry;
+import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.disk.DataDirectory;
 import org.tidewater.server.http.control.KnownOperators;
@@ -56,6 +61,7 @@ final class Connections implements KnownOperators {
   private final DataDirectory data;
   private final Known known;
   private final CredentialList credentials;
+  private final LedgerKeys keys;
   private final EventLoop loop;
   private final Consumer<Throwable> onHalt;
   private final Directory directory;
@@ -72,6 +78,7 @@ final class Connections implements KnownOperators {
     this.givenCards = files.folder().resolve(Cards.GIVEN);
     this.data = files.data();
     this.credentials = files.credentials();
+    this.keys = files.keys();
     this.loop = loop;
     this.onHalt = onHalt;
     directory = new Directory(files.config(), config, files.folder(), new Editions());
@@ -89,7 +96,18 @@ final class Connections implements KnownOperators {
     take(givenCards, Cards.read(givenCards), this::offer);
     tls = new NodeTls(files.config(), self, files.folder(), directory);
     FixedSettings fixed = FixedSettings.of(files.config(), config);
-    network = new PeerNetwork(self, directory, fixed::digestFor, loop, tls);
+    network =
+        new PeerNetwork(
+            self, directory, peer -> fixed.digestFor(peer) + keysShared(config, peer), loop, tls);
+  }
+
+  /** A replica with another key would write backups and entries that nobody could open. */
+  private String keysShared(LoopConfig config, HostId peer) {
+    long all = 0;
+    for (LedgerEntry ledger : config.ledgers()) {
+      all ^= ledger.replicas().contains(peer) ? keys.of(ledger.name()).id() : 0;
+    }
+    return LedgerKey.nameOf(all);
   }
 
   private void offer(List<Card> cards) {
@@ -175,10 +193,14 @@ final class Connections implements KnownOperators {
   }
 
   @Override
-  public Backup.Enclosures enclosures(LedgerName ledger) {
-    return new Backup.Enclosures(
-        Certificates.fingerprint(Certificates.encode(directory.own().founding())),
-        directory.cardsAround(ledger).stream().map(PublicFiles::toJson).toList());
+  public WholeFile.Contents seal(Backup backup) {
+    LedgerName ledger = backup.heading().ledger();
+    Backup whole =
+        backup.with(
+            new Backup.Enclosures(
+                Certificates.fingerprint(Certificates.encode(directory.own().founding())),
+                directory.cardsAround(ledger).stream().map(PublicFiles::toJson).toList()));
+    return out -> SealedBackup.write(whole, keys.of(ledger), new SecureRandom(), out);
   }
 
   @Override

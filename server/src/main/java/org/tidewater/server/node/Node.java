@@ -13,12 +13,14 @@ import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.DirectMemory;
 import org.tidewater.server.config.FixedSettings;
 import org.tidewater.server.config.Heap;
+import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.ListenNames;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NamedFiles;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.disk.DataDirectory;
 import org.tidewater.server.trust.Known;
+import org.tidewater.server.upgrade.FirstKeys;
 import org.tidewater.server.upgrade.Upgrade;
 
 /** Everything that one configuration file describes, running. */
@@ -50,15 +52,18 @@ public final class Node implements AutoCloseable {
     CredentialList credentials = CredentialList.read(folder.resolve(config.credentials()));
     KeyWatch keys = new KeyWatch(config, folder);
     Node node = new Node(DataDirectory.lock(folder.resolve(config.dataDirectory())), keys);
-    NodeFiles files = new NodeFiles(config, folder, credentials, node.data);
+
     try {
       node.data.checkIsOf(config.loops().stream().map(LoopConfig::host).toList());
+      FirstKeys.adopt(configFile, config);
       for (LoopConfig loop : config.loops()) {
         Upgrade.adopt(config.hostConfig(loop), node.data);
         if (Files.exists(node.data.file(settingsOf(loop)))) {
           FixedSettings.of(config, loop).checkAgainst(node.data.file(settingsOf(loop)));
         }
       }
+      LedgerKeys ledgerKeys = LedgerKeys.beside(configFile, config.ledgerNames());
+      NodeFiles files = new NodeFiles(config, folder, credentials, ledgerKeys, node.data);
       for (LoopConfig loop : config.loops()) {
         node.hosts.add(new RunningHost(files, loop, onHalt));
       }

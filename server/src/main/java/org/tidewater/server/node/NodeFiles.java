@@ -2,6 +2,7 @@ package org.tidewater.server.node;
 
 import java.nio.file.Path;
 import org.tidewater.server.config.CredentialList;
+import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.disk.DataDirectory;
 
@@ -10,4 +11,9 @@ import org.tidewater.server.disk.DataDirectory;
  *
  * @param folder the configuration's, to which its file names are relative
  */
-record NodeFiles(NodeConfig config, Path folder, CredentialList credentials, DataDirectory data) {}
+record NodeFiles(
+    NodeConfig config,
+    Path folder,
+    CredentialList credentials,
+    LedgerKeys keys,
+    DataDirectory data) {}

@@ -16,11 +16,13 @@ import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.backup.BackupFile;
 import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.Heap;
+import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.disk.DataDirectory;
@@ -41,9 +43,10 @@ public final class Restore {
   private Restore() {}
 
   /** Returns the children that joined after the backup, which the ledger will wait for too. */
-  public static List<LedgerName> into(Path configFile, BackupReader backup) throws IOException {
-    Place place = find(configFile, backup.heading().ledger());
-    checkOwner(place, backup.enclosures().owner());
+  public static List<LedgerName> into(Path configFile, BackupFile file) throws IOException {
+    Place place = find(configFile, file.heading().ledger());
+    checkOwner(place, file.owner());
+    BackupReader backup = open(configFile, file);
     backup.limitFirstReleaseTo(
         Heap.limitFitting(
             List.of(Heap.optionsIfAlone(configFile, ConfigFiles.readNode(configFile)))));
@@ -91,12 +94,25 @@ public final class Restore {
    * Writes the backup's audit export, by way of a scratch folder, and leaves the process's data
    * alone.
    */
-  public static void export(Path configFile, BackupReader backup, Path scratch, OutputStream out)
+  public static void export(Path configFile, BackupFile backup, Path scratch, OutputStream out)
       throws IOException {
     Place place = find(configFile, backup.heading().ledger());
     try (DataDirectory data = DataDirectory.lock(scratch)) {
-      backup.restore(place.ledger(), data.disk(place.host())).export().writeTo(out);
+      open(configFile, backup)
+          .restore(place.ledger(), data.disk(place.host()))
+          .export()
+          .writeTo(out);
     }
+  }
+
+  /** Reads the backup through with the process's key, and changes nothing. */
+  public static void check(Path configFile, BackupFile backup) throws IOException {
+    checkOwner(find(configFile, backup.heading().ledger()), backup.owner());
+    open(configFile, backup).verify();
+  }
+
+  private static BackupReader open(Path configFile, BackupFile backup) throws IOException {
+    return backup.open(ledger -> LedgerKeys.beside(configFile, List.of(ledger)).of(ledger));
   }
 
   private static Place find(Path configFile, LedgerName ledger) throws IOException {

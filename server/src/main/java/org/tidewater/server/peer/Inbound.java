@@ -99,7 +99,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
       network.refused(
           context.channel(),
           estranged
-              + " runs another release, or is configured with another ladder, other limits or other ledgers; make them agree");
+              + " runs another release, or is configured with another ladder, other limits, other ledgers or another ledger key; make them agree");
       Runnable close =
           () -> {
             var _ = context.close();

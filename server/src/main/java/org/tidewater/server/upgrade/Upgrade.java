@@ -133,8 +133,10 @@ public final class Upgrade implements Closeable {
 
   private boolean carryOver(Replayer earlier) throws IOException, InterruptedException {
     requireWholeGroups();
+
     if (!isAnyOld()) {
       requireSomeData();
+      giveKeys();
       return false;
     }
     for (StoppedHost host : hosts) {
@@ -152,10 +154,15 @@ public final class Upgrade implements Closeable {
       host.putBack();
     }
     draftAll(earlier, census);
+    giveKeys();
     for (StoppedHost host : hosts) {
       host.adoptDraft();
     }
     return true;
+  }
+
+  private void giveKeys() throws IOException {
+    FirstKeys.give(homes.values().stream().map(Home::configFile).distinct().toList());
   }
 
   /** A replica that was left out might hold acknowledged entries, or come back with a rival log. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.Contact;
@@ -68,8 +69,8 @@ final class LoneOperator implements KnownOperators {
   public void dial(LedgerName ledger) {}
 
   @Override
-  public Backup.Enclosures enclosures(LedgerName ledger) {
-    return Backup.Enclosures.NONE;
+  public WholeFile.Contents seal(Backup backup) {
+    return backup::writeTo;
   }
 
   @Override

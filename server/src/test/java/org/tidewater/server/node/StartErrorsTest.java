@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +29,7 @@ import org.tidewater.server.StubResolver;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.Examples;
+import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.disk.DataDirectory;
 import org.tidewater.server.loop.SystemClock;
@@ -56,6 +58,19 @@ class StartErrorsTest {
         folder.resolve("credentials.json"),
         ConfigFiles.toJson(new CredentialList(CredentialList.VERSION, List.of())));
     Files.writeString(folder.resolve("node.json"), Examples.CUSTODIAN);
+    LedgerKeys.NONE
+        .drawnFor(ConfigFiles.readNode(folder.resolve("node.json")).ledgerNames())
+        .addTo(folder.resolve(LedgerKeys.FILE));
+  }
+
+  @Test
+  void aLedgerKeyThatIsMissingOrPublic() throws IOException {
+    Path keys = folder.resolve(LedgerKeys.FILE);
+    Files.setPosixFilePermissions(keys, PosixFilePermissions.fromString("rw-r--r--"));
+    assertRefused("every user can read these keys");
+
+    Files.delete(keys);
+    assertRefused("the key of harbor is missing", "copy this file from another of its replicas");
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package org.tidewater.server.http.control;
 
 import java.util.Optional;
+import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Contact;
 import org.tidewater.api.operator.Peers;
@@ -26,8 +27,8 @@ public interface KnownOperators {
    */
   Optional<String> clash(Contact contact);
 
-  /** What a backup of that ledger must hold beside its books. */
-  Backup.Enclosures enclosures(LedgerName ledger);
+  /** Adds the cards to a backup, and encrypts it. Any thread may then write it, once. */
+  WholeFile.Contents seal(Backup backup);
 
   /** Whether the ledger has ever had that token here, even in books that a restore replaced. */
   boolean hasSeenToken(LedgerName ledger, Grant grant);

@@ -99,8 +99,7 @@ public final class MembershipEndpoints {
         .backUp(
             reply.onAnswer(backup ->
                 new DownloadReply(caller, reply, DownloadReply.BINARY, fileName)
-                    .send(
-                        backup.with(knownOperators.enclosures(caller.replica().name()))::writeTo)));
+                    .send(knownOperators.seal(backup)::writeTo)));
   }
 
   public void peers(Caller caller, Reply reply) {

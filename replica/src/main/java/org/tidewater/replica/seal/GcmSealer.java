@@ -1,0 +1,95 @@
+package org.tidewater.replica.seal;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.SecretKey;
+import javax.crypto.spec.GCMParameterSpec;
+import org.tidewater.replica.port.Sealer;
+
+/**
+ * AES-256-GCM. Each sealer encrypts with a key of its own, from a random salt, and counts its
+ * nonces. A nonce made from a log's position would repeat after a rollback.
+ */
+final class GcmSealer implements Sealer {
+  static final int SALT_BYTES = 16;
+  private static final int HEAD_BYTES = SALT_BYTES + Long.BYTES;
+  private static final int TAG_BYTES = 16;
+  static final int OVERHEAD_BYTES = HEAD_BYTES + TAG_BYTES;
+  private static final int NONCE_BYTES = 12;
+
+  private static final ThreadLocal<Cipher> CIPHER = ThreadLocal.withInitial(GcmSealer::newCipher);
+
+  private record Salted(ByteBuffer salt, SecretKey key) {}
+
+  private final Function<byte[], SecretKey> keys;
+  private final Salted own;
+  private final AtomicLong count = new AtomicLong();
+  private volatile Salted lastOpened;
+
+  GcmSealer(Function<byte[], SecretKey> keys, byte[] salt) {
+    this.keys = keys;
+    own = new Salted(ByteBuffer.wrap(salt), keys.apply(salt));
+    lastOpened = own;
+  }
+
+  @Override
+  public byte[] seal(byte[] context, byte[] plain) {
+    byte[] sealed = new byte[plain.length + OVERHEAD_BYTES];
+    ByteBuffer.wrap(sealed).put(own.salt().array()).putLong(count.getAndIncrement());
+    try {
+      cipher(Cipher.ENCRYPT_MODE, own, sealed, context)
+          .doFinal(plain, 0, plain.length, sealed, HEAD_BYTES);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot encrypt", e);
+    }
+    return sealed;
+  }
+
+  @Override
+  public Optional<byte[]> open(byte[] context, byte[] sealed) {
+    if (sealed.length < OVERHEAD_BYTES) {
+      return Optional.empty();
+    }
+    byte[] salt = Arrays.copyOf(sealed, SALT_BYTES);
+    Salted theirs = lastOpened;
+    if (!theirs.salt().equals(ByteBuffer.wrap(salt))) {
+      theirs = new Salted(ByteBuffer.wrap(salt), keys.apply(salt));
+      lastOpened = theirs;
+    }
+    try {
+      return Optional.of(
+          cipher(Cipher.DECRYPT_MODE, theirs, sealed, context)
+              .doFinal(sealed, HEAD_BYTES, sealed.length - HEAD_BYTES));
+    } catch (AEADBadTagException _) {
+      return Optional.empty();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot decrypt", e);
+    }
+  }
+
+  /** The nonce is the end of the salt, and the count. */
+  private static Cipher cipher(int mode, Salted salted, byte[] sealed, byte[] context)
+      throws GeneralSecurityException {
+    Cipher cipher = CIPHER.get();
+    cipher.init(
+        mode,
+        salted.key(),
+        new GCMParameterSpec(Byte.SIZE * TAG_BYTES, sealed, HEAD_BYTES - NONCE_BYTES, NONCE_BYTES));
+    cipher.updateAAD(context);
+    return cipher;
+  }
+
+  private static Cipher newCipher() {
+    try {
+      return Cipher.getInstance("AES/GCM/NoPadding");
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this JDK has no AES-GCM", e);
+    }
+  }
+}
