@@ -1,0 +1,336 @@
+/*
+ * Matching by name: up to two sales at one ledger against two purchases at another, with a
+ * tolerance, guesses, cancels, slices and reissues. Notes are FIFO with any delay.
+ *
+ * settlement.pml is taken as given: C settles two open locks with one hash and equal legs, or refunds
+ * either, and each leg is then booked after any delay. A hold, a shortage, a crash and a timer are
+ * all "not yet". Any ticket that fits may be taken, which covers every order of preference.
+ */
+#include "faults.pml"
+
+/* The rules that -DWITHOUT=NAME removes. */
+#define PROOF_OF_BUYER     1  /* the seller answers only a lock that bears the pair's proof */
+#define REISSUE_WHEN_IDLE  2  /* a sale changes its hash only with no lock open */
+#define SWITCH_WHEN_IDLE   3  /* and so does a purchase */
+#define SLICE_FITS         4  /* the buyer refuses a slice above what remains */
+#define GUESS_ENDS_IDLE    5  /* a guess ends only with no lock open */
+#define GUESSED_WAITS      6  /* a ticket that is being guessed is matched to nothing */
+#define GUESSED_IS_DROPPED 7  /* and is dropped once that guess has settled */
+#define GUESS_ONLY_UNKNOWN 8  /* a ticket that has arrived is never guessed */
+#define TICKET_USED_ONCE   9
+#define SELLER_ASKS       10  /* a seller that has sent its ticket cancels only with the buyer's answer */
+#define BUYER_ASKS        11  /* a matched buyer likewise */
+#define END_WHEN_IDLE     12  /* a cancel ends an instruction only with no lock open */
+#define END_AFTER_BOTH    13  /* a settlement is open until both its legs are booked */
+#define ROUND_THE_TOTAL   14  /* a slice's cash is the difference of two rounded totals */
+#define SELLERS_AMOUNT    15  /* the seller's amount settles */
+
+#ifndef WITHOUT
+#define WITHOUT 0
+#endif
+#define with(rule) (WITHOUT != rule)
+
+/* An instruction is 100 * its common id + its amount. An id of 0 is none, and so is an instruction of 0. */
+#ifndef SALE
+#define SALE 110
+#endif
+#ifndef PURCHASE
+#define PURCHASE 110
+#endif
+#ifndef SALE2
+#define SALE2 0
+#endif
+#ifndef PURCHASE2
+#define PURCHASE2 0
+#endif
+#ifndef REISSUES
+#define REISSUES 0
+#endif
+#ifndef EXPIRY
+#define EXPIRY 0
+#endif
+/* A cheat sends any note at any time, and has whatever lock suits it. */
+#define SELLER 1
+#define BUYER  2
+#ifndef CHEAT
+#define CHEAT 0
+#endif
+
+#define SHARES    3
+#define TOLERANCE 1
+#define NOBODY    7
+
+/* Sides 0 and 1 are the sales, and 2 and 3 the purchases. */
+#define sells(k) ((k) < 2)
+#define terms(k) ((k) == 0 -> SALE : ((k) == 1 -> SALE2 : ((k) == 2 -> PURCHASE : PURCHASE2)))
+#define id(k) (terms(k) / 100)
+#define amount(k) (terms(k) % 100)
+#define honest(k) (terms(k) && CHEAT != (sells(k) -> SELLER : BUYER))
+/* With a common id the first hash follows from the terms, which is what lets a buyer guess it. */
+#define firstHash(k) (id(k) -> terms(k) : 1 + (k))
+#define fits(i, j) (amount(i) - amount(j) <= TOLERANCE && amount(j) - amount(i) <= TOLERANCE && \
+                    (!id(i) || !id(j) || id(i) == id(j)))
+#define due(cash, shares) ((cash) * (shares) / SHARES)
+
+mtype = { QUIET, UNMATCHED, MATCHED, SETTLED, CANCELLED, EXPIRED, WAITING, TAKEN, LOCKED, DECIDED,
+          TICKET, REISSUE, MATCH, CANCEL };
+
+mtype phase[4];                      /* 0 until it is instructed */
+byte hash[4], slice[4], price[4];    /* the ticket that a side would lock for */
+byte shares[4], cash[4];             /* booked */
+byte trueShares[4], trueCash[4];     /* decided by C */
+byte partners[4];                    /* a bit for each side that C has settled it with */
+bool myCancel[4], theirCancel[4];
+byte sale[4] = NOBODY;               /* whose ticket a purchase took */
+bool told[4];                        /* that its MATCH has gone */
+
+/* Side k has locks 2k and 2k + 1. It uses the second only when a rule is removed. */
+mtype lock[8];
+byte lockHash[8], lockShares[8], lockCash[8];
+bool gotShares[8], gotCash[8];
+
+mtype inbox[2];                      /* at the buyer's ledger, for each sale */
+byte latestHash[2], latestSlice[2];
+byte reissues;
+
+chan toBuyer = [8] of { mtype, byte, byte, byte };  /* the sale, a hash and a slice */
+chan toSeller = [4] of { mtype, byte };
+
+hidden byte k, n, h, q, note;
+
+#define idle(k) (!lock[2 * (k)] && !lock[2 * (k) + 1])
+#define open(k) (phase[k] == QUIET || phase[k] == UNMATCHED || phase[k] == MATCHED)
+#define over(k) (phase[k] == SETTLED || phase[k] == CANCELLED || phase[k] == EXPIRED)
+#define guesses(j, i, how) (phase[j] == how && sale[j] == NOBODY && id(j) && terms(j) == firstHash(i))
+#define guessed(i, how) (guesses(2, i, how) || guesses(3, i, how))
+#define known(j) (inbox[0] && firstHash(0) == terms(j) || inbox[1] && firstHash(1) == terms(j))
+#define halfBooked(l) (lock[l] == DECIDED && (gotShares[l] || gotCash[l]))
+
+/* The steps that a ledger is bound to take. When none is left, the two ledgers must agree. */
+#define mustSendTicket(i) (sells(i) && phase[i] == QUIET && !myCancel[i])
+#define mustEndGuess(j) (!sells(j) && phase[j] == QUIET && shares[j] < SHARES && \
+                         (idle(j) || !with(GUESS_ENDS_IDLE)))
+#define mustMatch(j, i) (!sells(j) && phase[j] == UNMATCHED && !myCancel[j] && inbox[i] == WAITING && \
+                         fits(i, j) && !(guessed(i, QUIET) && with(GUESSED_WAITS)) && !mustDrop(i))
+#define mustDrop(i) (inbox[i] == WAITING && guessed(i, SETTLED) && with(GUESSED_IS_DROPPED))
+#define mustTell(j) (!sells(j) && phase[j] == MATCHED && !told[j])
+#define mustSwitch(j) (!sells(j) && phase[j] == MATCHED && latestSlice[sale[j]] && \
+                       latestHash[sale[j]] != hash[j] && (idle(j) || !with(SWITCH_WHEN_IDLE)) && \
+                       (shares[j] + latestSlice[sale[j]] <= SHARES || !with(SLICE_FITS)))
+#define mustEnd(k) (open(k) && myCancel[k] && theirCancel[k] && (idle(k) || !with(END_WHEN_IDLE) || \
+                    !with(END_AFTER_BOTH) && halfBooked(2 * (k))))
+#define busy(k) (!idle(k) || mustSendTicket(k) || mustEndGuess(k) || mustMatch(k, 0) || mustMatch(k, 1) || \
+                 mustTell(k) || mustSwitch(k) || mustEnd(k))
+
+inline takeTicket(side, ticketHash, ticketSlice, whose) {
+  hash[side] = ticketHash;
+  slice[side] = ticketSlice;
+  price[side] = (with(ROUND_THE_TOTAL)
+      -> due(amount(whose), shares[side] + slice[side]) - due(amount(whose), shares[side])
+       : due(amount(whose), slice[side]))
+}
+
+inline endLock(l) {
+  lock[l] = 0; lockHash[l] = 0; lockShares[l] = 0; lockCash[l] = 0; gotShares[l] = 0; gotCash[l] = 0
+}
+
+#define me _pid
+#define mayLock (open(me) && slice[me] && !(myCancel[me] && (theirCancel[me] || phase[me] != MATCHED)) && \
+                 lockHash[2 * me] != hash[me] && lockHash[2 * me + 1] != hash[me])
+#define mayReissue(size) (sells(me) && reissues < REISSUES && shares[me] + size <= SHARES && \
+                          (phase[me] == MATCHED || phase[me] == UNMATCHED && size == SHARES) && \
+                          (idle(me) || !with(REISSUE_WHEN_IDLE)))
+
+inline reissue(size) {
+  printf("> sends REISSUE for %d\n", size);
+  reissues++;
+  takeTicket(me, 10 + reissues, size, me);
+  toBuyer ! REISSUE, me, hash[me], size
+}
+
+inline match(i) {
+  printf("> takes the ticket of sale %d\n", i);
+  phase[me] = MATCHED;
+  sale[me] = i;
+  inbox[i] = (with(TICKET_USED_ONCE) -> TAKEN : WAITING)
+}
+
+inline cancel() {
+  printf("> cancels\n");
+  myCancel[me] = true;
+  if
+  :: sells(me) && phase[me] != QUIET ->
+       toBuyer ! CANCEL, me, 0, 0;
+       theirCancel[me] = theirCancel[me] || phase[me] == UNMATCHED && !with(SELLER_ASKS)
+  :: !sells(me) && phase[me] == MATCHED ->
+       toSeller ! CANCEL, sale[me];
+       theirCancel[me] = theirCancel[me] || !with(BUYER_ASKS)
+  :: else -> theirCancel[me] = true
+  fi
+}
+
+inline booked(l) {
+  printf("> books a leg\n");
+  if
+  :: hash[me] == lockHash[l] -> slice[me] = 0; price[me] = 0  /* a ticket settles once */
+  :: else
+  fi;
+  if
+  :: gotShares[l] && gotCash[l] -> endLock(l)
+  :: else
+  fi;
+  phase[me] = (idle(me) && open(me) && shares[me] >= SHARES -> SETTLED : phase[me])
+}
+
+#define lockSteps(l) \
+  :: d_step { mayLock && !lock[l] && (l == 2 * me || lock[2 * me]) -> printf("> locks\n"); \
+       lock[l] = LOCKED; lockHash[l] = hash[me]; lockShares[l] = slice[me]; lockCash[l] = price[me] } \
+  :: d_step { lock[l] == LOCKED -> printf("> is refunded\n"); endLock(l) } \
+  :: d_step { lock[l] == DECIDED && !gotShares[l] -> \
+       gotShares[l] = true; shares[me] = shares[me] + lockShares[l]; booked(l) } \
+  :: d_step { lock[l] == DECIDED && !gotCash[l] -> \
+       gotCash[l] = true; cash[me] = cash[me] + lockCash[l]; booked(l) }
+
+active [4] proctype Side() {
+  honest(me);
+  if
+  :: d_step { sells(me) || id(me) && !(known(me) && with(GUESS_ONLY_UNKNOWN)) ->
+       printf("> is instructed, and sends no note yet\n");
+       phase[me] = QUIET; h = firstHash(me); takeTicket(me, h, SHARES, me) }
+  :: d_step { !sells(me) -> printf("> is instructed, and does not guess\n"); phase[me] = UNMATCHED }
+  fi;
+  do
+  :: d_step { mustSendTicket(me) ->
+       printf("> sends TICKET\n"); phase[me] = UNMATCHED; toBuyer ! TICKET, me, hash[me], SHARES }
+  :: d_step { mayReissue(1) -> reissue(1) }
+  :: d_step { mayReissue(2) -> reissue(2) }
+  :: d_step { mayReissue(3) -> reissue(3) }
+  :: d_step { mustEndGuess(me) ->
+       printf("> ends its guess\n"); phase[me] = UNMATCHED; hash[me] = 0; slice[me] = 0; price[me] = 0 }
+  :: d_step { mustMatch(me, 0) -> match(0) }
+  :: d_step { mustMatch(me, 1) -> match(1) }
+  :: d_step { mustTell(me) -> printf("> sends MATCH\n"); told[me] = true; toSeller ! MATCH, sale[me] }
+  :: d_step { mustSwitch(me) ->
+       printf("> takes the latest ticket\n");
+       n = (with(SELLERS_AMOUNT) -> sale[me] : me);
+       takeTicket(me, latestHash[sale[me]], latestSlice[sale[me]], n) }
+  :: d_step { open(me) && !myCancel[me] && !mustTell(me) -> cancel() }
+  :: d_step { mustEnd(me) -> printf("> ends cancelled\n"); phase[me] = CANCELLED }
+  :: d_step { EXPIRY && open(me) && idle(me) -> printf("> expires\n"); phase[me] = EXPIRED }
+  lockSteps(2 * me)
+  lockSteps(2 * me + 1)
+  od
+}
+
+#define drop(i) :: d_step { mustDrop(i) -> printf("> drops a ticket that has settled\n"); inbox[i] = TAKEN }
+
+active proctype Mail() {
+  do
+  :: d_step { CHEAT != SELLER && nempty(toSeller) ->
+       toSeller ? note, n;
+       printf("> gives sale %d its %e\n", n, note);
+       phase[n] = (note == MATCH && phase[n] == UNMATCHED -> MATCHED : phase[n]);
+       theirCancel[n] = theirCancel[n] || note == CANCEL && open(n) }
+  :: d_step { CHEAT != BUYER && nempty(toBuyer) ->
+       toBuyer ? note, n, h, q;
+       printf("> gives the buyer %e of sale %d\n", note, n);
+       if
+       :: note == TICKET -> inbox[n] = WAITING; latestHash[n] = h; latestSlice[n] = q
+       :: note == REISSUE && inbox[n] -> latestHash[n] = h; latestSlice[n] = q
+       :: note == CANCEL && inbox[n] == WAITING ->
+            inbox[n] = 0; latestHash[n] = 0; latestSlice[n] = 0; toSeller ! CANCEL, n
+       :: note == CANCEL && inbox[n] != WAITING ->
+            for (k : 2 .. 3) { theirCancel[k] = theirCancel[k] || sale[k] == n && open(k) }
+       :: else
+       fi;
+       skip }
+  drop(0) drop(1)
+  od
+}
+
+inline decide(l, other) {
+  lock[l] = DECIDED;
+  trueShares[l / 2] = trueShares[l / 2] + lockShares[l];
+  trueCash[l / 2] = trueCash[l / 2] + lockCash[l];
+  partners[l / 2] = partners[l / 2] | 1 << other
+}
+
+#define pair(a, b) \
+  :: d_step { lock[a] == LOCKED && lock[b] == LOCKED && lockHash[a] == lockHash[b] && \
+              lockShares[a] == lockShares[b] && lockCash[a] == lockCash[b] -> \
+       printf("> settles\n"); decide(a, b / 2); decide(b, a / 2) }
+#define withCheat(l) \
+  :: d_step { CHEAT && lock[l] == LOCKED -> printf("> settles with the cheat\n"); \
+       n = (sells(l / 2) -> 2 : sale[l / 2] % NOBODY); decide(l, n) }
+/* A stranger knows every hash and all terms, but has no proof. */
+#define saleLock(a) pair(a, 4) pair(a, 5) pair(a, 6) pair(a, 7) withCheat(a) \
+  :: d_step { lock[a] == LOCKED && !with(PROOF_OF_BUYER) -> \
+       printf("> settles with a stranger\n"); require(false, wrong_party) }
+
+active proctype CashRoot() {
+  do
+  saleLock(0) saleLock(1) saleLock(2) saleLock(3) withCheat(4) withCheat(5) withCheat(6) withCheat(7)
+  od
+}
+
+#define forgeToSeller(what) \
+  :: d_step { CHEAT == BUYER && empty(toSeller) -> printf("> takes %e\n", what); \
+       do :: nempty(toBuyer) -> toBuyer ? _, _, _, _ :: empty(toBuyer) -> break od; toSeller ! what, 0 }
+#define forgeToBuyer(what, forged, size) \
+  :: d_step { CHEAT == SELLER && (what != TICKET || !inbox[0]) && empty(toBuyer) -> printf("> takes %e\n", what); \
+       do :: nempty(toSeller) -> toSeller ? _, _ :: empty(toSeller) -> break od; toBuyer ! what, 0, forged, size }
+#define forgeReissues(forged) \
+  forgeToBuyer(REISSUE, forged, 1) forgeToBuyer(REISSUE, forged, 2) forgeToBuyer(REISSUE, forged, 3)
+
+active proctype Cheater() {
+  do
+  forgeToSeller(MATCH) forgeToSeller(CANCEL)
+  forgeToBuyer(CANCEL, 0, 0) forgeToBuyer(TICKET, firstHash(0), SHARES)
+  forgeReissues(firstHash(0)) forgeReissues(11) forgeReissues(12)
+  od
+}
+
+inline judgeSide() {
+  require(trueShares[k] <= SHARES, paid_twice);
+  require(!over(k) || (shares[k] == trueShares[k]) == (cash[k] == trueCash[k]), half_done);
+  require(!over(k) || shares[k] == trueShares[k], moved_after_expiry);
+  require(!(partners[k] & partners[k] - 1), wrong_party);
+  n = (sale[k] == NOBODY -> k : sale[k]);
+  require(trueCash[k] == due(amount(n), trueShares[k]), wrong_cash);
+  if
+  :: !sells(k) && !CHEAT && partners[k] -> require(fits(partners[k] - 1, k), wrong_cash)
+  :: else
+  fi;
+  if
+  :: n != k && !CHEAT ->
+       require((phase[n] != CANCELLED || myCancel[k]) && (phase[k] != CANCELLED || myCancel[n]), cancelled_alone);
+       require(!(partners[n] & ~(1 << k)), false_match)
+  :: else
+  fi
+}
+
+inline judgeAtRest() {
+  require(sale[2] != k || sale[3] != k, false_match);
+  require((phase[k] == UNMATCHED) == (inbox[k] == WAITING), false_allegement);
+  require(!open(k) || !myCancel[k] || phase[k] == MATCHED, stalled);
+  n = (sale[2] == k -> 2 : (sale[3] == k -> 3 : NOBODY));
+  if
+  :: n == NOBODY -> require(phase[k] != MATCHED, views_differ)
+  :: else ->
+       require(phase[n] == phase[k] && shares[n] == shares[k] && cash[n] == cash[k], views_differ);
+       require(!open(k) || myCancel[n] == theirCancel[k] && theirCancel[n] == myCancel[k], views_differ);
+       require(!open(k) || hash[n] == hash[k] && slice[n] == slice[k] && price[n] == price[k], stalled)
+  fi
+}
+
+hidden byte atRest;
+
+active proctype Judge() {
+  do
+  :: d_step {
+       atRest = !CHEAT && !EXPIRY && !len(toBuyer) && !len(toSeller) && !mustDrop(0) && !mustDrop(1);
+       for (k : 0 .. 3) { judgeSide(); atRest = atRest && !busy(k) }
+       for (k : 0 .. 1) { if :: atRest -> judgeAtRest() :: else fi }
+       skip }
+  od
+}
