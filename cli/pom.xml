@@ -10,11 +10,6 @@
   <artifactId>tidewater-cli</artifactId>
   <description>The node, and the commands of desks and operators</description>
 
-  <properties>
-    <!-- These tests mostly wait for real processes, so a large machine runs several at once. -->
-    <forkCount>0.125C</forkCount>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>org.tidewater</groupId>

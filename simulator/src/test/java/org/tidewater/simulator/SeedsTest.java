@@ -15,10 +15,12 @@ import org.tidewater.simulator.seed.SeedRun;
 import org.tidewater.simulator.world.Violation.Promise;
 
 class SeedsTest {
+  private static final int THREADS = Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
+
   @Test
   void aQuickShareOfSeedsKeepsEveryPromiseUnderEveryKindOfFault() throws InterruptedException {
     Campaign campaign = new Campaign(1, 100, 1, _ -> {}, new Campaign.Progress() {});
-    campaign.run(2);
+    campaign.run(THREADS);
 
     assertThat(campaign.failures()).isEmpty();
     RunCounts tally = campaign.tally();
@@ -38,7 +40,7 @@ class SeedsTest {
   void everyPromiseHoldsWhileEveryLedgerRelapses() throws InterruptedException {
     Campaign campaign =
         new Campaign(1, 10, 1, SeedRun::relapseEverywhere, new Campaign.Progress() {});
-    campaign.run(2);
+    campaign.run(THREADS);
 
     assertThat(campaign.failures()).isEmpty();
     assertThat(campaign.tally().faults().get(FaultKind.CORRUPT_DISK)).isGreaterThan(200);
