@@ -91,6 +91,7 @@ public final class LocalNetwork implements AutoCloseable {
       ports.take(packing.portsNeeded());
       Plan plan = packing.plan((_, _) -> ports.next());
       new Provisioner(folder, topology, plan, settings, null).write(jvmOptions.apply(plan));
+      ports.reserveFor(directory);
       return new LocalNetwork(folder, ports);
     } catch (IOException | RuntimeException e) {
       ports.close();
