@@ -25,7 +25,8 @@ public final class PortLease implements Closeable {
   private static final int BLOCKS = (16_384 - FIRST_PORT) / BLOCK;
   private static final Path RESERVATIONS =
       Path.of(
-          System.getProperty("java.io.tmpdir"), "tidewater-ports-" + System.getProperty("user.name"));
+          System.getProperty("java.io.tmpdir"),
+          "tidewater-ports-" + System.getProperty("user.name"));
 
   private final List<ServerSocket> claims = new ArrayList<>();
   private final Queue<Address> free = new ArrayDeque<>();
@@ -45,8 +46,8 @@ public final class PortLease implements Closeable {
   }
 
   /**
-   * While this folder exists, other rigs take these ports only when no others are left. So a network
-   * that is down, with nobody to hold its lease, can come up again.
+   * While this folder exists, other rigs take these ports only when no others are left. So a
+   * network that is down, with nobody to hold its lease, can come up again.
    */
   public void reserveFor(Path folder) {
     try {
@@ -73,7 +74,8 @@ public final class PortLease implements Closeable {
     List<Integer> all =
         new ArrayList<>(IntStream.range(0, BLOCKS).mapToObj(i -> FIRST_PORT + i * BLOCK).toList());
     Collections.shuffle(all);
-    List<Integer> reserved = all.stream().filter(first -> Files.exists(reservation(first))).toList();
+    List<Integer> reserved =
+        all.stream().filter(first -> Files.exists(reservation(first))).toList();
     all.removeAll(reserved);
     all.addAll(reserved);
     return all;

@@ -8,6 +8,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.cli.Tidewater;
@@ -26,6 +27,7 @@ class BenchCommandTest {
   private final StringWriter printed = new StringWriter();
 
   @Test
+  @Tag("alone")
   void settlesAnAwkwardWorkloadOnRealProcesses() throws IOException {
     write(
         "ledgers.csv",

@@ -8,6 +8,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.cli.Tidewater;
@@ -18,6 +19,7 @@ class ChaosCommandTest {
   private record Run(int exit, String printed) {}
 
   @Test
+  @Tag("alone")
   void aShortRunKeepsEveryPromiseAndCanBeCheckedAgain() {
     String out = folder.toString();
     Run chaos = run("chaos", "--seed", "1", "--seconds", "30", "--size", "tiny", "--out", out);

@@ -20,6 +20,7 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +44,7 @@ import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.pki.Authority;
 
 /** The Java client against the real HTTP layer, while replicas fail. */
+@Tag("alone")
 class ClientFailoverTest extends WithClient {
   private static final long KEEP_MILLIS = Limits.DEFAULT.keepMillis();
 
