@@ -61,6 +61,16 @@ class ArchitectureTest {
   }
 
   @Test
+  void theClientTimesItsCallsByItsLoopsClockAlone() {
+    noClasses()
+        .that()
+        .resideInAPackage("org.tidewater.api.client..")
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .check(PRODUCT);
+  }
+
+  @Test
   void theStateMachineHasNoRandomnessUnorderedTablesOrFloatingPoint() {
     noClasses()
         .that()

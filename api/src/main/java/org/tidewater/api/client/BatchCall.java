@@ -39,7 +39,7 @@ final class BatchCall<T> {
   private final Overload overload;
   private final List<ItemResult<T>> results;
   private final CompletableFuture<List<ItemResult<T>>> done = new CompletableFuture<>();
-  private final long startedNanos = System.nanoTime();
+  private final long startedNanos;
   private final List<Integer> overloaded = new ArrayList<>();
   private boolean answered;
 
@@ -48,6 +48,7 @@ final class BatchCall<T> {
     this.path = path;
     this.items = List.copyOf(items);
     this.reader = reader;
+    this.startedNanos = session.nanoTime();
     ItemResult<T> unsent =
         ItemResult.failed(
             ApiError.of(ErrorCode.UNAVAILABLE, null, "not sent, because an earlier batch failed"));
@@ -148,7 +149,7 @@ final class BatchCall<T> {
   }
 
   private void finishRound() {
-    Duration spent = Duration.ofNanos(System.nanoTime() - startedNanos).plusMillis(RETRY_MILLIS);
+    Duration spent = Duration.ofNanos(session.nanoTime() - startedNanos).plusMillis(RETRY_MILLIS);
     if (overloaded.isEmpty()
         || overload == Overload.RETURN
         || !session.options().retries()

@@ -40,7 +40,7 @@ final class Call<T> implements Exchange {
   private @Nullable Overtime overtime;
   private @Nullable ReplyBuffer reply;
   private @Nullable ApiError lastError;
-  private long reachedNanos = System.nanoTime();
+  private long reachedNanos;
 
   /** Replicas not reached since the timeout passed. One that is silent may have used all of it. */
   private int lateMisses;
@@ -67,6 +67,7 @@ final class Call<T> implements Exchange {
     this.path = path;
     this.body = body;
     this.reader = reader;
+    this.reachedNanos = session.nanoTime();
   }
 
   /** Each later try gets its body afresh. */
@@ -97,7 +98,7 @@ final class Call<T> implements Exchange {
           overtime =
               new Overtime(
                   session.longestPatience(lane == Session.Lane.FILES),
-                  System.nanoTime() + timeout.toNanos());
+                  session.nanoTime() + timeout.toNanos());
           send();
         });
     return result;
@@ -125,7 +126,7 @@ final class Call<T> implements Exchange {
 
   @Override
   public long overtimeNanos(long silentNanos) {
-    return requireNonNull(overtime).leftNanos(silentNanos);
+    return requireNonNull(overtime).leftNanos(silentNanos, session.nanoTime());
   }
 
   @Override
@@ -146,7 +147,7 @@ final class Call<T> implements Exchange {
     }
     ReplyBuffer answer = reply;
     inFlight = false;
-    reachedNanos = System.nanoTime();
+    reachedNanos = session.nanoTime();
     try {
       if (answer.isSuccess() || answersForEachRow(answer)) {
         T value = reader.apply(answer.bytes());
@@ -191,10 +192,10 @@ final class Call<T> implements Exchange {
     failOver(ApiError.of(ErrorCode.UNAVAILABLE, null, reason));
     // An allowance is for the work of a replica, and not for finding one.
     if (sent) {
-      reachedNanos = System.nanoTime();
+      reachedNanos = session.nanoTime();
       lateMisses = 0;
     } else if (!result.isDone()
-        && System.nanoTime() - reachedNanos > session.options().timeout().toNanos()
+        && session.nanoTime() - reachedNanos > session.options().timeout().toNanos()
         && ++lateMisses > session.profile().addresses().size()) {
       timeOut(session.options().timeout());
     }

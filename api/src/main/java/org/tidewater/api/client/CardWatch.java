@@ -59,7 +59,7 @@ final class CardWatch {
     this.addresses = addresses;
     this.revocations = revocations;
     endedNanos = new long[addresses.size()];
-    Arrays.fill(endedNanos, System.nanoTime() - FRESH_NANOS);
+    Arrays.fill(endedNanos, loop.ticker().nanoTime() - FRESH_NANOS);
     answered = new boolean[addresses.size()];
     editions = new int[addresses.size()];
   }
@@ -98,7 +98,8 @@ final class CardWatch {
   }
 
   private boolean isStale(int replica) {
-    return !asking.containsKey(replica) && System.nanoTime() - endedNanos[replica] >= FRESH_NANOS;
+    return !asking.containsKey(replica)
+        && loop.ticker().nanoTime() - endedNanos[replica] >= FRESH_NANOS;
   }
 
   private void ask(int replica) {
@@ -177,7 +178,7 @@ final class CardWatch {
 
     private void end() {
       asking.remove(replica);
-      endedNanos[replica] = System.nanoTime();
+      endedNanos[replica] = loop.ticker().nanoTime();
       wake();
     }
   }

@@ -127,7 +127,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   boolean isQuietFor(Duration quiet) {
-    return !waiting.isEmpty() && System.nanoTime() - heardNanos >= quiet.toNanos();
+    return !waiting.isEmpty() && loop.ticker().nanoTime() - heardNanos >= quiet.toNanos();
   }
 
   /** Back-pressure: what is not read stays with the sender. */
@@ -154,7 +154,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     if (waiting.isEmpty()) {
-      heardNanos = System.nanoTime();
+      heardNanos = loop.ticker().nanoTime();
     }
     waiting.add(exchange);
     waitingSizes.add(request.content().readableBytes());
@@ -184,7 +184,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
-    heardNanos = System.nanoTime();
+    heardNanos = loop.ticker().nanoTime();
     Exchange exchange = waiting.peek();
     if (exchange == null || part.decoderResult().isFailure()) {
       close(new IOException("the reply is cut short, or is not HTTP"));
@@ -239,7 +239,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
               if (!handshake.isSuccess()) {
                 loop.execute(() -> close(handshake.cause()));
               } else if (!closed) {
-                heardNanos = System.nanoTime();
+                heardNanos = loop.ticker().nanoTime();
                 chain =
                     Stream.of(tls.engine().getSession().getPeerCertificates())
                         .map(X509Certificate.class::cast)
@@ -254,7 +254,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       loop.execute(() -> close(revoked()));
     } else if (!closed) {
       secured = true;
-      heardNanos = System.nanoTime();
+      heardNanos = loop.ticker().nanoTime();
       for (FullHttpRequest request : unsent) {
         var _ = opened.writeAndFlush(request);
       }
@@ -295,7 +295,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     Duration allowed = patience.apply(waiting.getFirst().failedAttempts());
-    long silentNanos = System.nanoTime() - heardNanos;
+    long silentNanos = loop.ticker().nanoTime() - heardNanos;
     long leftNanos = allowed.toNanos() - silentNanos;
     // Slowness explains neither a missing handshake nor heartbeats that have stopped.
     if (secured && !hasHeartbeats) {

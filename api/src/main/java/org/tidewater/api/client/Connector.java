@@ -38,9 +38,16 @@ public final class Connector implements AutoCloseable {
   private final Set<LedgerClient> clients = ConcurrentHashMap.newKeySet();
 
   public Connector(int threads) {
-    loops =
+    this(
         new MultiThreadIoEventLoopGroup(
-            threads, new DefaultThreadFactory("tidewater-client", true), NioIoHandler.newFactory());
+            threads,
+            new DefaultThreadFactory("tidewater-client", true),
+            NioIoHandler.newFactory()));
+  }
+
+  /** Takes over NIO loops of the caller's. Their clock times every call, and closing stops them. */
+  public Connector(EventLoopGroup loops) {
+    this.loops = loops;
   }
 
   public LedgerClient client(ClientProfile profile) {

@@ -54,7 +54,7 @@ final class Download extends InputStream {
   private Download(Session session, String path) {
     this.session = session;
     this.path = path;
-    this.giveUpNanos = System.nanoTime() + session.options().timeout().toNanos();
+    this.giveUpNanos = session.nanoTime() + session.options().timeout().toNanos();
     this.overtime = new Overtime(session.longestPatience(false), giveUpNanos);
   }
 
@@ -152,7 +152,7 @@ final class Download extends InputStream {
 
     @Override
     public long overtimeNanos(long silentNanos) {
-      return overtime.leftNanos(silentNanos);
+      return overtime.leftNanos(silentNanos, session.nanoTime());
     }
 
     @Override
@@ -210,7 +210,7 @@ final class Download extends InputStream {
           && error.code() != ErrorCode.FROZEN
           && session.options().retries()
           && !session.isClosed()
-          && System.nanoTime() - giveUpNanos < 0) {
+          && session.nanoTime() - giveUpNanos < 0) {
         session.failed(replica);
         session.later(Download.this::ask, session.backoffMillis(++failedAttempts));
       } else {

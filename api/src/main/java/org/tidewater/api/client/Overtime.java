@@ -42,7 +42,7 @@ final class Overtime {
   }
 
   /** None outlasts the call, which would hold up those behind it on its connection. */
-  long leftNanos(long silentNanos) {
-    return Math.min(allowedNanos - silentNanos, deadlineNanos - System.nanoTime());
+  long leftNanos(long silentNanos, long nowNanos) {
+    return Math.min(allowedNanos - silentNanos, deadlineNanos - nowNanos);
   }
 }

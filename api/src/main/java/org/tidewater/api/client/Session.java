@@ -95,7 +95,7 @@ final class Session {
     this.authorization = new AsciiString("Bearer " + profile.token());
     this.replicas = profile.addresses().size();
     this.shunnedUntilNanos = new long[replicas];
-    Arrays.fill(shunnedUntilNanos, System.nanoTime());
+    Arrays.fill(shunnedUntilNanos, nanoTime());
     this.current = options.pinned().orElse(0);
     if (current < 0 || current >= replicas) {
       throw new IllegalArgumentException(
@@ -105,6 +105,11 @@ final class Session {
 
   EventLoop loop() {
     return loop;
+  }
+
+  /** The clock of the loop's timers. It cannot be compared with the system's. */
+  long nanoTime() {
+    return loop.ticker().nanoTime();
   }
 
   ClientProfile profile() {
@@ -262,7 +267,7 @@ final class Session {
         && leader >= 0
         && leader < replicas
         && headers.getInt(Wire.REPLICA_HEADER, -1) == replica
-        && System.nanoTime() - shunnedUntilNanos[leader] >= 0) {
+        && nanoTime() - shunnedUntilNanos[leader] >= 0) {
       moveTo(leader);
     }
   }
@@ -273,7 +278,7 @@ final class Session {
 
   void failed(int replica) {
     unreachable.set(replica);
-    shunnedUntilNanos[replica] = System.nanoTime() + SHUN_NANOS;
+    shunnedUntilNanos[replica] = nanoTime() + SHUN_NANOS;
     if (replica == current) {
       failuresInARow++;
       moveTo((replica + 1) % replicas);

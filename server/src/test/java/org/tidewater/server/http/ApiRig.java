@@ -72,7 +72,7 @@ final class ApiRig implements AutoCloseable {
   final List<ScriptedReplica> replicas = new ArrayList<>();
   final List<ScriptedReplica> reserveReplicas = new ArrayList<>();
   final List<EventLoop> loops = new ArrayList<>();
-  final Connector connector = new Connector(1);
+  final Connector connector;
 
   /** How many the first port has accepted. */
   final AtomicInteger connections = new AtomicInteger();
@@ -90,6 +90,12 @@ final class ApiRig implements AutoCloseable {
   private final HttpClient http;
 
   ApiRig(Path folder, Limits limits) throws IOException, GeneralSecurityException {
+    this(folder, limits, new Connector(1));
+  }
+
+  ApiRig(Path folder, Limits limits, Connector connector)
+      throws IOException, GeneralSecurityException {
+    this.connector = connector;
     knownOperators = new LoneOperator(authority);
     caFile = Files.writeString(folder.resolve("ca.pem"), authority.identity().certificatePem());
     trust = trusting(authority);

@@ -11,15 +11,23 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.tidewater.api.client.Connector;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.SupplyRequest;
+import org.tidewater.ledger.config.Limits;
 
 /** A client with tens of thousands of instructions under way. */
 class BusyClientTest extends WithClient {
+  /** The client's time stands still. After 150 ms it would open another to ask for a card. */
   @Test
-  void takesMoreConnectionsOnlyWhileMuchIsUnanswered() throws InterruptedException {
+  void takesMoreConnectionsOnlyWhileMuchIsUnanswered() throws Exception {
+    rig.close();
+    rig = new ApiRig(folder, Limits.DEFAULT, new Connector(new StillLoop()));
+    client = rig.connector.client(rig.profile());
+    client.open(List.of("a", "b")).join();
+
     for (int batch = 0; batch < 4; batch++) {
       issue("calm" + batch, 1_000).join();
     }

@@ -1,15 +1,20 @@
 package org.tidewater.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -18,7 +23,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +34,6 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -43,8 +47,6 @@ import org.tidewater.api.client.Connector;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.server.config.Address;
-import org.tidewater.server.loop.EventLoop;
-import org.tidewater.server.loop.SystemClock;
 import org.tidewater.server.pki.Authority;
 import org.tidewater.server.pki.Identity;
 
@@ -58,20 +60,22 @@ class ClientPatienceTest {
           + "{\"error\":{\"code\":\"overloaded\",\"message\":\"busy\",\"retry\":true}}";
   private static final String ENDLESS = OK + "transfer-encoding: chunked\r\n\r\n";
   private static final ClientOptions HASTY =
-      new ClientOptions(Duration.ofSeconds(30), Duration.ofMillis(401), true, OptionalInt.empty());
+      new ClientOptions(ofSeconds(30), Duration.ofMillis(401), true, OptionalInt.empty());
 
   private interface Script {
     void answer(int replica, String path, Channel channel);
   }
 
   @TempDir Path folder;
-  private final Connector connector = new Connector(1);
-  private final EventLoop loop = new EventLoop("scripted", new SystemClock(), _ -> {});
+
+  /** The client and the scripted replicas share it, so neither is ever behind the clock. */
+  private final StillLoop loop = new StillLoop();
+
+  private final Connector connector = new Connector(loop);
 
   @AfterEach
   void stop() {
     connector.close();
-    loop.close();
   }
 
   @Test
@@ -93,29 +97,31 @@ class ClientPatienceTest {
   @Test
   void aDownloadOutlastsASearchButNotItsReplica() throws Exception {
     CompletableFuture<Channel> download = new CompletableFuture<>();
-    CountDownLatch answers = new CountDownLatch(2);
+    CompletableFuture<Void> answeredTwice = new CompletableFuture<>();
     CompletableFuture<Channel> probe = new CompletableFuture<>();
     LedgerClient client =
         serve(
-            ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(8)).pinnedTo(0),
+            ClientOptions.DEFAULT.withTimeout(ofSeconds(8)).pinnedTo(0),
             (_, path, channel) -> {
               if (path.contains("audit")) {
                 say(channel, 0, ENDLESS);
                 download.complete(channel);
-              } else if (answers.getCount() > 0) {
+              } else if (!answeredTwice.isDone()) {
                 say(channel, 0, OK + NO_EVENTS);
-                probe.complete(channel);
-                answers.countDown();
+                if (!probe.complete(channel)) {
+                  answeredTwice.complete(null);
+                }
               }
             });
     try (InputStream export = client.history().auditExport(Consistency.FRESH).join()) {
-      assertThat(answers.await(60, SECONDS)).isTrue();
+      assertThat(loop.within(Duration.ofMinutes(1), answeredTwice)).isCompleted();
       say(download.join(), 0, "1\r\nx\r\n");
 
       assertThat(export.read()).isEqualTo('x');
       assertThat(probe.join().closeFuture().await(60, SECONDS)).isTrue();
       say(download.join(), 0, "1\r\ny\r\n");
       assertThat(export.read()).as("it has closed its idle probe, and goes on").isEqualTo('y');
+      loop.pass(Duration.ofMinutes(1));
       assertThatThrownBy(export::read).hasMessageContaining("cut short");
     }
   }
@@ -137,27 +143,31 @@ class ClientPatienceTest {
             });
     var _ = client.follow(0, _ -> {});
 
-    assertThat(client.files().upload(new byte[1], Map.of())).succeedsWithin(Duration.ofSeconds(40));
+    assertThat(loop.within(ofSeconds(40), client.files().upload(new byte[1], Map.of())))
+        .isCompleted();
   }
 
   @Test
   void aFileThatTakesLongerThanTheLongestUsualSilenceIsAnswered() throws Exception {
     LedgerClient client = behindProxy(ClientOptions.DEFAULT, answeringAfter(26_000));
 
-    assertThat(client.files().upload(new byte[1], Map.of())).succeedsWithin(Duration.ofSeconds(90));
+    assertThat(loop.within(ofSeconds(90), client.files().upload(new byte[1], Map.of())))
+        .isCompleted();
   }
 
   @Test
   void soAreACallADownloadAndAFileForOneReplica() throws Exception {
     Script slow = answeringAfter(3_000);
-    ClientOptions pinned = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(2)).pinnedTo(0);
+    ClientOptions pinned = ClientOptions.DEFAULT.withTimeout(ofSeconds(2)).pinnedTo(0);
 
     assertThat(
-            CompletableFuture.allOf(
-                behindProxy(HASTY, slow).events(0, 1),
-                behindProxy(HASTY, slow).history().auditExport(Consistency.FRESH),
-                behindProxy(pinned, slow).files().upload(new byte[1], Map.of())))
-        .succeedsWithin(Duration.ofSeconds(40));
+            loop.within(
+                ofSeconds(40),
+                CompletableFuture.allOf(
+                    behindProxy(HASTY, slow).events(0, 1),
+                    behindProxy(HASTY, slow).history().auditExport(Consistency.FRESH),
+                    behindProxy(pinned, slow).files().upload(new byte[1], Map.of()))))
+        .isCompleted();
   }
 
   /** Tries of 0.4 to 2 s take 6 s, the next takes 8 s, and the last would take 32 s. */
@@ -171,15 +181,17 @@ class ClientPatienceTest {
             say(channel, 0, OK + NO_EVENTS);
           }
         };
-    ClientOptions options = HASTY.withTimeout(Duration.ofSeconds(18));
+    ClientOptions options = HASTY.withTimeout(ofSeconds(18));
     LedgerClient client = behindProxy(options, script);
     CompletableFuture<?> download =
         behindProxy(options, script).history().auditExport(Consistency.FRESH);
 
-    assertThatThrownBy(client.events(0, 1)::join).hasMessageContaining("gave up");
+    assertThat(loop.within(Duration.ofMinutes(2), client.events(0, 1)).exceptionNow())
+        .hasMessageContaining("gave up");
 
-    assertThat(client.events(1, 1)).succeedsWithin(Duration.ofSeconds(10));
-    assertThatThrownBy(() -> download.get(5, SECONDS)).hasMessageContaining("no answer");
+    assertThat(loop.within(ofSeconds(10), client.events(1, 1))).isCompleted();
+    assertThat(loop.within(ofSeconds(5), download).exceptionNow())
+        .hasMessageContaining("no answer");
   }
 
   @ParameterizedTest
@@ -225,7 +237,7 @@ class ClientPatienceTest {
               }
             });
 
-    assertThat(client.events(0, 1)).succeedsWithin(Duration.ofSeconds(40));
+    assertThat(loop.within(ofSeconds(40), client.events(0, 1))).isCompleted();
   }
 
   @Test
@@ -245,7 +257,7 @@ class ClientPatienceTest {
             });
     BlockingQueue<Long> heard = new LinkedBlockingQueue<>();
     var _ = client.follow(0, outcome -> heard.add(outcome.event()));
-    Channel leader = streams.getLast().join();
+    Channel leader = loop.within(ofSeconds(30), streams.getLast()).resultNow();
     Channel follower = streams.getFirst().join();
 
     say(follower, 0, event(1));
@@ -321,26 +333,38 @@ class ClientPatienceTest {
     SslContext tls = SslContextBuilder.forServer(identity.key(), identity.certificate()).build();
     List<String> addresses = new ArrayList<>();
     for (int replica : List.of(0, 1, 2)) {
-      Address address;
-      try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        address = Address.loopback(free.getLocalPort());
-      }
-      loop.listen(
-          address,
-          channel ->
-              channel
-                  .pipeline()
-                  .addLast(
-                      tls.newHandler(channel.alloc()),
-                      new HttpRequestDecoder(),
-                      new HttpObjectAggregator(1_000),
-                      new Scripted(replica, script)));
-      addresses.add(address.toString());
+      addresses.add(Address.loopback(listen(tls, replica, script)).toString());
     }
     Path caFile =
         Files.writeString(
             Files.createTempFile(folder, "ca", ".pem"), authority.identity().certificatePem());
     return new ClientProfile("csd", addresses, caFile, "token");
+  }
+
+  /** Returns the port. */
+  private int listen(SslContext tls, int replica, Script script) {
+    Channel listener =
+        new ServerBootstrap()
+            .group(loop)
+            .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel
+                        .pipeline()
+                        .addLast(
+                            tls.newHandler(channel.alloc()),
+                            new HttpRequestDecoder(),
+                            new HttpObjectAggregator(1_000),
+                            new Scripted(replica, script));
+                  }
+                })
+            .bind(InetAddress.getLoopbackAddress(), 0)
+            .syncUninterruptibly()
+            .channel();
+    return ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
   private static final class Scripted extends SimpleChannelInboundHandler<FullHttpRequest> {
