@@ -93,7 +93,7 @@ class ControlTest {
     net.hold(hop -> hop.from().equals("beta") && hop.message() instanceof Message.Lock);
     net.run();
     assertThat(hold(seller, true).standing())
-        .isEqualTo(new Standing(Cause.NETWORK, true, new Revision(1), 0, Revision.FIRST, null));
+        .isEqualTo(new Standing(Cause.NETWORK, true, new Revision(1), 0, Revision.FIRST, null, 0));
 
     net.pass(11_000);
     net.release();

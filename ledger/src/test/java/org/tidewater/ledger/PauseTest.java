@@ -140,6 +140,21 @@ class PauseTest {
   }
 
   @Test
+  void itSaysWhenItWasFundedAndWhenItsPauseEnds() {
+    Handle sale = sale(100);
+    net.pass(500);
+    net.fund("alpha", SHARE, 100);
+    long creditMillis = net.nowMillis;
+    assertThat(sale.now().timeline().fundedMillis()).isEqualTo(creditMillis);
+    long endMillis = sale.now().standing().pausedUntilMillis();
+
+    net.pass(LONGEST_MILLIS);
+
+    assertThat(sale.now().timeline().fundedMillis()).isEqualTo(creditMillis);
+    assertThat(sale.now().timeline().lockedMillis()).isEqualTo(endMillis);
+  }
+
+  @Test
   void aNewPriorityDoesNotEndAPause() {
     Handle sale = sale(100);
     net.fund("alpha", SHARE, 100);

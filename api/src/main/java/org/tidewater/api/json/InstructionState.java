@@ -36,4 +36,10 @@ public record InstructionState(
     @Nullable MoveRequest move,
     @Nullable SupplyRequest issue,
     @Nullable SupplyRequest redemption,
-    @Nullable Consistency consistency) {}
+    @Nullable Consistency consistency) {
+
+  /** When its pause ends. Null unless it is paused, which is one way of being {@code PENDING}. */
+  public @Nullable Instant pauseEnd() {
+    return waiting == null ? null : waiting.pausedUntil();
+  }
+}

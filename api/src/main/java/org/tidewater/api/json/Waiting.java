@@ -10,9 +10,16 @@ import org.jspecify.annotations.Nullable;
  * @param expiresAt when it expires, unless an attempt holds a lock then
  * @param millisLeft until then, and never less than 0
  * @param legToCome only once the trade is decided and one leg is booked here: the other
+ * @param pausedUntil only while it sits out the pause that hides which credit funded it: when that
+ *     ends. It ends sooner if a more urgent instruction waits behind it.
  */
 public record Waiting(
-    Cause cause, String text, Instant expiresAt, long millisLeft, @Nullable Leg legToCome) {
+    Cause cause,
+    String text,
+    Instant expiresAt,
+    long millisLeft,
+    @Nullable Leg legToCome,
+    @Nullable Instant pausedUntil) {
   /** One half of a trade. */
   public enum Leg {
     SECURITIES,
@@ -26,7 +33,10 @@ public record Waiting(
     HOLD,
     SETTLEMENT_DATE,
     OTHER_SIDE,
-    /** An attempt is under way, or it waits its turn, or a parent is taking no new work. */
+    /**
+     * An attempt is under way, or it is paused, or it waits its turn, or a parent is taking no new
+     * work.
+     */
     NETWORK
   }
 }

@@ -60,11 +60,15 @@ public final class DocumentText {
         + Json.name(outcome.status());
   }
 
+  static String status(InstructionState state) {
+    return state.pauseEnd() != null ? "paused" : Json.name(state.status());
+  }
+
   static String headline(InstructionState state) {
     Waiting waiting = state.waiting();
     return state.reference()
         + "  "
-        + Json.name(state.status())
+        + status(state)
         + (waiting == null ? meaning(state.status()) : "  " + waiting.text());
   }
 

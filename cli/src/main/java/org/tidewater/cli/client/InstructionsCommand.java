@@ -74,7 +74,7 @@ public final class InstructionsCommand extends LedgerCommand {
             .flatMap(Optional::stream)
             .collect(Collectors.joining(" for "));
     return List.of(
-        Json.name(state.status()),
+        DocumentText.status(state),
         state.client(),
         state.reference(),
         Json.name(terms.side()) + " " + legs,

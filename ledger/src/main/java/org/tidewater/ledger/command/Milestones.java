@@ -7,7 +7,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  * A trade's or a transfer's milestones, by the log's clock. Each is 0 until it is reached.
  *
  * @param expiryMillis after which no attempt starts
- * @param fundedMillis when it was first free to ask for an attempt
+ * @param fundedMillis when it was first funded, due and not held, which is before any pause
  * @param attempts how many have held a lock here; the last three times are the latest one's
  * @param rungMillis when this ledger is due to have booked that attempt
  */

@@ -8,6 +8,7 @@ import org.tidewater.protocol.value.Tree;
  *
  * @param held true from the hold on, though an attempt that already holds a lock may still settle
  * @param legToCome once one leg of a trade is booked, the tree of the other
+ * @param pausedUntilMillis when its pause ends, or 0 if it is in none
  */
 public record Standing(
     Cause cause,
@@ -15,7 +16,8 @@ public record Standing(
     Revision holdRevision,
     int priority,
     Revision priorityRevision,
-    @Nullable Tree legToCome) {
+    @Nullable Tree legToCome,
+    long pausedUntilMillis) {
   /** Only this side's reasons have names. Why the other side is late is not known here. */
   public enum Cause {
     OWN_SECURITIES,

@@ -42,6 +42,9 @@ public interface Instructions {
   /** Whether it is still open, and has not locked at or after this time. */
   boolean hasYetToLock(long number, long sinceMillis);
 
+  /** It has its funds, though it may have yet to pause. */
+  void funded(long number);
+
   /** Tells it that it has something to do. */
   void wake(long number);
 }

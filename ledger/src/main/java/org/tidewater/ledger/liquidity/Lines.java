@@ -259,6 +259,7 @@ final class Lines {
     if (joinIfBlocked(waiter.number(), waiter.priority(), stake, WaitingLine::letsLock)) {
       return;
     }
+    room.instructions().funded(waiter.number());
     if (waiter.priority() > 0) {
       room.liens().take(waiter.number(), waiter.priority(), stake, Strength.FIRM);
     } else {

@@ -5,6 +5,6 @@ public interface WaitReasons {
   /** Whether it waits for a credit, or for those ahead of it. */
   boolean isShort(long number);
 
-  /** Whether it is funded, and waits only so that nobody can tell by which credit. */
-  boolean isPaused(long number);
+  /** When its pause ends, or 0 if it is in none. */
+  long pauseEndMillis(long number);
 }

@@ -71,11 +71,11 @@ final class WaitingFacts {
     Rows<Fact> frozen = facts.freeze();
     return () -> {
       LongStream.Builder unfunded = LongStream.builder();
-      LongStream.Builder paused = LongStream.builder();
+      Map<Long, Long> paused = new TreeMap<>();
       for (int slot : frozen.slots().toArray()) {
         switch (frozen.attached(slot)) {
           case Seniority.Standing standing -> unfunded.add(standing.waiter().number());
-          case Pause pause -> paused.add(pause.waiter().number());
+          case Pause pause -> paused.put(pause.waiter().number(), pause.endMillis());
           case WaitingLine.Head head -> {
             Turn turn = head.turn();
             if (turn != null && !turn.isWoken()) {
@@ -85,20 +85,20 @@ final class WaitingFacts {
           case Earmarks.Earmark _, Liens.Lien _ -> {}
         }
       }
-      return new Numbers(unfunded.build().sorted().toArray(), paused.build().sorted().toArray());
+      return new Numbers(unfunded.build().sorted().toArray(), paused);
     };
   }
 
   @SuppressWarnings("ArrayRecordComponent") // They are never compared or changed.
-  private record Numbers(long[] unfunded, long[] paused) implements WaitReasons {
+  private record Numbers(long[] unfunded, Map<Long, Long> paused) implements WaitReasons {
     @Override
     public boolean isShort(long number) {
       return Arrays.binarySearch(unfunded, number) >= 0;
     }
 
     @Override
-    public boolean isPaused(long number) {
-      return Arrays.binarySearch(paused, number) >= 0;
+    public long pauseEndMillis(long number) {
+      return paused.getOrDefault(number, 0L);
     }
   }
 

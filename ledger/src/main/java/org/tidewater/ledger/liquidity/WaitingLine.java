@@ -384,6 +384,10 @@ final class WaitingLine implements Comparable<WaitingLine> {
     return pauses.contains(waiter);
   }
 
+  long pauseEndMillis(Waiter waiter) {
+    return isPaused(waiter) ? pauses.get(waiter).endMillis() : 0;
+  }
+
   boolean isEmpty() {
     return seniority.sleepers().isEmpty()
         && earmarks.waiters().isEmpty()

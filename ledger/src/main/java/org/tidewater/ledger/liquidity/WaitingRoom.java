@@ -165,7 +165,12 @@ public final class WaitingRoom implements WaitReasons {
   }
 
   @Override
-  public boolean isPaused(long number) {
+  public long pauseEndMillis(long number) {
+    Place place = lines.placeOf(number);
+    return place == null ? 0 : place.line().pauseEndMillis(place.waiter());
+  }
+
+  private boolean isPaused(long number) {
     Place place = lines.placeOf(number);
     return place != null && place.line().isPaused(place.waiter());
   }

@@ -102,6 +102,11 @@ final class EnrolledParties implements Instructions {
   }
 
   @Override
+  public void funded(long number) {
+    table.get(number).noteFunded(context.nowMillis());
+  }
+
+  @Override
   public void wake(long number) {
     advance.accept(number);
   }

@@ -23,7 +23,11 @@ import org.tidewater.protocol.value.Tree;
 /** A party that has no outcome yet, as its client sees it. */
 final class PartyViews {
   /** What a view needs besides the row. */
-  record Wait(Status status, Standing.Cause cause) {}
+  record Wait(Status status, Standing.Cause cause, long pausedUntilMillis) {
+    Wait(Status status, Standing.Cause cause) {
+      this(status, cause, 0);
+    }
+  }
 
   private static final Wait LOCKED = new Wait(Status.LOCKED, Standing.Cause.NETWORK);
   private static final Wait HELD = new Wait(Status.HELD, Standing.Cause.HOLD);
@@ -31,7 +35,6 @@ final class PartyViews {
   private static final Wait NO_CASH = new Wait(Status.SHORT, Standing.Cause.OWN_CASH);
   private static final Wait NO_SHARES = new Wait(Status.SHORT, Standing.Cause.OWN_SECURITIES);
   private static final Wait STRANDED = new Wait(Status.PENDING, Standing.Cause.NETWORK);
-  private static final Wait PAUSED = new Wait(Status.PENDING, Standing.Cause.PAUSE);
   private static final Wait READY = new Wait(Status.PENDING, Standing.Cause.OTHER_SIDE);
 
   private final Parties parties;
@@ -73,8 +76,8 @@ final class PartyViews {
       return READY;
     } else if (room.isShort(row.number())) {
       return row.tree(OUT) == Tree.CASH ? NO_CASH : NO_SHARES;
-    } else if (room.isPaused(row.number())) {
-      return PAUSED;
+    } else if (room.pauseEndMillis(row.number()) != 0) {
+      return new Wait(Status.PENDING, Standing.Cause.PAUSE, room.pauseEndMillis(row.number()));
     }
     return isStranded.test(row.number()) ? STRANDED : READY;
   }
@@ -92,7 +95,8 @@ final class PartyViews {
             row.hold().revision(),
             row.priority(),
             row.priorityRevision(),
-            legToCome(row));
+            legToCome(row),
+            wait.pausedUntilMillis());
     return new Instruction(
         reference,
         order,

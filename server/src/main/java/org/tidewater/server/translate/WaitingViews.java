@@ -37,7 +37,7 @@ final class WaitingViews {
             : instruction.status() == Status.LOCKED
                 ? attempt(instruction, order, standing, nowMillis)
                 : "Waiting for "
-                    + need(standing.cause(), order)
+                    + need(standing, order)
                     + ". "
                     + (leftMillis == 0 ? "No time is" : span(leftMillis))
                     + " left.";
@@ -46,7 +46,13 @@ final class WaitingViews {
         text,
         Instant.ofEpochMilli(timeline.expiryMillis()),
         leftMillis,
-        toCome == null ? null : toCome == Tree.CASH ? Waiting.Leg.CASH : Waiting.Leg.SECURITIES);
+        toCome == null ? null : toCome == Tree.CASH ? Waiting.Leg.CASH : Waiting.Leg.SECURITIES,
+        pausedUntil(standing));
+  }
+
+  private static @Nullable Instant pausedUntil(Standing standing) {
+    long millis = standing.pausedUntilMillis();
+    return millis == 0 ? null : Instant.ofEpochMilli(millis);
   }
 
   private static String decided(Instruction instruction, Tree toCome, long nowMillis) {
@@ -78,15 +84,18 @@ final class WaitingViews {
     return "Waiting for the network: " + outcome + otherwise;
   }
 
-  private static String need(Standing.Cause cause, Order.Settle order) {
-    return switch (cause) {
+  private static String need(Standing standing, Order.Settle order) {
+    return switch (standing.cause()) {
       case OWN_SECURITIES -> "your own shares: it needs " + needed(order) + " available";
       case OWN_CASH -> "your own cash: it needs " + needed(order) + " available";
       case HOLD -> "you to release it from hold";
       case SETTLEMENT_DATE ->
           "its settlement date, "
               + SettlementDay.format(Instant.ofEpochMilli(order.notBeforeMillis()));
-      case PAUSE -> "a random pause to end: it is funded, and must not show by which credit";
+      case PAUSE ->
+          "its pause to end, at "
+              + pausedUntil(standing)
+              + ": it is funded, and must not show by which credit";
       case OTHER_SIDE -> "the other side";
       case NETWORK -> "the network: its turn behind other work, or a parent that is taking none";
     };

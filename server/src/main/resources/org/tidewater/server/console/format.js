@@ -12,6 +12,9 @@ export const isZero = (decimal) => !/[1-9]/.test(decimal ?? '');
 
 export const capitalised = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 
+/** A pause is one way of being pending. */
+export const shownStatus = ({ status, waiting }) => (waiting?.paused_until ? 'paused' : status);
+
 export const badge = (status) => el('span', { class: `badge ${status}` }, capitalised(status));
 
 export const day = (millis) => new Date(millis).toISOString().slice(0, 10);

@@ -3,7 +3,7 @@
 import { instructionPath } from './api.js';
 import { CANCEL, Controls, HOLD, isDecided, priorityOf, RELEASE } from './controls.js';
 import { byId, download, el, link, quoted, redraw, say } from './dom.js';
-import { badge, clockTime, grouped, leg, summary } from './format.js';
+import { badge, clockTime, grouped, leg, shownStatus, summary } from './format.js';
 import { doubt, freshIfPossible } from './freshness.js';
 import { timeline } from './timeline.js';
 
@@ -45,7 +45,7 @@ export class InstructionView {
   draw(state) {
     this.#state = state;
     this.#notePriority(state);
-    redraw(this.#heading, el('div', { class: 'title' }, el('h2', {}, quoted(state.reference)), badge(state.status)),
+    redraw(this.#heading, el('div', { class: 'title' }, el('h2', {}, quoted(state.reference)), badge(shownStatus(state))),
       !state.finished_at && el('div', { class: 'actions' }, doubt(state)), waiting(state));
     redraw(this.#terms, terms(state));
     this.#drawActions();

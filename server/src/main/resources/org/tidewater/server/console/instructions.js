@@ -2,7 +2,7 @@
 
 import { byId, el, emptyRow, link, quoted, redraw } from './dom.js';
 import { drawFigure } from './figure.js';
-import { badge, capitalised, duration, grouped, leg, summary } from './format.js';
+import { badge, capitalised, clockTime, duration, grouped, leg, shownStatus, summary } from './format.js';
 import { doubt, freshIfPossible } from './freshness.js';
 import { Pager } from './pager.js';
 import { Panel } from './panel.js';
@@ -18,6 +18,11 @@ const CAUSES = {
   other_side: 'The other side',
   network: 'The network',
 };
+
+function awaited({ cause, leg_to_come: legToCome, paused_until: pausedUntil }) {
+  if (pausedUntil) return `Its pause, until ${clockTime(pausedUntil)}`;
+  return legToCome ? `Its ${legToCome} leg` : CAUSES[cause];
+}
 
 export class Instructions {
   #session;
@@ -83,13 +88,13 @@ export class Instructions {
   #row(state) {
     const { action, securities, cash, account } = summary(state);
     return el('tr', {},
-      el('td', {}, badge(state.status), request(state)),
+      el('td', {}, badge(shownStatus(state)), request(state)),
       el('td', { class: 'clipped' }, instructionLink(this.#session, state)),
       el('td', {}, action),
       el('td', { class: 'number' }, leg(securities)),
       el('td', { class: 'number' }, leg(cash)),
       el('td', { class: 'clipped', title: account }, account),
-      el('td', { title: state.waiting.text }, state.waiting.leg_to_come ? `Its ${state.waiting.leg_to_come} leg` : CAUSES[state.waiting.cause]),
+      el('td', { title: state.waiting.text }, awaited(state.waiting)),
       el('td', { class: 'number' }, duration(state.waiting.millis_left)));
   }
 }

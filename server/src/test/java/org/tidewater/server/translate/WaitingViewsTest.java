@@ -42,7 +42,7 @@ class WaitingViewsTest {
             0,
             null);
     Standing held =
-        new Standing(Standing.Cause.NETWORK, true, Revision.FIRST, 0, Revision.FIRST, toCome);
+        new Standing(Standing.Cause.NETWORK, true, Revision.FIRST, 0, Revision.FIRST, toCome, 0);
     Instruction sale =
         new Instruction(
             new Reference("sale"),
