@@ -94,6 +94,8 @@ The outside check let a look-up name a leg to come only once it was overdue, and
 The API had always promised an answer as soon as one leg is booked, so the check demanded that bug. It now accepts such an answer if the look-up first waited its second for the other leg,
 and fails a `not_fresh` once a leg has been booked for 4 s. That finds the bug eleven times in the sample record of 0.2.0.
 
+That was [undone](a-leg-to-come.md) in 0.4.0: no check accepts `locked`, and the sample has its eleven entries again.
+
 ## An unheard parent
 
 The simulator gave a ledger 3 s from healing to end its `parent_unheard` alarm, even if the parent had no leader in that time. In seed 70031763 at `94b7cd8c`, only one of the cash root's disks had its newest entries,

@@ -14,7 +14,7 @@ A decided trade was spared the wait for its parents only once it was overdue.
 
 ## Fix
 
-It waits a second for the other leg, and is then answered from this ledger's books, in words that say that the trade has settled. With no wait at all, a healthy ledger would show one leg to a client whose counterparty had already been shown both.
+It waits a second for the other leg, and is then answered from this ledger's books, as [`overdue`](../a-leg-to-come.md), in words that say that the trade has settled. With no wait at all, a healthy ledger would show one leg to a client whose counterparty had already been shown both.
 
 ## Test
 

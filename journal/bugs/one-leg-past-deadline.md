@@ -27,8 +27,6 @@ A ledger that has booked one leg does know the outcome. We worked through bookin
 | The same, and allow for it in that check | The shares can be locked for a sale that the custodian must refuse. And a bank's word alone has made shares, in a tree that it has no part in |
 | Book them, but let nobody use them | That is what `expected` already shows |
 
-The outside check still took a look-up that was `locked`, with a leg to come, for a stale one. It now accepts that leg's name whether or not it is overdue, and still fails a `locked` that names none.
-
 ## Test
 
 `KnownIssuesTest.aBuyerThatHasPaidHasItsSharesByTheDeadline`, in `ledger`. It is expected to fail.

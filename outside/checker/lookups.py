@@ -10,18 +10,14 @@ from .history import FINAL, Instruction, Key
 
 _BEHIND = 4.0
 """How much earlier than its commit a posting may be dated: the ladder's allowance."""
-_LEG_WAIT = 0.99
-"""A look-up waits a second for a decided trade's other leg, by a clock that counts whole milliseconds."""
 
 
 def look_ups_are_fresh(evidence: Evidence) -> Cases:
-    """Once one party is told settled, the other's look-up says so, or waits and names the leg to come, or fails"""
+    """Once one party is told settled, the other's look-up says so, or names an overdue leg to come, or fails"""
     for side, call in _look_ups(evidence):
         if _is_fresh(call) and _other_was_told(side, call) and call.sent < side.told:
             if call.ok:
-                decided = call.reply["status"] == "locked" and _leg_to_come(call.reply)
-                waited = decided and call.done - call.sent >= _LEG_WAIT
-                yield None if _shows_settled(call.reply) or waited else f"{call} says {call.reply['status']}"
+                yield None if _shows_settled(call.reply) else f"{call} says {call.reply['status']}"
             elif call.error == "not_fresh":
                 yield None
 

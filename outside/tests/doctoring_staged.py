@@ -81,6 +81,13 @@ def a_look_up_does_not_wait_for_the_leg_to_come(record: Evidence) -> None:
 
 
 @caught_by(lookups.look_ups_are_fresh)
+def a_look_up_waits_and_then_says_locked(record: Evidence) -> None:
+    _, call = _before_its_own_event(record)
+    call.done = call.sent + 1.1
+    call.reply |= {"status": "locked", "waiting": {"cause": "network", "leg_to_come": "cash"}}
+
+
+@caught_by(lookups.look_ups_are_fresh)
 def a_look_up_waits_and_does_not_say_that_it_is_decided(record: Evidence) -> None:
     _, call = _before_its_own_event(record)
     call.done = call.sent + 1.1

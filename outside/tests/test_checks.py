@@ -1,4 +1,4 @@
-"""Every check passes on a real record, and fails when that record is doctored."""
+"""Every check passes on a real record, but for its known faults, and fails when that record is doctored."""
 
 import pickle
 import subprocess
@@ -9,6 +9,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from .. import timeline
+from ..checker import lookups
 from ..checker.desk import sound_requests_are_served
 from ..checker.evidence import Evidence
 from ..checker.outages import Outages
@@ -22,17 +23,25 @@ from . import doctoring, doctoring_staged
 SAMPLE = Evidence.read(Path(__file__).parent / "sample")
 STAGED = Evidence.read(Path(__file__).parent / "staged")
 """A few trades of another run, with the calls and postings that the checks of the staged faults need."""
+RECORDED_FAULTS = {lookups.a_booked_leg_is_told: 11}
+"""The release that was recorded refused look-ups of trades that it knew to have settled."""
 SAMPLES = [(SAMPLE, doctoring.DOCTORS), (STAGED, doctoring_staged.DOCTORS)]
 ALL = [check for checks in CHECKS.values() for check in checks]
 
 
+def faults(cases: list[str | None]) -> int:
+    return sum(case is not None for case in cases)
+
+
 class CheckTest(unittest.TestCase):
-    def test_the_samples_pass(self) -> None:
+    def test_the_samples_show_only_their_own_faults(self) -> None:
         for sample, doctors in SAMPLES:
             sound = replace(sample)
             for check in {check for check, _ in doctors}:
                 with self.subTest(check.__name__):
-                    self.assertEqual("pass", verdict(list(check(sound))))
+                    cases = list(check(sound))
+                    self.assertEqual("FAIL" if check in RECORDED_FAULTS else "pass", verdict(cases))
+                    self.assertEqual(RECORDED_FAULTS.get(check, 0), faults(cases))
 
     def test_each_doctored_record_fails(self) -> None:
         for sample, doctors in SAMPLES:
@@ -42,7 +51,9 @@ class CheckTest(unittest.TestCase):
                     record = pickle.loads(pristine)
                     doctor(record)
                     # A new Evidence, without the views that the doctor worked out.
-                    self.assertEqual("FAIL", verdict(list(check(replace(record)))))
+                    cases = list(check(replace(record)))
+                    self.assertEqual("FAIL", verdict(cases))
+                    self.assertGreater(faults(cases), RECORDED_FAULTS.get(check, 0))
 
     def test_every_check_has_a_doctor(self) -> None:
         self.assertEqual(set(ALL), {check for _, doctors in SAMPLES for check, _ in doctors})

@@ -264,10 +264,11 @@ class BidTest {
     sell();
     buy();
     buyer.cancel();
+    long paidMillis = net.nowMillis;
     net.pass(61_000);
     assertThat(net.balance("beta", EURO)).isEqualTo(4_000);
     assertThat(buyer.status()).isEqualTo(Status.LOCKED);
-    assertThat(buyer.now().dueMillis()).isEqualTo(buyer.now().timeline().rungMillis());
+    assertThat(buyer.now().dueMillis()).isEqualTo(paidMillis + 1_000);
     assertTradeSettles();
     assertThat(transcript()).doesNotContain("beta>cust2 Withdraw", "beta>cust2 Decline");
   }

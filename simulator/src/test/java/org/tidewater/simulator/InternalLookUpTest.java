@@ -1,6 +1,7 @@
 package org.tidewater.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -78,7 +79,9 @@ class InternalLookUpTest {
   }
 
   private void lookUp(Instruction own) {
-    Instruction fresh = call((replica, done) -> LookUp.freshen(replica, DESK, own, done));
+    Instruction fresh =
+        call((replica, done) ->
+            LookUp.freshen(replica, DESK, own, (_, _) -> fail("no leg is to come"), done));
     assertThat(fresh.reference()).isEqualTo(own.reference());
   }
 

@@ -25,7 +25,13 @@ class LookUpTest {
         .listen(
             new ClientHistory.Listener() {
               @Override
-              public void shown(SimulatedParty party, Instruction instruction, long beganMicros) {
+              public void shown(
+                  SimulatedParty party,
+                  Instruction instruction,
+                  long beganMicros,
+                  long shownMillis) {
+                assertThat(instruction.status().isFinal() || instruction.isOverdue(shownMillis))
+                    .isTrue();
                 shown.add(instruction);
               }
             });
@@ -35,7 +41,7 @@ class LookUpTest {
     sim.runUntil("the seller is told", trade.deliverer()::isSettled);
 
     lookUp(trade.receiver());
-    assertThat(shown).isEmpty();
+    assertThat(shown).singleElement().matches(Instruction::isDecided);
 
     sim.runFor(15_000);
     lookUp(trade.receiver());

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param priority as it is now; absent, as is {@code waiting}, once it has its outcome
  * @param priorityRevision while it is open: rises with each change of priority
  * @param ticket for a trade's seller and a transfer's receiver
- * @param dueAt while it holds a lock, when it becomes overdue
+ * @param dueAt while it holds a lock or has a leg to come, when it becomes overdue
  * @param event the number of its outcome, once it has one, if the caller may read that client's
  *     events
  * @param consistency of a look-up or the answer to a control; a listing has one for its whole page
@@ -41,5 +41,10 @@ public record InstructionState(
   /** When its pause ends. Null unless it is paused, which is one way of being {@code PENDING}. */
   public @Nullable Instant pauseEnd() {
     return waiting == null ? null : waiting.pausedUntil();
+  }
+
+  /** Whether the trade has settled, though one of its legs has yet to reach this ledger. */
+  public boolean isDecided() {
+    return waiting != null && waiting.legToCome() != null;
   }
 }

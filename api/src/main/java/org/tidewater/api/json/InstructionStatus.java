@@ -11,7 +11,7 @@ public enum InstructionStatus {
   /** Funded, and waiting for the other party or the next attempt. Nothing is locked. */
   PENDING,
   LOCKED,
-  /** Still locked past this ledger's rung, because it has not heard the outcome. */
+  /** Still locked past this ledger's rung, or settled with its second leg over a second behind. */
   OVERDUE,
   SETTLED,
   /** No attempt can start any more, and this party has paid nothing. */

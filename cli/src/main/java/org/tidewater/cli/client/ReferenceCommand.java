@@ -42,7 +42,7 @@ abstract class ReferenceCommand extends LedgerCommand {
     print(state, DocumentText.headline(state));
     if (before.status().isFinal()) {
       return failure("It had its outcome already, so nothing changed.");
-    } else if (isDecided(before)) {
+    } else if (before.isDecided()) {
       return failure("The trade was decided already, so this has no effect on it.");
     }
     return !state.status().isFinal()
@@ -60,7 +60,7 @@ abstract class ReferenceCommand extends LedgerCommand {
   final boolean stop(
       DeskClient desk, InstructionState answer, Set<InstructionStatus> aim, String vain) {
     Predicate<InstructionState> known =
-        now -> aim.contains(now.status()) || now.status().isFinal() || isDecided(now);
+        now -> aim.contains(now.status()) || now.status().isFinal() || now.isDecided();
     InstructionState state =
         known.test(answer)
             ? answer
@@ -74,7 +74,7 @@ abstract class ReferenceCommand extends LedgerCommand {
           case SETTLED -> "It had settled already, so " + vain + ".";
           case EXPIRED, CANCELLED, IRREGULAR -> "It had its outcome already, so " + vain + ".";
           case LOCKED, OVERDUE ->
-              isDecided(state)
+              state.isDecided()
                   ? "The trade is decided, and will settle, so " + vain + "."
                   : "An attempt is under way, and may still settle. It stops only if that fails.";
           case HELD, SCHEDULED, SHORT, PENDING -> "It has not stopped.";
@@ -93,9 +93,5 @@ abstract class ReferenceCommand extends LedgerCommand {
   private boolean failure(String why) {
     note(why);
     return false;
-  }
-
-  private static boolean isDecided(InstructionState state) {
-    return state.waiting() != null && state.waiting().legToCome() != null;
   }
 }

@@ -78,9 +78,7 @@ public final class Sese024 {
       status(out, "PrcgSts/Canc", "CANI", null);
     } else if (state.status() == InstructionStatus.EXPIRED) {
       status(out, "PrcgSts/Canc", "CANS", "it did not settle by its deadline");
-    } else if (state.cancelRequested()
-        && state.waiting() != null
-        && state.waiting().legToCome() == null) {
+    } else if (state.cancelRequested() && state.waiting() != null && !state.isDecided()) {
       status(out, "PrcgSts/PdgCxl", OTHER, "it is cancelled if this attempt fails");
     } else {
       status(out, "PrcgSts/AckdAccptd", note == null ? null : OTHER, note);
@@ -92,7 +90,7 @@ public final class Sese024 {
    * instructed, or may have cancelled even as this one locked, and no message says which.
    */
   private static void matching(Writer out, InstructionState state, InstructionRequest instruction) {
-    if (state.status() == InstructionStatus.SETTLED) {
+    if (hasSettled(state)) {
       out.put("MtchgSts/Mtchd", "");
     } else {
       out.proprietary("MtchgSts/Prtry/PrtrySts", instruction.ticket() == null ? "UNKN" : "TCKT");
@@ -103,6 +101,10 @@ public final class Sese024 {
     Waiting waiting = state.waiting();
     if (state.status() == InstructionStatus.IRREGULAR) {
       status(out, "SttlmSts/Flng", OTHER, "only one leg was booked");
+    } else if (hasSettled(state)) {
+      // The standard's own choices are only pending and failing.
+      out.proprietary("SttlmSts/Prtry/PrtrySts", "SETT");
+      out.put("SttlmSts/Prtry/PrtryRsn/AddtlRsnInf", waiting == null ? null : waiting.text());
     } else if (waiting != null) {
       String code =
           switch (waiting.cause()) {
@@ -117,6 +119,10 @@ public final class Sese024 {
           waiting.cause() != Waiting.Cause.SETTLEMENT_DATE && new Details(state).isPastItsDate(now);
       status(out, failing ? "SttlmSts/Flng" : "SttlmSts/Pdg", code, mark + waiting.text());
     }
+  }
+
+  private static boolean hasSettled(InstructionState state) {
+    return state.status() == InstructionStatus.SETTLED || state.isDecided();
   }
 
   private static void details(Writer out, Details details, @Nullable String ticket) {

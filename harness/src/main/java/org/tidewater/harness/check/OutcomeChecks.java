@@ -44,7 +44,7 @@ record OutcomeChecks(IndexedHistory facts, Verdict verdict) {
         verdict.check(
             Rule.FRESH_STATUS,
             state.status().isFinal()
-                || (state.waiting() != null && state.waiting().legToCome() != null),
+                || (state.status() == InstructionStatus.OVERDUE && state.isDecided()),
             "%s, and later %s",
             other,
             query);

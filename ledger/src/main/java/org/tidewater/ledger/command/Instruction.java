@@ -11,7 +11,7 @@ import org.tidewater.protocol.value.Tree;
  * An instruction as its client sees it.
  *
  * @param hash absent for moves, issuance and redemption
- * @param dueMillis while LOCKED, the rung after which it is overdue; otherwise 0
+ * @param dueMillis while LOCKED, the time after which it is overdue; otherwise 0
  * @param event the number of its outcome among this client's events, from 1; 0 until it has one
  * @param finishedMillis the log's time of its outcome; 0 until it has one
  * @param timeline absent where the hash is
@@ -28,6 +28,9 @@ public record Instruction(
     long finishedMillis,
     @Nullable Milestones timeline,
     @Nullable Standing standing) {
+  /** The two legs leave the cash root together, so the second is due this long after the first. */
+  public static final long OTHER_LEG_MILLIS = 1_000;
+
   /** The ticket, if this is a trade or a transfer. */
   public @Nullable Ticket ticket() {
     return hash != null && order instanceof Order.Settle settle ? settle.ticketFor(hash) : null;

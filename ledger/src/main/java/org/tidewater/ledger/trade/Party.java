@@ -214,6 +214,7 @@ final class Party implements Holder.Owner {
   /** Each leg is booked as the parent says, whatever became of the other. */
   private void onSettled(Direction direction) {
     parties.dues().booked(row, direction);
+    row.noteLegBooked(context.nowMillis());
     if (direction == OUT) {
       row.become(Giving.PAID);
       if (!row.scope().isInternal()) {

@@ -67,6 +67,7 @@ final class PartyRow extends OrderRow {
   private static final Field LOCKED = LAYOUT.word();
   private static final Field LAST_CUTOFF = LAYOUT.word();
   private static final Field RUNG = LAYOUT.word();
+  private static final Field DECIDED = LAYOUT.word();
 
   static final int WIDTH = LAYOUT.words();
 
@@ -315,6 +316,17 @@ final class PartyRow extends OrderRow {
 
   long lockedMillis() {
     return get(LOCKED);
+  }
+
+  void noteLegBooked(long nowMillis) {
+    if (!is(DECIDED)) {
+      set(DECIDED, nowMillis);
+    }
+  }
+
+  /** When its first leg was booked; 0 before that, or if the snapshot did not say. */
+  long decidedMillis() {
+    return get(DECIDED);
   }
 
   Milestones timeline(long expiryMillis) {

@@ -112,7 +112,10 @@ final class PartyViews {
 
   long dueMillis(PartyRow row) {
     Cutoff receiving = isPaidAhead(row) ? row.lastCutoff() : row.lockOf(IN);
-    return parties.rungMillis(row, row.lockOf(OUT), receiving);
+    long rungMillis = parties.rungMillis(row, row.lockOf(OUT), receiving);
+    return legToCome(row) == null || row.decidedMillis() == 0
+        ? rungMillis
+        : Math.min(rungMillis, row.decidedMillis() + Instruction.OTHER_LEG_MILLIS);
   }
 
   /** A bid may be paid before its LOCKED has come down the other tree. */

@@ -45,6 +45,7 @@ class LookUpTest extends WithClient {
   private static final LedgerName BANK = new LedgerName("bank");
   private static final AccountPath ACCOUNT = new AccountPath("a");
   private static final Amount ONE = new Amount(1);
+  private static final Secret SECOND = new Secret(2, 2, 2, 2);
 
   private final long nowMillis = System.currentTimeMillis();
   private final Deadline deadline = new Deadline(nowMillis + 600_000);
@@ -99,15 +100,56 @@ class LookUpTest extends WithClient {
 
   @Test
   void aTradeWithOneLegBookedIsAnsweredThoughNoParentIs() {
+    assertThat(withTheCashStillToCome("GET instructions/sale"))
+        .contains("200 OK", "The trade has settled", "\"status\":\"overdue\"");
+  }
+
+  @Test
+  void itsConfirmationIsNotDenied() {
+    assertThat(withTheCashStillToCome("GET instructions/sale/confirmation"))
+        .contains("not_fresh", "\"retry\":true", "The trade has settled");
+  }
+
+  @Test
+  void itsAdviceIsMatchedAndSettled() {
+    assertThat(withTheCashStillToCome("GET instructions/sale/advice"))
+        .contains("<Mtchd", "<SttlmSts><Prtry><PrtrySts><Id>SETT<", "cash leg is still to come")
+        .doesNotContain("<Pdg", "<Flng");
+  }
+
+  @Test
+  void aLegThatComesWithinTheSecondIsShownThoughTheOtherParentIsSilent() {
+    Ledger seller = sellerWithOnlyItsSharesGone();
+    ScriptedReplica replica = new ScriptedReplica(seller, 0);
+    EmbeddedChannel channel = ask(replica, "GET instructions/sale");
+
+    Attempt trade = new Attempt(SECOND.hash(), new Cutoff(nowMillis + 5_000));
+    hear(seller, BANK, new Message.Settled(Tree.CASH, trade, Direction.IN, SECOND, ONE));
+    passTheSecond(replica, channel);
+
+    assertThat(replies(channel)).contains("200 OK", "\"status\":\"settled\"");
+  }
+
+  private String withTheCashStillToCome(String request) {
     ScriptedReplica replica = new ScriptedReplica(sellerWithOnlyItsSharesGone(), 0);
-    EmbeddedChannel channel = rig.connect(replica, head("GET instructions/sale", OPERATOR));
+    EmbeddedChannel channel = ask(replica, request);
+    passTheSecond(replica, channel);
+    return replies(channel);
+  }
+
+  /** The ledger's time stands at the booking of the first leg, and no parent answers. */
+  private EmbeddedChannel ask(ScriptedReplica replica, String request) {
+    replica.stoppedAtMillis = nowMillis;
+    replica.waitingAbove = true;
+    EmbeddedChannel channel = rig.connect(replica, head(request, OPERATOR));
     replica.turn();
-    replica.slow = true;
     assertThat(replies(channel)).isEmpty();
+    return channel;
+  }
 
-    pass(channel, 1);
-
-    assertThat(replies(channel)).contains("200 OK", "The trade has settled");
+  private void passTheSecond(ScriptedReplica replica, EmbeddedChannel channel) {
+    replica.stoppedAtMillis = nowMillis + 2_000;
+    pass(channel, 2);
   }
 
   /** It has the name for which the rig has tokens. */
@@ -134,14 +176,13 @@ class LookUpTest extends WithClient {
     hear(
         seller, CUSTODIAN, new Message.Settled(Tree.SECURITIES, funding, Direction.IN, first, ONE));
 
-    Secret second = new Secret(2, 2, 2, 2);
-    Attempt trade = new Attempt(second.hash(), new Cutoff(nowMillis + 5_000));
-    instruct(seller, "sale", Side.DELIVER, share, Split.of(Asset.of("EUR"), ONE, ACCOUNT), second);
+    Attempt trade = new Attempt(SECOND.hash(), new Cutoff(nowMillis + 5_000));
+    instruct(seller, "sale", Side.DELIVER, share, Split.of(Asset.of("EUR"), ONE, ACCOUNT), SECOND);
     hear(seller, BANK, new Message.Locked(Tree.CASH, trade));
     hear(
         seller,
         CUSTODIAN,
-        new Message.Settled(Tree.SECURITIES, trade, Direction.OUT, second, new Amount(0)));
+        new Message.Settled(Tree.SECURITIES, trade, Direction.OUT, SECOND, new Amount(0)));
     return seller;
   }
 

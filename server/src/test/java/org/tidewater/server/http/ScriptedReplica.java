@@ -70,6 +70,9 @@ final class ScriptedReplica implements Replica {
   /** How far this machine's clock is ahead of the ledger's time. */
   volatile long clockErrorMillis;
 
+  /** Unless it is 0, the time that the replicas agree on. */
+  volatile long stoppedAtMillis;
+
   /** While true, no other ledger answers a SYNC. */
   volatile boolean cutOffAbove;
 
@@ -202,7 +205,7 @@ final class ScriptedReplica implements Replica {
 
   @Override
   public long agreedMillis() {
-    return System.currentTimeMillis() - clockErrorMillis;
+    return stoppedAtMillis != 0 ? stoppedAtMillis : System.currentTimeMillis() - clockErrorMillis;
   }
 
   @Override

@@ -34,8 +34,12 @@ public final class ClientHistory {
     /** A linearizable look-up that began when the party knew {@code before}. */
     default void lookedUp(SimulatedParty party, Instruction before, Optional<Instruction> found) {}
 
-    /** A fresh look-up or listing, which began at that time, showed the party's instruction so. */
-    default void shown(SimulatedParty party, Instruction instruction, long beganMicros) {}
+    /**
+     * A fresh look-up or listing, which began at that time, showed the party's instruction so.
+     * {@code shownMillis} is the time by which its replica judged what is overdue.
+     */
+    default void shown(
+        SimulatedParty party, Instruction instruction, long beganMicros, long shownMillis) {}
 
     default void read(BalanceReading reading) {}
   }
@@ -130,15 +134,19 @@ public final class ClientHistory {
     }
   }
 
-  void shown(Instruction instruction, long beganMicros) {
+  void shown(Instruction instruction, long beganMicros, long shownMillis) {
     SimulatedParty party = party(instruction);
-    listeners.forEach(listener -> listener.shown(party, instruction, beganMicros));
+    listeners.forEach(listener -> listener.shown(party, instruction, beganMicros, shownMillis));
   }
 
   void lookedUp(
-      SimulatedParty party, Instruction before, long beganMicros, Optional<Instruction> found) {
+      SimulatedParty party,
+      Instruction before,
+      long beganMicros,
+      long shownMillis,
+      Optional<Instruction> found) {
     listeners.forEach(listener -> listener.lookedUp(party, before, found));
-    found.ifPresent(instruction -> shown(instruction, beganMicros));
+    found.ifPresent(instruction -> shown(instruction, beganMicros, shownMillis));
     found.ifPresent(this::tell);
   }
 

@@ -28,6 +28,7 @@ import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.LookUp;
+import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.simulator.fault.Faults;
 import org.tidewater.simulator.layout.Cluster;
@@ -259,7 +260,11 @@ public final class SimulatedClients {
                     return;
                   }
                   Consumer<Optional<Instruction>> tell =
-                      found -> at.reply(() -> history.lookedUp(party, before, beganMicros, found));
+                      found -> {
+                        long shownMillis = replica.agreedMillis();
+                        at.reply(
+                            () -> history.lookedUp(party, before, beganMicros, shownMillis, found));
+                      };
                   if (own.isEmpty()) {
                     tell.accept(own);
                     return;
@@ -268,12 +273,28 @@ public final class SimulatedClients {
                       replica,
                       client,
                       own.get(),
+                      timerOf(replica, at),
                       fresh -> {
                         if (fresh instanceof Answer.Ok<Instruction>(var found)) {
                           tell.accept(Optional.of(found));
                         }
                       });
                 }));
+  }
+
+  /** Its actions die with the replica's process. */
+  private LookUp.Timer timerOf(Replica replica, SimulatedMachine at) {
+    return (millis, action) ->
+        timeline.afterMillis(
+            millis,
+            () ->
+                at.call(
+                    replica.name(),
+                    running -> {
+                      if (running.equals(replica)) {
+                        action.run();
+                      }
+                    }));
   }
 
   /** One try at a fresh listing of a ledger's open instructions. */
@@ -297,8 +318,11 @@ public final class SimulatedClients {
                 books -> books.openInstructions(query, books.nowMillis()).finish(),
                 answer -> {
                   if (answer instanceof Answer.Ok<OpenInstructions>(var page)) {
+                    long shownMillis = replica.agreedMillis();
                     at.reply(() ->
-                        page.rows().forEach(row -> history.shown(row.instruction(), beganMicros)));
+                        page.rows()
+                            .forEach(
+                                row -> history.shown(row.instruction(), beganMicros, shownMillis)));
                   }
                 }));
   }

@@ -1,5 +1,7 @@
 package org.tidewater.server.http.read;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Instant;
@@ -50,6 +52,12 @@ public final class IsoReads {
   public static void confirmation(Request request, Reply reply) {
     new LookUps(request, reply)
         .run(state -> {
+          if (state.isDecided()) {
+            throw new ApiException(
+                ErrorCode.NOT_FRESH,
+                null,
+                requireNonNull(state.waiting()).text() + " It is confirmed once both are booked.");
+          }
           if (!Sese025.confirms(state)) {
             throw noMessage("only securities that have settled have a confirmation");
           }

@@ -27,9 +27,6 @@ import org.tidewater.server.translate.Refusals;
 
 /** Looks one instruction up. One that the caller may not see is refused as if it were not there. */
 public final class LookUps {
-  /** How long a trade with one leg booked waits for the other, which is usually just behind. */
-  private static final long OTHER_LEG_MILLIS = 1_000;
-
   private static final ApiError UNKNOWN = Refusals.of(Refusal.UNKNOWN_REFERENCE, Field.REFERENCE);
   private static final ApiError UNSURE =
       ApiError.of(
@@ -78,23 +75,17 @@ public final class LookUps {
   /** It has only the time that the first read left over. */
   private void freshen(Instruction own, Consumer<InstructionState> next) {
     caller.replica().whenConfirmed(sound -> confirmed = sound ? own : null);
-    if (own.isDecided()) {
-      var _ = reply.loop().schedule(() -> answerInTurn(own, next), OTHER_LEG_MILLIS, MILLISECONDS);
-    }
     long leftNanos =
         MILLISECONDS.toNanos(Replica.TIMEOUT_MILLIS) - (System.nanoTime() - beganNanos);
     Future<?> timeout =
-        reply
-            .loop()
-            .schedule(
-                () ->
-                    conclude(own.isDecided() ? new Answer.Ok<>(own) : LookUp.outOfTime(own), next),
-                leftNanos,
-                NANOSECONDS);
+        reply.loop().schedule(() -> conclude(LookUp.outOfTime(own), next), leftNanos, NANOSECONDS);
     LookUp.freshen(
         caller.replica(),
         client,
         own,
+        (millis, action) -> {
+          var _ = reply.loop().schedule(() -> reply.guard(action), millis, MILLISECONDS);
+        },
         answer -> {
           if (timeout.cancel(false)) {
             conclude(answer, next);

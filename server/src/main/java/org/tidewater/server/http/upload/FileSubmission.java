@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
@@ -193,7 +194,10 @@ final class FileSubmission {
     InstructionRow row = rows.get(place);
     switch (result) {
       case Result.Accepted(var instruction, var created) -> {
-        InstructionState state = InstructionViews.state(caller.client(), instruction, nowMillis);
+        // No parent was asked, so an old one may have settled without this ledger having heard.
+        Consistency consistency = created ? null : Consistency.AS_IT_STANDS;
+        InstructionState state =
+            InstructionViews.state(caller.client(), instruction, nowMillis, consistency, true);
         verdicts.set(
             place, new RowVerdict.Accepted(row, state, created || isOwn(place, instruction)));
       }
