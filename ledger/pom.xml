@@ -15,5 +15,9 @@
       <groupId>org.tidewater</groupId>
       <artifactId>tidewater-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
   </dependencies>
 </project>

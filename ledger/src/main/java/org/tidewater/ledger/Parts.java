@@ -16,6 +16,7 @@ import org.tidewater.ledger.operate.Restrictions;
 import org.tidewater.ledger.operate.Roster;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.relay.Holder;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Shelf;
@@ -74,6 +75,24 @@ final class Parts {
 
   List<Extent> extents() {
     return Stream.concat(archive.extents().stream(), Stream.of(journal.extent())).toList();
+  }
+
+  /** All that a snapshot holds. Each is restored after those before it, and may rely on them. */
+  List<Section> sections() {
+    return Stream.of(
+            context.sections(),
+            recovery.sections(),
+            roster.sections(),
+            links.sections(),
+            lag.sections(),
+            book.sections(),
+            parties.sections(),
+            reception.credentials().sections(),
+            trees.sections(parties::frozenNumbers, parties::get),
+            archive.sections(),
+            journal.sections())
+        .flatMap(List::stream)
+        .toList();
   }
 
   private Holder.Owner owner(int slot) {

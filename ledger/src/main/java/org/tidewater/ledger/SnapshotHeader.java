@@ -8,11 +8,12 @@ import org.tidewater.protocol.wire.ByteWriter;
 /**
  * A snapshot's first chunk: the pages of history that go with it.
  *
- * @param version the layout of the rest, which each part learns from {@link ByteReader#isBefore}
+ * @param version the layout of the rest: tagged sections, or before version 4 an earlier release's
+ *     books
  * @param digest the running digest, which even a refusal moves, and so is no part of the books
  */
 record SnapshotHeader(int version, List<Extent> extents, long digest) {
-  private static final int VERSION = 3;
+  static final int VERSION = 4;
 
   SnapshotHeader(List<Extent> extents, long digest) {
     this(VERSION, extents, digest);

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.audit.Heading;
@@ -29,10 +30,9 @@ import org.tidewater.ledger.match.CashVenue;
 import org.tidewater.ledger.match.SecuritiesVenue;
 import org.tidewater.ledger.match.Venue;
 import org.tidewater.ledger.operate.Recovery;
-import org.tidewater.ledger.relay.FrozenRecords;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.relay.Relay;
-import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Exposure;
 import org.tidewater.ledger.view.Health;
@@ -40,7 +40,6 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
-import org.tidewater.protocol.wire.ByteReader;
 
 /** A ledger's part in each tree that it is in, and the routing of neighbours' messages to them. */
 final class Trees implements Recovery.Children {
@@ -257,21 +256,25 @@ final class Trees implements Recovery.Children {
     return relay == null ? 0 : relay.heapBytes();
   }
 
-  Frozen freeze(IntToLongFunction partyNumbers) {
-    Map<Tree, FrozenRecords> records = new EnumMap<>(Tree.class);
-    List<Frozen> parts = new ArrayList<>();
-    relays.forEach((tree, relay) -> {
-      FrozenRecords frozen = relay.records().freeze();
-      records.put(tree, frozen);
-      parts.add(relay.freeze(frozen, partyNumbers));
-    });
-    venues.forEach((tree, venue) -> parts.add(venue.freeze(requireNonNull(records.get(tree)))));
-    return Frozen.inOrder(parts.toArray(Frozen[]::new));
+  /** {@code numbers} takes each open instruction's number by its slot, as it is at that moment. */
+  List<Section> sections(Supplier<IntToLongFunction> numbers, LongFunction<Holder> owners) {
+    List<Section> sections = new ArrayList<>();
+    relays.forEach((tree, relay) ->
+        sections.add(
+            new Section(
+                tag(tree, "relay"),
+                () -> relay.freeze(numbers.get()),
+                in -> relay.restore(in, owners))));
+    venues.forEach((tree, venue) ->
+        sections.add(
+            new Section(
+                tag(tree, "venue"),
+                () -> venue.freeze(relay(tree).records().freeze()),
+                in -> wake(tree).restore(in))));
+    return sections;
   }
 
-  void restore(ByteReader in, LongFunction<Holder> owners) {
-    relays.values().forEach(relay -> relay.restore(in, owners));
-    venues.values().forEach(venue -> venue.restore(in));
-    venuesAwake = true;
+  private static String tag(Tree tree, String part) {
+    return (tree == Tree.CASH ? "cash-" : "securities-") + part;
   }
 }

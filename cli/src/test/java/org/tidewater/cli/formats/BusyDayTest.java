@@ -22,6 +22,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.json.InstructionRequest;
@@ -57,9 +59,11 @@ import org.tidewater.server.upgrade.Upgrade;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Eight ledgers that release 0.1.0 stopped in a burst, with a trade at every step of the protocol.
- * Once upgraded they must say what that release said, and end the day as it would have.
+ * Eight ledgers that each earlier release stopped in a burst, with a trade at every step of the
+ * protocol. Once upgraded they must say what that release said, and end the day as it would have.
  */
+@ParameterizedClass
+@ValueSource(strings = {"", Samples.SECOND_RELEASE, Samples.THIRD_RELEASE})
 class BusyDayTest {
   private static final ClientId OPERATOR = new ClientId("operator");
   private static final List<String> INSTITUTIONS = List.of("alder", "birch", "ash");
@@ -67,13 +71,14 @@ class BusyDayTest {
   /** Trades in other assets race with their cancellation, and may end either way. */
   private static final Set<String> CERTAIN_ASSETS = Set.of("XS0000000017", "USD");
 
+  @Parameter private String release;
   @TempDir private Path scratch;
   private List<Path> configFiles;
 
   @BeforeEach
   void upgrade() throws IOException, InterruptedException {
-    configFiles = BusyNetwork.layOut(scratch);
-    assertThat(Upgrade.run(configFiles, BusyNetwork.FIRST_RELEASE)).isTrue();
+    configFiles = BusyNetwork.layOut(scratch, release);
+    assertThat(Upgrade.run(configFiles, BusyNetwork.replayerOf(release))).isTrue();
   }
 
   @Test
@@ -82,7 +87,7 @@ class BusyDayTest {
       for (String name : LEDGERS) {
         for (Replica replica : network.replicas(name)) {
           Ledger ledger = replica.inspect();
-          StoredAnswers.assertSaysTheSame("busy/" + name, ledger);
+          StoredAnswers.assertSaysTheSame(release + "busy/" + name, ledger);
           for (JsonNode said : stored(name, "look-ups")) {
             assertKeeps(name + " " + reference(said), said, state(ledger, said));
           }
@@ -147,7 +152,7 @@ class BusyDayTest {
   }
 
   /** A retry would hide the loss of a message or a record, so there must be none. */
-  private static void assertNoAttemptLapsed(BusyNetwork network) throws IOException {
+  private void assertNoAttemptLapsed(BusyNetwork network) throws IOException {
     for (String name : INSTITUTIONS) {
       for (JsonNode said : stored(name, "look-ups")) {
         if (reference(said).matches("(plain|block|burst|internal|transfer)-.*")) {
@@ -159,7 +164,7 @@ class BusyDayTest {
     }
   }
 
-  private static void assertRemembersReferencesTicketsAndCredentials(BusyNetwork network)
+  private void assertRemembersReferencesTicketsAndCredentials(BusyNetwork network)
       throws IOException {
     List<Command.Request> repeats = new ArrayList<>();
     List<Command.Request> reuses = new ArrayList<>();
@@ -194,7 +199,7 @@ class BusyDayTest {
   }
 
   /** What the sample's writer did after the stop. */
-  private static void cureReleaseAndBuy(BusyNetwork network) throws IOException {
+  private void cureReleaseAndBuy(BusyNetwork network) throws IOException {
     network.submit("alder", instruct("cure", move("short/shares", "XS0000000017", 7)));
     network.submit("birch", instruct("cure", move("short/cash", "USD", 700)));
     Instruction sale =
@@ -272,7 +277,7 @@ class BusyDayTest {
   }
 
   private void assertHistoryGoesOn(String name, Ledger ledger) throws IOException {
-    StoredAnswers.assertHasTheStatement("busy/" + name, ledger);
+    StoredAnswers.assertHasTheStatement(release + "busy/" + name, ledger);
     var events = ledger.events(OPERATOR, 0, 999);
     assertThat(events.outcomes().stream().map(Instruction::event))
         .isEqualTo(LongStream.rangeClosed(1, events.last()).boxed().toList());
@@ -324,8 +329,8 @@ class BusyDayTest {
         new Leg(Asset.of(asset), new Amount(units)));
   }
 
-  private static JsonNode stored(String ledger, String document) throws IOException {
-    return StoredAnswers.stored("busy/" + ledger, document);
+  private JsonNode stored(String ledger, String document) throws IOException {
+    return StoredAnswers.stored(release + "busy/" + ledger, document);
   }
 
   private static String reference(JsonNode said) {

@@ -42,13 +42,7 @@ final class BusyNetwork implements Clock, AutoCloseable {
   static final long STOPPED_MILLIS = Instant.parse("2027-01-05T10:00:34Z").toEpochMilli();
 
   /** Stands in for release 0.1.0, with what its jar wrote. */
-  static final Upgrade.Replayer FIRST_RELEASE =
-      (_, out) -> {
-        for (String ledger : LEDGERS) {
-          Files.copy(Samples.file("busy/" + ledger + "/log-end.twb"), out.resolve(ledger + ".twb"));
-        }
-        return Set.of();
-      };
+  static final Upgrade.Replayer FIRST_RELEASE = replayerOf("");
 
   /** Replays data that has only been made to look old, by {@link #age}. */
   static final Upgrade.Replayer THIS_RELEASE =
@@ -89,9 +83,25 @@ final class BusyNetwork implements Clock, AutoCloseable {
     }
   }
 
-  /** Writes each process's folder, with files that stand for its old data. */
+  /** Stands in for a release, given its folder of samples. */
+  static Upgrade.Replayer replayerOf(String release) {
+    return (_, out) -> {
+      for (String ledger : LEDGERS) {
+        Files.copy(
+            Samples.file(release + "busy/" + ledger + "/log-end.twb"),
+            out.resolve(ledger + ".twb"));
+      }
+      return Set.of();
+    };
+  }
+
   static List<Path> layOut(Path folder) throws IOException {
-    String first = Files.readString(Samples.file("busy/node.json"));
+    return layOut(folder, "");
+  }
+
+  /** Writes each process's folder, with files that stand for its old data. */
+  static List<Path> layOut(Path folder, String release) throws IOException {
+    String first = Files.readString(Samples.file(release + "busy/node.json"));
     List<Path> configFiles = new ArrayList<>();
     for (String host : List.of("all-0", "all-1", "all-2")) {
       Path data = Files.createDirectories(folder.resolve(host + "/data/" + host));

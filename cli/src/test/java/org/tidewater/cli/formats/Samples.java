@@ -23,8 +23,9 @@ import org.tidewater.server.disk.DataDirectory;
 final class Samples {
   static final Path FOLDER = Path.of("src/test/samples");
 
-  /** The folder of what 0.2.0 wrote. The rest is 0.1.0's. */
+  // The folders of what later releases wrote. The rest is 0.1.0's.
   static final String SECOND_RELEASE = "0.2.0/";
+  static final String THIRD_RELEASE = "0.3.0/";
 
   /**
    * Each has a folder: one replica's files, the end of its log, a backup, and its API's answers.

@@ -60,6 +60,12 @@ class StoredBooksTest {
 
   @ParameterizedTest
   @FieldSource(LEDGERS)
+  void aBackupOfTheThirdReleaseRestores(String name) throws IOException {
+    aBackupRestores(Samples.THIRD_RELEASE + name);
+  }
+
+  @ParameterizedTest
+  @FieldSource(LEDGERS)
   void aBackupRestores(String name) throws IOException {
     HostConfig config = Samples.config(Samples.file(name));
     try (InputStream in = Files.newInputStream(Samples.file(name + "/backup.twb"));

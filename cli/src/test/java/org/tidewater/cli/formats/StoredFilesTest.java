@@ -42,16 +42,17 @@ class StoredFilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", Samples.SECOND_RELEASE})
+  @ValueSource(strings = {"", Samples.SECOND_RELEASE, Samples.THIRD_RELEASE})
   void anAuditExportVerifiesAgainstItsParentsStatements(String release) {
     assertThat(verifyAudit(Samples.file(release)).out())
         .contains("settlements with harbor", "settlements with caldera")
         .endsWith("VERIFIED\n");
   }
 
-  @Test
-  void aTicketHasItsTerms() throws IOException {
-    Ticket ticket = Ticket.parse(Files.readString(Samples.file("ticket.txt")));
+  @ParameterizedTest
+  @ValueSource(strings = {"", Samples.THIRD_RELEASE})
+  void aTicketHasItsTerms(String release) throws IOException {
+    Ticket ticket = Ticket.parse(Files.readString(Samples.file(release + "ticket.txt")));
     assertThat(ticket.securities()).isEqualTo(new Leg(LiveNetwork.SHARES, new Amount(100)));
     assertThat(ticket.cash()).isEqualTo(new Leg(LiveNetwork.CASH, new Amount(2500_00)));
   }

@@ -17,8 +17,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.ledger.section.Section;
 
 /** The credentials issued here. Those in a server's own file are not among them. */
 public final class Credentials {
@@ -241,49 +240,33 @@ public final class Credentials {
     return subtrees.keySet().stream().filter(client -> subtree.covers(subtreeOf(client))).toList();
   }
 
-  public void write(ByteWriter out) {
-    out.writeList(
-        subtrees.entrySet(),
-        (entry, to) -> {
-          entry.getKey().write(to);
-          entry.getValue().write(to);
-        });
-    out.writeList(
-        byName.values(),
-        (issued, to) -> {
-          issued
-              .grant()
-              .write(to.writeLong(issued.issuedMillis()).writeLong(issued.revokedMillis()));
-        });
-    spent.write(out);
-    out.writeList(unreplaced.values(), Grant::write)
-        .writeLong(restoredMillis)
-        .writeBoolean(resuming);
+  private record Stored(
+      Map<ClientId, Subtree> subtrees,
+      List<Issued> issued,
+      List<Grant> unreplaced,
+      long restoredMillis,
+      boolean resuming) {}
+
+  public List<Section> sections() {
+    return List.of(
+        Section.ofRecord("credentials", Stored.class, this::stored, this::restore),
+        Section.flat("spent-tokens", spent::write, spent::restore));
   }
 
-  public void restore(ByteReader in) {
-    for (int left = in.readCount(); left > 0; left--) {
-      confine(ClientId.read(in), Subtree.read(in));
-    }
-    for (int left = in.readCount(); left > 0; left--) {
-      long issuedMillis = in.readLong();
-      long revokedMillis = in.readLong();
-      Grant grant = Grant.read(in);
-      put(new Issued(grant, issuedMillis, revokedMillis));
-      // Version 2 said of each credential whether a restore had revoked it.
-      if (!in.isBefore(2) && in.isBefore(3) && in.readBoolean()) {
-        awaitReplacement(grant);
-      }
-    }
-    if (!in.isBefore(2)) {
-      spent.restore(in);
-    }
-    if (in.isBefore(3)) {
-      unreplaced.keySet().removeIf(client -> tradersOf(client).anyMatch(one -> !one.isRevoked()));
-    } else {
-      in.readList(Grant::read).forEach(this::awaitReplacement);
-      restoredMillis = in.readLong();
-      resuming = in.readBoolean();
-    }
+  private Stored stored() {
+    return new Stored(
+        new TreeMap<>(subtrees),
+        List.copyOf(byName.values()),
+        List.copyOf(unreplaced.values()),
+        restoredMillis,
+        resuming);
+  }
+
+  private void restore(Stored stored) {
+    stored.subtrees().forEach(this::confine);
+    stored.issued().forEach(this::put);
+    stored.unreplaced().forEach(this::awaitReplacement);
+    restoredMillis = stored.restoredMillis();
+    resuming = stored.resuming();
   }
 }

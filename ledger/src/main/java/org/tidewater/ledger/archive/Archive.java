@@ -18,6 +18,7 @@ import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.RetentionClock;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.ledger.tape.Extent;
@@ -329,7 +330,11 @@ public final class Archive {
     return List.of(recent.extent(), lasting.extent());
   }
 
-  public void write(ByteWriter out) {
+  public List<Section> sections() {
+    return List.of(Section.flat("archive", this::write, this::restore));
+  }
+
+  private void write(ByteWriter out) {
     out.writeLong(added).writeInt(clients.size());
     clients.forEach((id, client) -> {
       id.write(out);
@@ -341,7 +346,7 @@ public final class Archive {
     clock.write(out.writeBoolean(resuming).writeLong(eventBase));
   }
 
-  public void restore(ByteReader in) {
+  private void restore(ByteReader in) {
     added = in.readLong();
     for (int left = in.readCount(); left > 0; left--) {
       Client client = clientCalled(ClientId.read(in));
@@ -351,25 +356,9 @@ public final class Archive {
     }
     recent.restore(in);
     lasting.restore(in);
-    if (in.isBefore(2)) {
-      adoptLogTime(0, 0);
-    } else if (in.isBefore(3)) {
-      adoptLogTime(in.readLong(), in.readLong());
-    } else {
-      resuming = in.readBoolean();
-      eventBase = in.readLong();
-      clock.restore(in);
-    }
-  }
 
-  /**
-   * Earlier books forgot by the log's time, less that for which their last backup lay unused. Each
-   * of the two moments is 0 if it had not come.
-   */
-  private void adoptLogTime(long backupMillis, long resumedMillis) {
-    long nowMillis = context.nowMillis();
-    long sinceMillis = resumedMillis == 0 ? 0 : nowMillis - resumedMillis;
-    boolean lags = backupMillis != 0 && sinceMillis < context.limits().keepMillis();
-    clock.startAt(lags ? backupMillis + sinceMillis : nowMillis, nowMillis);
+    resuming = in.readBoolean();
+    eventBase = in.readLong();
+    clock.restore(in);
   }
 }

@@ -63,8 +63,7 @@ final class EventNumbers {
 
   void restore(ByteReader in) {
     last = in.readLong();
-    if (!in.isBefore(3)) {
-      jumps.addAll(in.readList(_ -> new Jump(in.readLong(), in.readLong())));
-    }
+
+    jumps.addAll(in.readList(_ -> new Jump(in.readLong(), in.readLong())));
   }
 }

@@ -70,10 +70,6 @@ final class ExpirySpans {
       span.openUntilMillis = in.readLong();
       span.end = in.readLong();
       span.forgetAfterMillis = in.readLong();
-      if (in.isBefore(3) && span.forgetAfterMillis == 0) {
-        // The sum with a keeping time of "for ever" overflowed.
-        span.forgetAfterMillis = Long.MAX_VALUE;
-      }
       latestMillis = Math.max(latestMillis, span.forgetAfterMillis);
       span.weight = in.readLong();
       spans.add(span);

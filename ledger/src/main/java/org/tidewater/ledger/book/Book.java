@@ -12,6 +12,7 @@ import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.context.Invariant;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.view.BalanceQuery;
@@ -243,17 +244,17 @@ public final class Book {
     return accounts.freeze();
   }
 
-  public Frozen freeze() {
+  public List<Section> sections() {
+    return List.of(new Section("book", this::freeze, this::restore));
+  }
+
+  Frozen freeze() {
     Accounts frozen = frozenAccounts();
     return out -> BookCodec.write(frozen, out);
   }
 
-  public void restore(ByteReader in) {
-    if (in.isBefore(2)) {
-      BookCodec.readVersionOne(in, this);
-    } else {
-      BookCodec.read(in, this);
-    }
+  void restore(ByteReader in) {
+    BookCodec.read(in, this);
   }
 
   void restoreHolding(Account account, Asset asset, long balance, long locked, long since) {

@@ -101,13 +101,4 @@ final class BookCodec {
       }
     }
   }
-
-  static void readVersionOne(ByteReader in, Book book) {
-    for (int left = in.readCount(); left > 0; left--) {
-      Account account = book.findOrAdd(AccountPath.read(in));
-      for (int held = in.readCount(); held > 0; held--) {
-        book.restoreHolding(account, Asset.read(in), in.readLong(), in.readLong(), in.readLong());
-      }
-    }
-  }
 }

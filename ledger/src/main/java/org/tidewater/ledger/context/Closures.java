@@ -4,23 +4,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /** Where an operator has stopped new work: from some children, or from all children and clients. */
 public final class Closures {
   /** One child's suspension, or the drain. */
   public record Closure(boolean closed, Revision revision) {
     private static final Closure NEVER_CLOSED = new Closure(false, Revision.FIRST);
-
-    private void write(ByteWriter out) {
-      revision.write(out.writeBoolean(closed));
-    }
-
-    private static Closure read(ByteReader in) {
-      return new Closure(in.readBoolean(), Revision.read(in));
-    }
   }
 
   /** A child that is resumed stays here, for its revision. */
@@ -54,20 +45,16 @@ public final class Closures {
     }
   }
 
-  void write(ByteWriter out) {
-    drain.write(out);
-    out.writeList(
-        suspensions.entrySet(),
-        (entry, to) -> {
-          entry.getKey().write(to);
-          entry.getValue().write(to);
-        });
-  }
+  private record Stored(Closure drain, Map<LedgerName, Closure> suspensions) {}
 
-  void restore(ByteReader in) {
-    drain = Closure.read(in);
-    for (int left = in.readCount(); left > 0; left--) {
-      suspensions.put(LedgerName.read(in), Closure.read(in));
-    }
+  Section section() {
+    return Section.ofRecord(
+        "closures",
+        Stored.class,
+        () -> new Stored(drain, new TreeMap<>(suspensions)),
+        stored -> {
+          drain = stored.drain();
+          suspensions.putAll(stored.suspensions());
+        });
   }
 }

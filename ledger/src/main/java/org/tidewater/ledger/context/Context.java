@@ -2,6 +2,7 @@ package org.tidewater.ledger.context;
 
 import java.util.ArrayDeque;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import org.tidewater.ledger.command.Field;
@@ -11,16 +12,14 @@ import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Hasher;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /** The surroundings of one command. */
 public final class Context {
-  private static final Alarm[] ALARMS = Alarm.values();
 
   private final LedgerConfig config;
   private final LoggedLimits limits;
@@ -189,29 +188,31 @@ public final class Context {
     return awaitingParent || alarms.containsKey(Alarm.OMNIBUS_MISMATCH);
   }
 
-  public void write(ByteWriter out) {
-    closures.write(out.writeLong(nowMillis));
-    limits.write(out);
-    alarmRevision.write(out);
-    out.writeList(
-        alarms.entrySet(), (alarm, to) -> to.writeEnum(alarm.getKey()).writeLong(alarm.getValue()));
-    recentCredits.write(out);
-    out.writeLong(upgradedMillis);
-    memory.write(out);
+  private record Stored(
+      long nowMillis,
+      Map<Limit, Integer> raisedLimits,
+      Revision alarmRevision,
+      Map<Alarm, Long> alarms,
+      long upgradedMillis) {}
+
+  public List<Section> sections() {
+    return List.of(
+        Section.ofRecord("context", Stored.class, this::stored, this::restore),
+        closures.section(),
+        Section.flat("recent-credits", recentCredits::write, recentCredits::restore),
+        Section.flat("shortages", memory::write, memory::restore));
   }
 
-  public void restore(ByteReader in) {
-    nowMillis = in.readLong();
-    closures.restore(in);
-    limits.restore(in);
-    alarmRevision = Revision.read(in);
-    for (int left = in.readCount(); left > 0; left--) {
-      alarms.put(in.readEnum(ALARMS), in.readLong());
-    }
-    if (!in.isBefore(2)) {
-      recentCredits.restore(in);
-    }
-    upgradedMillis = in.isBefore(3) ? nowMillis : in.readLong();
-    memory.restore(in);
+  private Stored stored() {
+    return new Stored(
+        nowMillis, limits.raised(), alarmRevision, new EnumMap<>(alarms), upgradedMillis);
+  }
+
+  private void restore(Stored stored) {
+    nowMillis = stored.nowMillis();
+    limits.restore(stored.raisedLimits());
+    alarmRevision = stored.alarmRevision();
+    alarms.putAll(stored.alarms());
+    upgradedMillis = stored.upgradedMillis();
   }
 }

@@ -65,9 +65,7 @@ public final class Headroom {
   }
 
   public void restore(ByteReader in) {
-    if (!in.isBefore(3)) {
-      extraMillis = in.readLong();
-      leadMillis = in.readLong();
-    }
+    extraMillis = in.readLong();
+    leadMillis = in.readLong();
   }
 }

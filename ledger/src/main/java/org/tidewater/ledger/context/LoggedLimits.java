@@ -7,8 +7,6 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * The limits that a ledger was founded with, as operators have since raised them through its log.
@@ -35,15 +33,12 @@ final class LoggedLimits {
     return Result.DONE;
   }
 
-  void write(ByteWriter out) {
-    out.writeList(
-        raised.entrySet(), (one, to) -> to.writeEnum(one.getKey()).writeInt(one.getValue()));
+  Map<Limit, Integer> raised() {
+    return new EnumMap<>(raised);
   }
 
-  void restore(ByteReader in) {
-    for (int left = in.isBefore(2) ? 0 : in.readCount(); left > 0; left--) {
-      raised.put(in.readEnum(Limit.values()), in.readInt());
-    }
+  void restore(Map<Limit, Integer> stored) {
+    raised.putAll(stored);
     current = current.atLeast(raised);
   }
 }

@@ -103,7 +103,7 @@ public final class Memory {
 
   void restore(ByteReader in) {
     for (Shortage each : Shortage.values()) {
-      squeezedUntilMillis.put(each, in.isBefore(3) ? 0 : in.readLong());
+      squeezedUntilMillis.put(each, in.readLong());
     }
   }
 

@@ -55,11 +55,7 @@ public final class RetentionClock {
   }
 
   public void restore(ByteReader in) {
-    startAt(in.readLong(), in.readLong());
-  }
-
-  public void startAt(long reading, long nowMillis) {
-    millis = reading;
-    logMillis = nowMillis;
+    millis = in.readLong();
+    logMillis = in.readLong();
   }
 }

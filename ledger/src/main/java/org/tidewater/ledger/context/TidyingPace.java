@@ -66,6 +66,6 @@ public final class TidyingPace {
   }
 
   public void restore(ByteReader in) {
-    nextStep = in.isBefore(2) ? 0 : in.readLong();
+    nextStep = in.readLong();
   }
 }

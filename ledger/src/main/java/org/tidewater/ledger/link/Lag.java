@@ -11,6 +11,7 @@ import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageCodec;
@@ -175,24 +176,21 @@ public final class Lag {
     }
   }
 
-  public void write(ByteWriter out) {
+  public List<Section> sections() {
+    return List.of(Section.flat("lag", this::write, this::restore));
+  }
+
+  private void write(ByteWriter out) {
     out.writeLong(belowMillis).writeLong(belowUntilMillis);
     hops.forEach(hop -> hop.write(out));
     ROUTES.forEach(route -> out.writeLong(stalledMillis.getOrDefault(route, 0L)));
   }
 
-  public void restore(ByteReader in) {
-    if (!in.isBefore(2)) {
-      belowMillis = in.readLong();
-      belowUntilMillis = in.readLong();
-      hops.forEach(hop -> hop.restore(in));
-    } else {
-      // A PING for all the past would move the links of a drained ledger, and so spoil its backup.
-      hops.forEach(hop -> hop.pingedPosition = hop.link.sent());
-    }
-    if (!in.isBefore(3)) {
-      ROUTES.forEach(route -> stalledMillis.put(route, in.readLong()));
-    }
+  private void restore(ByteReader in) {
+    belowMillis = in.readLong();
+    belowUntilMillis = in.readLong();
+    hops.forEach(hop -> hop.restore(in));
+    ROUTES.forEach(route -> stalledMillis.put(route, in.readLong()));
   }
 
   /** One link towards a root. */
@@ -316,14 +314,10 @@ public final class Lag {
       pingedPosition = in.readLong();
       pingedMillis = in.readLong();
       queuedMillis = in.readLong();
-      if (in.isBefore(3)) {
-        heard = new Message.Pong(Math.clamp(in.readLong(), 0, Integer.MAX_VALUE));
-      } else {
-        heard = (Message.Pong) MessageCodec.read(in);
-      }
+      heard = (Message.Pong) MessageCodec.read(in);
       heardAtMillis = in.readLong();
       quickestMillis = in.readLong();
-      curiousUntilMillis = in.isBefore(3) ? 0 : in.readLong();
+      curiousUntilMillis = in.readLong();
     }
   }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.RunningDigest;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
@@ -49,12 +50,16 @@ public final class Links {
     return MESSAGE_BYTES * backlog;
   }
 
-  public Frozen freeze() {
+  public List<Section> sections() {
+    return List.of(new Section("links", this::freeze, this::restore));
+  }
+
+  private Frozen freeze() {
     List<Frozen> frozen = links.values().stream().map(Link::freeze).toList();
     return out -> out.writeList(frozen, Frozen::writeTo);
   }
 
-  public void restore(ByteReader in) {
+  private void restore(ByteReader in) {
     for (int left = in.readCount(); left > 0; left--) {
       LedgerName name = LedgerName.read(in);
       Link link = find(name);

@@ -407,22 +407,20 @@ final class Lines {
       }
       file(line);
     }
-    if (!in.isBefore(3)) {
-      Instructions instructions = room.instructions();
-      for (int left = in.readCount(); left > 0; left--) {
-        long number = in.readLong();
-        room.liens()
-            .take(
-                number,
-                instructions.priority(number),
-                instructions.stake(number),
-                in.readEnum(Strength.values()));
-        room.liens().limit(number, in.readLong());
-      }
-      tickets = in.readLong();
-      fundingPace.restore(in);
-      checkingPace.restore(in);
-      blocks.restore(in);
+    Instructions instructions = room.instructions();
+    for (int left = in.readCount(); left > 0; left--) {
+      long number = in.readLong();
+      room.liens()
+          .take(
+              number,
+              instructions.priority(number),
+              instructions.stake(number),
+              in.readEnum(Strength.values()));
+      room.liens().limit(number, in.readLong());
     }
+    tickets = in.readLong();
+    fundingPace.restore(in);
+    checkingPace.restore(in);
+    blocks.restore(in);
   }
 }

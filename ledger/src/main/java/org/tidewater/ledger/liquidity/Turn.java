@@ -71,7 +71,7 @@ record Turn(
         in.readLong(),
         in.readLong(),
         in.readLong(),
-        in.isBefore(3) ? 0 : in.readLong(),
-        in.isBefore(3) ? 0 : in.readLong());
+        in.readLong(),
+        in.readLong());
   }
 }

@@ -433,44 +433,17 @@ final class WaitingLine implements Comparable<WaitingLine> {
 
   /** Reads what the {@link WaitingFacts} wrote after the line's account and asset. */
   void restore(ByteReader in) {
-    if (in.isBefore(3)) {
-      // The sleepers, whom their standings name again.
-      in.readList(Waiter::read);
-    }
     turn = in.readNullable(Turn::read);
     earmarks.restore(in);
     seniority.restore(in);
-    if (in.isBefore(2)) {
-      return;
-    }
     for (int left = in.readCount(); left > 0; left--) {
       long endMillis = in.readLong();
       pause(Waiter.read(in), endMillis);
     }
     pauses.waiters().stream().filter(waiter -> !hasTurn(waiter)).forEach(earmarks::reserve);
-    if (in.isBefore(3)) {
-      restoreVersionTwo(in);
-    } else {
-      resumeMillis = in.readLong();
-      backlog = in.readNullable(Backlog::read);
-      passes.restore(in);
-    }
-  }
-
-  /** It had a lien in the line of each of its accounts, and a timer for each line's backlog. */
-  private void restoreVersionTwo(ByteReader in) {
-    for (int left = in.readCount(); left > 0; left--) {
-      long lapseMillis = in.readLong();
-      Waiter holder = Waiter.read(in);
-      long number = holder.number();
-      room.liens()
-          .take(number, holder.priority(), room.instructions().stake(number), Strength.FIRM);
-      room.liens().limit(number, lapseMillis);
-    }
-    if (in.readBoolean()) {
-      resumeMillis = in.readLong();
-      in.readInt();
-    }
+    resumeMillis = in.readLong();
+    backlog = in.readNullable(Backlog::read);
+    passes.restore(in);
   }
 
   /** Timers that are due together fire in this order, the oldest line first. */

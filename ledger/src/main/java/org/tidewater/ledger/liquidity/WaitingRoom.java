@@ -1,5 +1,6 @@
 package org.tidewater.ledger.liquidity;
 
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.liquidity.Lines.Place;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.wire.ByteReader;
@@ -204,15 +206,20 @@ public final class WaitingRoom implements WaitReasons {
     return lines.nextTimerMillis();
   }
 
+  public List<Section> sections(Book book) {
+    return List.of(
+        new Section("waiting-lines", () -> freezeLines(book), in -> restoreLines(in, book)),
+        Section.flat("pause-key", room.pauseDraw()::write, room.pauseDraw()::restore),
+        Section.flat("waking-pace", room.pace()::write, room.pace()::restore),
+        Section.flat("lulls", room.lulls()::write, in -> room.lulls().restore(in, book)));
+  }
+
   /** Every change to a line ends in a review, so between commands the register is up to date. */
-  public Frozen freeze(Book book) {
+  private Frozen freezeLines(Book book) {
     return Frozen.inOrder(
         Frozen.copyOf(room.settlingTime()::write),
         room.register().freeze(book.frozenAccounts()),
-        Frozen.copyOf(lines::write),
-        Frozen.copyOf(room.pauseDraw()::write),
-        Frozen.copyOf(room.pace()::write),
-        Frozen.copyOf(room.lulls()::write));
+        Frozen.copyOf(lines::write));
   }
 
   /** Who waits now. It returns at once, and any one thread may take the answer. */
@@ -220,15 +227,8 @@ public final class WaitingRoom implements WaitReasons {
     return room.register().freezeWaiting();
   }
 
-  public void restore(ByteReader in, Book book) {
+  private void restoreLines(ByteReader in, Book book) {
     room.settlingTime().restore(in);
     lines.restore(in, book);
-    if (!in.isBefore(2)) {
-      room.pauseDraw().restore(in);
-      room.pace().restore(in);
-    }
-    if (!in.isBefore(3)) {
-      room.lulls().restore(in, book);
-    }
   }
 }

@@ -29,8 +29,6 @@ import org.tidewater.protocol.wire.ByteReader;
  * up.
  */
 final class Admission implements Matcher.Listener {
-  private static final int VERSION_ONE_WINDOW_BYTES = 64;
-  private static final int VERSION_ONE_LANE_BYTES = 12;
 
   /** One child's part. It exists only while it has a place or a queue. */
   private static final class Lane {
@@ -194,36 +192,14 @@ final class Admission implements Matcher.Listener {
   void restore(ByteReader in) {
     opened = in.readLong();
     lapsed = in.readLong();
-    if (in.isBefore(2)) {
-      restoreVersionOne(in);
-    } else {
-      in.readList(HashLock::read).forEach(this::enqueue);
-      in.readList(Admission::readPlace).forEach(this::take);
-    }
+    in.readList(HashLock::read).forEach(this::enqueue);
+    in.readList(Admission::readPlace).forEach(this::take);
   }
 
   private static Place readPlace(ByteReader in) {
     HashLock hash = HashLock.read(in);
     long sinceMillis = in.readLong();
     return new Place(hash, LedgerName.read(in), sinceMillis);
-  }
-
-  /** It has a window, the attempts that count against it, and lanes, all of which are dropped. */
-  private void restoreVersionOne(ByteReader in) {
-    var _ = in.readRaw(VERSION_ONE_WINDOW_BYTES);
-    in.readList(Admission::readVersionOnePlace).forEach(this::enqueue);
-    var _ = in.readList(Admission::readVersionOnePlace);
-    for (int lanes = in.readCount(); lanes > 0; lanes--) {
-      var _ = LedgerName.read(in);
-      var _ = in.readRaw(VERSION_ONE_LANE_BYTES);
-    }
-  }
-
-  private static HashLock readVersionOnePlace(ByteReader in) {
-    HashLock hash = HashLock.read(in);
-    var _ = LedgerName.read(in);
-    var _ = in.readLong();
-    return hash;
   }
 
   private void enqueue(HashLock hash) {

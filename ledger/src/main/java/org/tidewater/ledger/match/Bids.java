@@ -93,7 +93,7 @@ final class Bids {
   }
 
   void restore(ByteReader in) {
-    for (int left = in.isBefore(2) ? 0 : in.readCount(); left > 0; left--) {
+    for (int left = in.readCount(); left > 0; left--) {
       Bid bid = add(Attempt.read(in), Tag.read(in), in.readLong());
       move(bid, in.readEnum(Bid.STAGES));
       bid.setSecret(Secret.read(in));

@@ -45,7 +45,7 @@ final class EarlyLocks {
   }
 
   void restore(ByteReader in) {
-    for (int left = in.isBefore(2) ? 0 : in.readCount(); left > 0; left--) {
+    for (int left = in.readCount(); left > 0; left--) {
       long untilMillis = in.readLong();
       tryHold(Attempt.read(in), untilMillis);
     }

@@ -21,7 +21,6 @@ import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
-import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -260,26 +259,19 @@ final class Matcher {
     }
   }
 
-  /** Layout 1 repeats an offer's terms and a match's kind, which the relay's record has. */
   void restore(ByteReader in) {
     for (int left = in.readCount(); left > 0; left--) {
       OpenRecord offer = add(HashLock.read(in));
-      if (in.isBefore(2)) {
-        var _ = Terms.read(in);
-      }
       Cutoff bound = in.readNullable(Cutoff::read);
       if (bound != null) {
         bind(offer, bound);
-      } else if (!in.isBefore(2)) {
+      } else {
         offer.setTag(Tag.read(in));
       }
     }
     for (int left = in.readCount(); left > 0; left--) {
       Attempt attempt = Attempt.read(in);
       addMatch(requireNonNull(records.lock(attempt, Direction.IN)), attempt.cutoff());
-      if (in.isBefore(2)) {
-        var _ = Kind.read(in);
-      }
     }
     used.restore(in);
     expiring.restore(in);

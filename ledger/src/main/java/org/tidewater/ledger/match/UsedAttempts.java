@@ -13,7 +13,6 @@ import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
-import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
@@ -138,15 +137,9 @@ final class UsedAttempts {
     return Frozen.inOrder(parts.toArray(Frozen[]::new));
   }
 
-  /** Older books have a list of hashes for each cut-off. */
   void restore(ByteReader in) {
     for (int left = in.readCount(); left > 0; left--) {
-      if (in.isBefore(3)) {
-        Cutoff cutoff = new Cutoff(in.readLong());
-        in.readList(HashLock::read).forEach(hash -> add(new Attempt(hash, cutoff)));
-      } else {
-        add(Attempt.read(in));
-      }
+      add(Attempt.read(in));
     }
   }
 }

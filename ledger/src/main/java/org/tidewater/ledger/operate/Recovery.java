@@ -16,10 +16,9 @@ import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Whether the whole ledger may have gone back in time, and what its neighbours' link positions say
@@ -321,30 +320,38 @@ public final class Recovery {
     compared.remove(child);
   }
 
-  public void write(ByteWriter out) {
-    out.writeEnum(stage).writeList(compared.values(), Command.Compared::write);
-    out.writeList(
-        unheard.entrySet(), (entry, to) -> entry.getKey().write(to.writeLong(entry.getValue())));
-    out.writeList(excused, LedgerName::write);
-    out.writeList(unwitnessed, LedgerName::write).writeList(disputed, LedgerName::write);
-    out.writeList(forgotten, Newcomer::write);
+  private record Stored(
+      Stage stage,
+      List<Command.Compared> compared,
+      Map<LedgerName, Long> unheard,
+      List<LedgerName> excused,
+      List<LedgerName> unwitnessed,
+      List<LedgerName> disputed,
+      List<Newcomer> forgotten) {}
+
+  public List<Section> sections() {
+    return List.of(Section.ofRecord("recovery", Stored.class, this::stored, this::restore));
   }
 
-  public void restore(ByteReader in) {
-    stage = in.readEnum(Stage.values());
-    in.readList(Command.Compared::read).forEach(link -> compared.put(link.neighbour(), link));
-    for (int left = in.readCount(); left > 0; left--) {
-      long sent = in.readLong();
-      unheard.put(LedgerName.read(in), sent);
-    }
-    if (!in.isBefore(2)) {
-      excused.addAll(in.readList(LedgerName::read));
-    }
-    if (!in.isBefore(3)) {
-      unwitnessed.addAll(in.readList(LedgerName::read));
-      disputed.addAll(in.readList(LedgerName::read));
-      forgotten = in.readList(Newcomer::read);
-    }
+  private Stored stored() {
+    return new Stored(
+        stage,
+        List.copyOf(compared.values()),
+        new TreeMap<>(unheard),
+        List.copyOf(excused),
+        List.copyOf(unwitnessed),
+        List.copyOf(disputed),
+        List.copyOf(forgotten));
+  }
+
+  private void restore(Stored stored) {
+    stage = stored.stage();
+    stored.compared().forEach(link -> compared.put(link.neighbour(), link));
+    unheard.putAll(stored.unheard());
+    excused.addAll(stored.excused());
+    unwitnessed.addAll(stored.unwitnessed());
+    disputed.addAll(stored.disputed());
+    forgotten = stored.forgotten();
     context.setAwaitingParent(awaitsParent());
   }
 }

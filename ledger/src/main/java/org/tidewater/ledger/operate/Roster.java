@@ -15,11 +15,10 @@ import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /** The children that have joined, in order. The founding ones are in the configuration. */
 public final class Roster {
@@ -83,12 +82,15 @@ public final class Roster {
     child.depths().keySet().forEach(tree -> addToRelay.accept(tree, child.name()));
   }
 
-  public void write(ByteWriter out) {
-    out.writeList(joined, Newcomer::write);
-  }
+  private record Stored(List<Newcomer> joined) {}
 
   /** Comes before the links, the book and the relays, whose records name these children. */
-  public void restore(ByteReader in) {
-    in.readList(Newcomer::read).forEach(this::enrol);
+  public List<Section> sections() {
+    return List.of(
+        Section.ofRecord(
+            "roster",
+            Stored.class,
+            () -> new Stored(List.copyOf(joined)),
+            stored -> stored.joined().forEach(this::enrol)));
   }
 }

@@ -13,6 +13,7 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.RetentionClock;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
@@ -149,7 +150,11 @@ public final class Journal {
     return tape.extent();
   }
 
-  public void write(ByteWriter out) {
+  public List<Section> sections() {
+    return List.of(Section.flat("journal", this::write, this::restore));
+  }
+
+  private void write(ByteWriter out) {
     tape.write(out);
     lines.write(out);
     out.writeList(checkpoints, Checkpoint::write).writeLong(begunAt);
@@ -158,7 +163,7 @@ public final class Journal {
     clock.write(out.writeList(readings, (reading, _) -> out.writeLong(reading)));
   }
 
-  public void restore(ByteReader in) {
+  private void restore(ByteReader in) {
     tape.restore(in);
     lines.restore(in);
     checkpoints.clear();
@@ -167,12 +172,7 @@ public final class Journal {
     carriedThrough = in.readNullable(AccountPath::read);
     changedMillis = in.readLong();
     worthwhileAt = in.readLong();
-    if (in.isBefore(3)) {
-      checkpoints.stream().skip(1).forEach(checkpoint -> readings.add(checkpoint.fromMillis()));
-      clock.startAt(context.nowMillis(), context.nowMillis());
-    } else {
-      readings.addAll(in.readList(ByteReader::readLong));
-      clock.restore(in);
-    }
+    readings.addAll(in.readList(ByteReader::readLong));
+    clock.restore(in);
   }
 }

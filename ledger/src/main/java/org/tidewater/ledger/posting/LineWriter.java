@@ -15,7 +15,6 @@ import org.tidewater.ledger.tape.Compact;
 import org.tidewater.ledger.tape.Tape;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -252,12 +251,6 @@ final class LineWriter {
     HashLock last = in.readNullable(HashLock::read);
     if (last != null) {
       proven.set(0, last);
-    }
-    if (in.isBefore(2)) {
-      if (last != null) {
-        var _ = Secret.read(in);
-      }
-      return;
     }
     client = in.readNullable(ClientId::read);
     recent = in.readNullable(RecentProofs::read);

@@ -124,9 +124,7 @@ final class Allowances {
   }
 
   void restore(ByteReader in) {
-    if (!in.isBefore(2)) {
-      fromParent = in.readInt();
-      children.forEach(child -> set(child, in.readInt()));
-    }
+    fromParent = in.readInt();
+    children.forEach(child -> set(child, in.readInt()));
   }
 }

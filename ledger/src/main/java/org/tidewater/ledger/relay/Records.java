@@ -258,10 +258,10 @@ public final class Records {
       if (in.readBoolean()) {
         markAnswered(record);
       }
-      if (!in.isBefore(2) && in.readBoolean()) {
+      if (in.readBoolean()) {
         queueWithdrawal(record);
       }
-      record.setDeclined(!in.isBefore(2) && in.readBoolean());
+      record.setDeclined(in.readBoolean());
     }
   }
 }

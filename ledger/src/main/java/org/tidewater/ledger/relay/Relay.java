@@ -395,10 +395,10 @@ public final class Relay {
   }
 
   /** {@code numbers} gives the number of the instruction in a slot, as it was at the freeze. */
-  public Frozen freeze(FrozenRecords frozen, IntToLongFunction numbers) {
+  public Frozen freeze(IntToLongFunction numbers) {
     return Frozen.inOrder(
         Frozen.copyOf(bookkeeper::write),
-        records.stored(frozen, numbers),
+        records.stored(records.freeze(), numbers),
         Frozen.copyOf(allowances::write),
         Frozen.copyOf(withdrawing::write));
   }

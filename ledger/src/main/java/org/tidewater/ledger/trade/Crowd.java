@@ -2,7 +2,6 @@ package org.tidewater.ledger.trade;
 
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -223,23 +222,15 @@ final class Crowd {
         waiting, (place, to) -> to.writeLong(place.dueMillis()).writeLong(place.number()));
   }
 
-  /** Returns the numbers of those who waited in version 2, for the caller to {@link #add}. */
-  List<Long> restore(ByteReader in) {
+  void restore(ByteReader in) {
     window = in.readLong();
     open = in.readLong();
     owed = in.readLong();
     owedASecond = in.readLong();
     quickMillis = in.readLong();
     searching = in.readBoolean();
-    if (in.isBefore(3)) {
-      var _ = in.readLong(); // When the lag was last short.
-    }
     advancedMillis = in.readLong();
     untilMillis = in.readLong();
-    if (in.isBefore(3)) {
-      return in.readList(ByteReader::readLong);
-    }
     in.readList(from -> new Place(from.readLong(), from.readLong())).forEach(this::add);
-    return List.of();
   }
 }

@@ -146,9 +146,7 @@ final class CrowdedOut {
 
   void restore(ByteReader in) {
     in.readList(ByteReader::readLong).forEach(number -> add(table.get(number)));
-    if (!in.isBefore(3)) {
-      in.readList(ByteReader::readLong).forEach(number -> asks(table.get(number)));
-      roundEndsMillis = in.readLong();
-    }
+    in.readList(ByteReader::readLong).forEach(number -> asks(table.get(number)));
+    roundEndsMillis = in.readLong();
   }
 }

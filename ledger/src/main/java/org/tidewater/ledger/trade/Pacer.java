@@ -49,8 +49,6 @@ public final class Pacer {
   /** A sale with less time than this would only expire on its way. */
   private static final long LAGS_A_TRADE = 8;
 
-  private static final int VERSION_ONE_BYTES = 64;
-
   private final Context context;
   private final LongSupplier lagMillis;
   private long advancedMillis;
@@ -223,12 +221,7 @@ public final class Pacer {
     out.writeBoolean(filled);
   }
 
-  /** Layout 1 has an earlier kind of pace, which is dropped. */
   void restore(ByteReader in) {
-    if (in.isBefore(2)) {
-      var _ = in.readRaw(VERSION_ONE_BYTES);
-      return;
-    }
     advancedMillis = in.readLong();
     queueSinceMillis = in.readLong();
     queueUntilMillis = in.readLong();

@@ -3,8 +3,9 @@ package org.tidewater.ledger.trade;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
-import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.liquidity.WaitingRoom;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.relay.Relay;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Timers;
@@ -37,12 +39,9 @@ import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.protocol.wire.Sha256;
 
 /** The trades and transfers that this ledger is party to and that are still open. */
 public final class Parties {
-  /** The parties at one moment, and the number of the one that was then in each slot. */
-  public record Snapshot(Frozen state, IntToLongFunction numbers) {}
 
   /**
    * So one ledger retries at most 250 lapsed attempts a second, until they fill the longest rest.
@@ -335,25 +334,38 @@ public final class Parties {
     return Math.min(timers.nextMillis(), waits.nextTimerMillis());
   }
 
-  public Snapshot freeze() {
-    Rows<PartyDetails> rows = table.rows().freeze();
-    IntToLongFunction numbers = slot -> new PartyRow(rows, slot).number();
-    Ladder ladder = context.ladder();
-    Frozen state =
-        Frozen.inOrder(
-            Frozen.copyOf(out -> out.writeLong(lastNumber).writeInt(size())),
-            out -> {
-              for (int slot : rows.sortedBy(numbers)) {
-                PartyCodec.write(new PartyRow(rows, slot), ladder, out);
-              }
-            },
-            waits.freeze(
-                book, Frozen.inOrder(Frozen.copyOf(pacer::write), Frozen.copyOf(timers::write))),
-            Frozen.copyOf(context.headroom()::write));
-    return new Snapshot(state, numbers);
+  public List<Section> sections() {
+    List<Section> sections = new ArrayList<>();
+    sections.add(new Section("instructions", this::freeze, this::restore));
+    sections.addAll(waits.sections(book));
+    sections.add(Section.flat("pacer", pacer::write, pacer::restore));
+    sections.add(Section.flat("retries", timers::write, timers::restore));
+    sections.add(Section.flat("headroom", context.headroom()::write, context.headroom()::restore));
+    return sections;
   }
 
-  public void restore(ByteReader in) {
+  /** The number of the instruction that is now in each slot, for any thread to ask later. */
+  public IntToLongFunction frozenNumbers() {
+    return numbersIn(table.rows().freeze());
+  }
+
+  private static IntToLongFunction numbersIn(Rows<PartyDetails> rows) {
+    return slot -> new PartyRow(rows, slot).number();
+  }
+
+  private Frozen freeze() {
+    Rows<PartyDetails> rows = table.rows().freeze();
+    Ladder ladder = context.ladder();
+    return Frozen.inOrder(
+        Frozen.copyOf(out -> out.writeLong(lastNumber).writeInt(size())),
+        out -> {
+          for (int slot : rows.sortedBy(numbersIn(rows))) {
+            PartyCodec.write(new PartyRow(rows, slot), ladder, out);
+          }
+        });
+  }
+
+  private void restore(ByteReader in) {
     lastNumber = in.readLong();
     for (int left = in.readCount(); left > 0; left--) {
       PartyRow row = PartyCodec.read(in, this::make);
@@ -361,32 +373,5 @@ public final class Parties {
       table.enrol(row);
       timers.file(row);
     }
-    waits.restore(
-        in,
-        book,
-        () -> {
-          pacer.restore(in);
-          timers.restore(in);
-        });
-    context.headroom().restore(in);
-    if (in.isBefore(3) && !room().hasKey()) {
-      keyFromPrivateTerms();
-    }
-  }
-
-  /**
-   * Books of version 1 have no key for pauses, and a restore has no random bits. So the key is a
-   * digest of what never leaves the ledger: whoever could work it out knows the split already.
-   */
-  private void keyFromPrivateTerms() {
-    MessageDigest digest = Sha256.newDigest();
-    for (int slot : table.rows().sortedBy(each -> table.at(each).number())) {
-      ByteWriter terms = new ByteWriter();
-      PartyCodec.write(table.at(slot), context.ladder(), terms);
-      digest.update(terms.toArray());
-    }
-    ByteReader key = new ByteReader(digest.digest());
-    room().stir(key.readLong());
-    room().stir(key.readLong());
   }
 }

@@ -60,7 +60,7 @@ final class PartyCodec {
     Order order = OrderCodec.read(in);
     HashLock hash = HashLock.read(in);
     Secret secret = in.readNullable(Secret::read);
-    Tag tag = in.isBefore(2) ? Tag.NONE : Tag.read(in);
+    Tag tag = Tag.read(in);
     PartyRow row =
         maker.make(number, new Command.Instruct(client, reference, order, secret, 0, tag), hash);
 
@@ -81,12 +81,10 @@ final class PartyCodec {
     row.setPriority(in.readByte());
     row.setTimeline(Milestones.read(in));
     row.setPriorityRevision(Revision.read(in));
-    if (!in.isBefore(3)) {
-      row.noteStall(in.readLong());
-      row.setPass(in.readLong());
-      row.setAwaited(in.readBoolean());
-      row.setTimesGivenWay(in.readByte());
-    }
+    row.noteStall(in.readLong());
+    row.setPass(in.readLong());
+    row.setAwaited(in.readBoolean());
+    row.setTimesGivenWay(in.readByte());
     return row;
   }
 }

@@ -134,11 +134,7 @@ final class PartyTimers {
   }
 
   void restore(ByteReader in) {
-    if (in.isBefore(3)) {
-      nextPart = in.readLong() * PARTS_A_TURN;
-    } else {
-      nextPart = in.readLong();
-      retrying.restore(in);
-    }
+    nextPart = in.readLong();
+    retrying.restore(in);
   }
 }

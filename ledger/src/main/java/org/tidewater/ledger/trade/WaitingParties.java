@@ -24,11 +24,10 @@ import org.tidewater.ledger.liquidity.BlindLocks;
 import org.tidewater.ledger.liquidity.Strength;
 import org.tidewater.ledger.liquidity.WaitingRoom;
 import org.tidewater.ledger.relay.Relay;
-import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Tree;
-import org.tidewater.protocol.wire.ByteReader;
 
 /**
  * Everywhere that a party waits with nothing locked: for funds, for its parent, or for its turn in
@@ -381,44 +380,27 @@ final class WaitingParties {
         Math.min(Math.min(turnMillis, room.nextTimerMillis()), stalls.nextTimerMillis()));
   }
 
-  /** A snapshot has the pacing state in the middle of this. */
-  Frozen freeze(Book book, Frozen pacing) {
-    return Frozen.inOrder(
-        room.freeze(book),
-        Frozen.copyOf(stranded::write),
-        pacing,
-        Frozen.copyOf(noRoomInSecurities::write),
-        Frozen.copyOf(noRoomInCash::write),
-        Frozen.copyOf(out -> crowds.values().forEach(crowd -> crowd.write(out))),
-        Frozen.copyOf(pace::write),
-        Frozen.copyOf(stalls::write),
-        Frozen.copyOf(out -> payers.values().forEach(line -> line.write(out))));
-  }
-
-  void restore(ByteReader in, Book book, Runnable restorePacing) {
-    room.restore(in, book);
-    stranded.restore(in);
-    restorePacing.run();
-    if (!in.isBefore(2)) {
-      noRoomInSecurities.restore(in);
-      noRoomInCash.restore(in);
-      // Version 2 has one crowd for all routes.
-      for (Crowd crowd : in.isBefore(3) ? List.of(crowd(Route.TRADE)) : crowds.values()) {
-        crowd.restore(in).forEach(number -> crowd(table.get(number).route()).add(number));
-      }
-    }
-    if (in.isBefore(3)) {
-      table.rows().slots().mapToObj(table::at).filter(this::mayHaveAskedLate).forEach(this::asks);
-    } else {
-      pace.restore(in);
-      stalls.restore(in);
-      payers.values().forEach(line -> line.restore(in));
-    }
-  }
-
-  /** Older books do not say when an EXPECT was sent. */
-  private boolean mayHaveAskedLate(PartyRow row) {
-    return row.getting() == PartyRow.Getting.EXPECTING && !row.isFinished() && row.isDeferred();
+  List<Section> sections(Book book) {
+    return Stream.concat(
+            room.sections(book).stream(),
+            Stream.of(
+                Section.flat("stranded", stranded::write, stranded::restore),
+                Section.flat(
+                    "no-room-in-securities",
+                    noRoomInSecurities::write,
+                    noRoomInSecurities::restore),
+                Section.flat("no-room-in-cash", noRoomInCash::write, noRoomInCash::restore),
+                Section.flat(
+                    "crowds",
+                    out -> crowds.values().forEach(crowd -> crowd.write(out)),
+                    in -> crowds.values().forEach(crowd -> crowd.restore(in))),
+                Section.flat("starting-pace", pace::write, pace::restore),
+                Section.flat("stalls", stalls::write, stalls::restore),
+                Section.flat(
+                    "payers",
+                    out -> payers.values().forEach(line -> line.write(out)),
+                    in -> payers.values().forEach(line -> line.restore(in)))))
+        .toList();
   }
 
   private Relay relay(Tree tree) {

@@ -125,40 +125,29 @@ public final class MessageCodec {
     }
   }
 
-  /** Version 1 has the hash too. */
-  private static Cutoff cutoffBeforeSecret(ByteReader in) {
-    return in.isBefore(2) ? Attempt.read(in).cutoff() : Cutoff.read(in);
-  }
-
   private static Message decode(ByteReader in, Hasher hasher) {
     int tag = in.readByte();
     return switch (tag) {
       case 1 -> new Expect(HashLock.read(in), Terms.read(in));
       case 2 -> new Wanted(HashLock.read(in));
       case 3 -> new Unwanted(HashLock.read(in));
-      case 4 -> {
-        Attempt attempt = Attempt.read(in);
-        if (in.isBefore(2)) {
-          var _ = in.readBoolean(); // Whether the root was crowded.
-        }
-        yield new Ready(attempt);
-      }
+      case 4 -> new Ready(Attempt.read(in));
       case 5 -> new Lock(Attempt.read(in), Terms.read(in));
       case 6 -> new Locked(Tree.read(in), Attempt.read(in));
       case 7 -> {
         Tree tree = Tree.read(in);
-        Cutoff cutoff = cutoffBeforeSecret(in);
+        Cutoff cutoff = Cutoff.read(in);
         Secret secret = Secret.read(in);
         yield new Claim(tree, new Attempt(hasher.hash(secret), cutoff), secret);
       }
       case 8 -> {
-        Cutoff cutoff = cutoffBeforeSecret(in);
+        Cutoff cutoff = Cutoff.read(in);
         Secret secret = Secret.read(in);
         yield new Decided(new Attempt(hasher.hash(secret), cutoff), secret);
       }
       case 9 -> {
         Tree tree = Tree.read(in);
-        Cutoff cutoff = cutoffBeforeSecret(in);
+        Cutoff cutoff = Cutoff.read(in);
         Direction direction = Direction.read(in);
         Secret secret = Secret.read(in);
         yield new Settled(
@@ -171,10 +160,7 @@ public final class MessageCodec {
       case 14 -> new Watermark(Cutoff.read(in));
       case 15 -> new Message.Allowance(Tree.read(in), in.readInt());
       case 16 -> new Message.Ping(in.readInt());
-      case 17 ->
-          in.isBefore(3)
-              ? new Message.Pong(in.readInt())
-              : new Message.Pong(in.readInt(), in.readInt(), in.readInt());
+      case 17 -> new Message.Pong(in.readInt(), in.readInt(), in.readInt());
       case 18 -> new Expect(HashLock.read(in), Terms.read(in), readPresent(in));
       case 19 -> new Lock(Attempt.read(in), Terms.read(in), readPresent(in));
       case 20 -> new Message.Matched(Attempt.read(in), readPresent(in));

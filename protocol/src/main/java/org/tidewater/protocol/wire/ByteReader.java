@@ -1,5 +1,6 @@
 package org.tidewater.protocol.wire;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,8 +16,8 @@ public final class ByteReader {
   private byte[] bytes;
   private int end;
   private int position;
-  private int version = Integer.MAX_VALUE;
-  private Iterator<byte[]> laterChunks = Collections.emptyIterator();
+
+  private Iterator<ByteBuffer> laterChunks = Collections.emptyIterator();
   private long laterBytes;
 
   public ByteReader(byte[] bytes) {
@@ -30,24 +31,11 @@ public final class ByteReader {
   }
 
   /** Reads the chunks as if they were one array, without making that array. */
-  public static ByteReader ofChunks(List<byte[]> chunks) {
+  public static ByteReader ofChunks(List<ByteBuffer> chunks) {
     ByteReader reader = new ByteReader(new byte[0]);
     reader.laterChunks = chunks.iterator();
-    reader.laterBytes = chunks.stream().mapToLong(chunk -> chunk.length).sum();
+    reader.laterBytes = chunks.stream().mapToLong(ByteBuffer::remaining).sum();
     return reader;
-  }
-
-  /** Notes the version of the stored format that these bytes are in, for decoders to ask. */
-  public ByteReader ofVersion(int version) {
-    this.version = version;
-    return this;
-  }
-
-  /**
-   * Whether these bytes were stored before that version, so that the fields it added are absent.
-   */
-  public boolean isBefore(int version) {
-    return this.version < version;
   }
 
   /** Runs a decoder on untrusted bytes, so that a value's own range check reads as malformed. */
@@ -206,9 +194,9 @@ public final class ByteReader {
     }
     ByteWriter joined = new ByteWriter().writeRaw(bytes, position, end - position);
     while (joined.size() < length) {
-      byte[] chunk = laterChunks.next();
-      laterBytes -= chunk.length;
-      joined.writeRaw(chunk, 0, chunk.length);
+      ByteBuffer chunk = laterChunks.next();
+      laterBytes -= chunk.remaining();
+      joined.writeRaw(chunk.array(), chunk.arrayOffset() + chunk.position(), chunk.remaining());
     }
     bytes = joined.view().array();
     position = 0;

@@ -14,22 +14,9 @@ import org.tidewater.protocol.wire.ByteReader;
 
 /** Link messages as an earlier release sent and logged them. */
 class StoredMessagesTest {
-  static final Path FILE = Path.of("src/test/samples/messages.bin");
-  static final Path SECOND_FILE = Path.of("src/test/samples/messages-2.bin");
+
   static final Path TODAYS_FILE = Path.of("src/test/samples/messages-3.bin");
   static final List<Message> MESSAGES = MessageCodecTest.oneOfEach(new Random(1));
-
-  @Test
-  void everyMessageStillMeansTheSame() throws IOException {
-    assertThat(new ByteReader(Files.readAllBytes(FILE)).ofVersion(1).readList(MessageCodec::read))
-        .isEqualTo(MESSAGES);
-  }
-
-  @Test
-  void soDoThoseOfVersionTwo() throws IOException {
-    ByteReader in = new ByteReader(Files.readAllBytes(SECOND_FILE)).ofVersion(2);
-    assertThat(in.readList(MessageCodec::read)).isEqualTo(ofVersionTwo());
-  }
 
   /** If this fails after a release, raise the links' version. See docs/formats.md. */
   @Test

@@ -3,6 +3,7 @@ package org.tidewater.protocol.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +22,7 @@ class ChunksTest {
       chunks.add(out.copy(at, Math.min(at + cutBytes, out.size())));
     }
 
-    ByteReader in = ByteReader.ofChunks(chunks);
+    ByteReader in = ByteReader.ofChunks(chunks.stream().map(ByteBuffer::wrap).toList());
     assertThat(in.remaining()).isEqualTo(out.size());
     for (int i = 0; i < 40; i++) {
       assertThat(in.peekByte(12)).isEqualTo(i);
@@ -44,7 +45,7 @@ class ChunksTest {
     chunks.add(out.toArray());
 
     assertThat(chunks).allSatisfy(chunk -> assertThat(chunk.length).isBetween(1, chunkBytes));
-    ByteReader in = ByteReader.ofChunks(chunks);
+    ByteReader in = ByteReader.ofChunks(chunks.stream().map(ByteBuffer::wrap).toList());
     assertThat(in.readBytes()).hasSize(2_500);
     assertThat(in.readLong()).isEqualTo(7);
   }

@@ -14,7 +14,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 final class Blocks {
   private static final int MAGIC = 0x5457424b; // "TWBK"
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final int MAX_BLOCK_BYTES = 16 << 20;
 
   private Blocks() {}

@@ -26,7 +26,7 @@ public record FixedSettings(
   private static final int VERSION = 1;
 
   /** Neighbours may run other rules. Raise this when what they tell each other changes meaning. */
-  private static final int LINKS_VERSION = 3;
+  private static final int LINKS_VERSION = 4;
 
   private record Shared(
       int links,
