@@ -216,8 +216,8 @@ class RestoreTest {
       assertThatThrownBy(() -> read(flipped).verify()).isInstanceOf(IOException.class);
       assertThatThrownBy(() -> read(shortened).verify()).hasMessageContaining("cut short");
     }
-    backup[Integer.BYTES] = 4;
-    assertThatThrownBy(() -> read(backup)).hasMessageContaining("version 4");
+    backup[Integer.BYTES] = 99;
+    assertThatThrownBy(() -> read(backup)).hasMessageContaining("version 99");
   }
 
   @Test

@@ -97,7 +97,7 @@ final class OldParties {
   private void pauseKey(Transcript old) {
     byte[] none = new byte[KEY_BYTES];
     byte[] key = old.version() == 1 ? none : old.in().readRaw(KEY_BYTES);
-    
+
     old.out().writeRaw(Arrays.equals(key, none) ? privateTerms.digest() : key, 0, KEY_BYTES);
     old.bytesSince(2, Long.BYTES);
   }
