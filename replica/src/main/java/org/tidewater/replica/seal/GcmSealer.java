@@ -5,11 +5,13 @@ import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.GCMParameterSpec;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.port.Sealer;
 
 /**
@@ -23,14 +25,15 @@ final class GcmSealer implements Sealer {
   static final int OVERHEAD_BYTES = HEAD_BYTES + TAG_BYTES;
   private static final int NONCE_BYTES = 12;
 
-  private static final ThreadLocal<Cipher> CIPHER = ThreadLocal.withInitial(GcmSealer::newCipher);
-
   private record Salted(ByteBuffer salt, SecretKey key) {}
 
   private final Function<byte[], SecretKey> keys;
   private final Salted own;
   private final AtomicLong count = new AtomicLong();
   private volatile Salted lastOpened;
+
+  /** A cipher is dear to make, and a loop must not wait for one that another thread is using. */
+  private final AtomicReference<@Nullable Cipher> idle = new AtomicReference<>();
 
   GcmSealer(Function<byte[], SecretKey> keys, byte[] salt) {
     this.keys = keys;
@@ -43,8 +46,9 @@ final class GcmSealer implements Sealer {
     byte[] sealed = new byte[plain.length + OVERHEAD_BYTES];
     ByteBuffer.wrap(sealed).put(own.salt().array()).putLong(count.getAndIncrement());
     try {
-      cipher(Cipher.ENCRYPT_MODE, own, sealed, context)
-          .doFinal(plain, 0, plain.length, sealed, HEAD_BYTES);
+      Cipher cipher = cipher(Cipher.ENCRYPT_MODE, own, sealed, context);
+      cipher.doFinal(plain, 0, plain.length, sealed, HEAD_BYTES);
+      idle.set(cipher);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("cannot encrypt", e);
     }
@@ -63,9 +67,10 @@ final class GcmSealer implements Sealer {
       lastOpened = theirs;
     }
     try {
-      return Optional.of(
-          cipher(Cipher.DECRYPT_MODE, theirs, sealed, context)
-              .doFinal(sealed, HEAD_BYTES, sealed.length - HEAD_BYTES));
+      Cipher cipher = cipher(Cipher.DECRYPT_MODE, theirs, sealed, context);
+      byte[] plain = cipher.doFinal(sealed, HEAD_BYTES, sealed.length - HEAD_BYTES);
+      idle.set(cipher);
+      return Optional.of(plain);
     } catch (AEADBadTagException _) {
       return Optional.empty();
     } catch (GeneralSecurityException e) {
@@ -74,22 +79,17 @@ final class GcmSealer implements Sealer {
   }
 
   /** The nonce is the end of the salt, and the count. */
-  private static Cipher cipher(int mode, Salted salted, byte[] sealed, byte[] context)
+  private Cipher cipher(int mode, Salted salted, byte[] sealed, byte[] context)
       throws GeneralSecurityException {
-    Cipher cipher = CIPHER.get();
+    Cipher cipher = idle.getAndSet(null);
+    if (cipher == null) {
+      cipher = Cipher.getInstance("AES/GCM/NoPadding");
+    }
     cipher.init(
         mode,
         salted.key(),
         new GCMParameterSpec(Byte.SIZE * TAG_BYTES, sealed, HEAD_BYTES - NONCE_BYTES, NONCE_BYTES));
     cipher.updateAAD(context);
     return cipher;
-  }
-
-  private static Cipher newCipher() {
-    try {
-      return Cipher.getInstance("AES/GCM/NoPadding");
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("this JDK has no AES-GCM", e);
-    }
   }
 }
