@@ -1,4 +1,8 @@
-"""Runs commands side by side within a number of cores, whether or not some fail, and reports on each."""
+"""Runs commands side by side, whether or not some fail, and reports on each.
+
+Each is pinned to cores of its own. A JVM sizes its threads by the cores that it sees, so unpinned
+parts would each take the whole machine.
+"""
 
 import re
 import subprocess
@@ -23,7 +27,7 @@ class Part:
     name: str
     command: str
     cores: int
-    """How many it keeps busy. One that asks for more than there are gets them all."""
+    """How many it gets, if there are so many. With 0 it claims none, and may run on any."""
     after: str | None = None
     """The part that must have ended first."""
     alone: bool = False
@@ -45,47 +49,34 @@ class Result:
         return list(named)[:MOST_FAILURES_NAMED] or self.output.strip().splitlines()[-1:]
 
 
-def run(part: Part, log: Path) -> Result:
+def run(part: Part, cpus: list[int], log: Path) -> Result:
+    command = ["taskset", "-c", ",".join(map(str, cpus)), "bash", "-c", part.command]
     started = time.monotonic()
     # A file, because a pipe stays open for as long as any process that the part has left behind.
     with log.open("wb") as file:
-        status = subprocess.call(["bash", "-c", part.command], stdin=subprocess.DEVNULL, stdout=file, stderr=file)
+        status = subprocess.call(command, stdin=subprocess.DEVNULL, stdout=file, stderr=file)
     output = log.read_text(errors="replace")
     if status == 0 and part.runs_tests and not TESTS_RAN.search(output):
         status, output = 1, output + "\nFAILED: it ran no test\n"
     return Result(part, status == 0, started, time.monotonic(), output)
 
 
-def next_part(waiting: list[Part], running: list[Part], cores: int) -> Part | None:
+def next_part(waiting: list[Part], running: list[Part]) -> Part | None:
+    """The first that is ready. None overtakes it while it waits for cores, since it is the longest."""
     unfinished = {part.name for part in waiting + running}
     ready = [part for part in waiting if part.after not in unfinished]
     if not running:
         return min(ready, key=lambda part: part.alone)
     if any(part.alone for part in running):
         return None
-    # None overtakes the first that is ready, which is the longest.
-    first = next((part for part in ready if not part.alone), None)
-    return first if first and sum(part.cores for part in running) + min(first.cores, cores) <= cores else None
+    return next((part for part in ready if not part.alone), None)
 
 
 def minutes(seconds: float) -> str:
     return "%d:%02d" % divmod(seconds, 60)
 
 
-def run_all(parts: list[Part], cores: int, logs: Path) -> bool:
-    """Prints each part's output when it ends, and all the verdicts at the end."""
-    began = time.monotonic()
-    waiting = list(parts)
-    running: dict[Future[Result], Part] = {}
-    results: list[Result] = []
-    with ThreadPoolExecutor(len(parts)) as pool:
-        while waiting or running:
-            while waiting and (part := next_part(waiting, list(running.values()), cores)):
-                waiting.remove(part)
-                running[pool.submit(run, part, logs / f"{part.name}.log")] = part
-            for future in wait(running, return_when=FIRST_COMPLETED).done:
-                results.append(future.result())
-                print(f"===== {running.pop(future).name}\n{results[-1].output}", flush=True)
+def report(results: list[Result], began: float) -> None:
     print(f"{'':6}  {'part':28} {'start':>6} {'time':>6}")
     for result in sorted(results, key=lambda result: (not result.passed, result.started)):
         times = f"{minutes(result.started - began):>6} {minutes(result.ended - result.started):>6}"
@@ -94,4 +85,26 @@ def run_all(parts: list[Part], cores: int, logs: Path) -> bool:
             print(f"          {failure}")
     passed = sum(result.passed for result in results)
     print(f"It took {minutes(time.monotonic() - began)}.\nparts: {passed} passed, {len(results) - passed} failed")
-    return passed == len(results)
+
+
+def run_all(parts: list[Part], cpus: list[int], logs: Path) -> bool:
+    """Prints each part's output when it ends, and all the verdicts at the end."""
+    began = time.monotonic()
+    waiting, free = list(parts), list(cpus)
+    running: dict[Future[Result], tuple[Part, list[int]]] = {}
+    results: list[Result] = []
+    with ThreadPoolExecutor(len(parts)) as pool:
+        while waiting or running:
+            part = next_part(waiting, [part for part, _ in running.values()])
+            if part and len(free) >= min(part.cores, len(cpus)):
+                waiting.remove(part)
+                own, free = free[: part.cores], free[part.cores :]
+                running[pool.submit(run, part, own or cpus, logs / f"{part.name}.log")] = part, own
+                continue
+            for future in wait(running, return_when=FIRST_COMPLETED).done:
+                part, own = running.pop(future)
+                free = sorted(free + own)
+                results.append(future.result())
+                print(f"===== {part.name}\n{results[-1].output}", flush=True)
+    report(results, began)
+    return all(result.passed for result in results)

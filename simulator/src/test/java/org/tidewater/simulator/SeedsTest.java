@@ -15,7 +15,7 @@ import org.tidewater.simulator.seed.SeedRun;
 import org.tidewater.simulator.world.Violation.Promise;
 
 class SeedsTest {
-  private static final int THREADS = Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
+  private static final int THREADS = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
 
   @Test
   void aQuickShareOfSeedsKeepsEveryPromiseUnderEveryKindOfFault() throws InterruptedException {
