@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
 import java.time.Duration;
@@ -47,6 +48,7 @@ final class Call<T> implements Exchange {
 
   private int replica;
   private int failedAttempts;
+  private int proxyRefusals;
   private boolean inFlight;
   private boolean inDoubt;
   private boolean replied;
@@ -158,10 +160,32 @@ final class Call<T> implements Exchange {
         refused(answer.error(), answer.retryAfterMillis());
       }
     } catch (RuntimeException e) {
-      onLost(new IOException("the reply is not from a Tidewater ledger", e), true);
+      onForeignReply(answer, e);
     } catch (OutOfMemoryError e) {
       failForHeap();
     }
+  }
+
+  /** Each address may have a proxy of its own, so all get one try before a refusal stands. */
+  private void onForeignReply(ReplyBuffer answer, RuntimeException cause) {
+    IOException foreign = answer.foreign(cause);
+    if (!isTooLarge()
+        && answer.isLastingRefusal()
+        && ++proxyRefusals >= session.profile().addresses().size()) {
+      inDoubt |= body != null;
+      fail(ApiError.of(ErrorCode.UNAVAILABLE, null, address() + ": " + foreign.getMessage()));
+    } else {
+      onLost(foreign, true);
+    }
+  }
+
+  /** The ledger's own 413 has ended the call by now, unless it was cut short. */
+  private boolean isTooLarge() {
+    return reply != null && reply.status().equals(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE);
+  }
+
+  private String address() {
+    return session.profile().addresses().get(replica);
   }
 
   /** Another try would fare no better, and the write has probably been carried out. */
@@ -183,12 +207,19 @@ final class Call<T> implements Exchange {
   @Override
   public void onLost(Throwable cause, boolean sent) {
     inFlight = false;
+    if (isTooLarge()) {
+      fail(
+          ApiError.of(
+              ErrorCode.REQUEST_TOO_LARGE,
+              null,
+              "a proxy at "
+                  + address()
+                  + " refused the request as too large (413); send less at once, or raise its limit"));
+      return;
+    }
     inDoubt |= sent && body != null;
     requireNonNull(overtime).lost(cause, sent);
-    String reason =
-        session.profile().addresses().get(replica)
-            + ": "
-            + Objects.requireNonNullElse(cause.getMessage(), cause);
+    String reason = address() + ": " + Objects.requireNonNullElse(cause.getMessage(), cause);
     failOver(ApiError.of(ErrorCode.UNAVAILABLE, null, reason));
     // An allowance is for the work of a replica, and not for finding one.
     if (sent) {

@@ -8,7 +8,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,8 +22,9 @@ import org.tidewater.api.operator.Certificates;
 
 /** Threads and TLS contexts that any number of clients share. Each client lives on one thread. */
 public final class Connector implements AutoCloseable {
-  /** A CA file may hold other blocks and text, which TLS skips too. */
-  private static final Pattern PEM = Pattern.compile("-BEGIN CERTIFICATE-+([^-]+)-+END");
+  /** A CA file may hold other blocks and text. Tools call a certificate TRUSTED or X509 too. */
+  private static final Pattern PEM =
+      Pattern.compile("-BEGIN [^-\\n]*CERTIFICATE[^-\\n]*-+([^-]+)-+END");
 
   private record CaFile(Path path, String pem) {}
 
@@ -86,20 +86,37 @@ public final class Connector implements AutoCloseable {
   private static SslContext trusting(CaFile ca) {
     try {
       return SslContextBuilder.forClient()
-          .trustManager(new ByteArrayInputStream(ca.pem.getBytes(ISO_8859_1)))
+          .trustManager(authoritiesIn(ca))
           .endpointIdentificationAlgorithm("HTTPS")
           .protocols("TLSv1.3")
           .build();
-    } catch (IOException | IllegalArgumentException e) {
+    } catch (IOException e) {
       throw unreadable(ca.path, e);
     }
   }
 
+  /**
+   * TLS and revocations go by this one list. A replica's own certificate is left out: TLS would
+   * accept it, and no revocation could be verified by it.
+   */
   private static List<X509Certificate> authoritiesIn(CaFile ca) {
-    return PEM.matcher(ca.pem)
-        .results()
-        .map(block -> Certificates.decode(block.group(1).replaceAll("\\s", "")))
-        .toList();
+    List<X509Certificate> authorities;
+    try {
+      authorities =
+          PEM.matcher(ca.pem)
+              .results()
+              .map(block -> Certificates.decode(block.group(1).replaceAll("\\s", "")))
+              .filter(
+                  each -> each.getBasicConstraints() >= 0 || Certificates.isIssuedBy(each, each))
+              .toList();
+    } catch (IllegalArgumentException e) {
+      throw unreadable(ca.path, e);
+    }
+    if (authorities.isEmpty()) {
+      throw new IllegalArgumentException(
+          "cannot read a PEM certificate from " + ca.path + ": it holds no authority");
+    }
+    return authorities;
   }
 
   private static IllegalArgumentException unreadable(Path file, Exception cause) {

@@ -179,7 +179,6 @@ final class Download extends InputStream {
       stopAsking();
     }
 
-    /** An idle probe would be closed by a proxy, and then look like a lost replica. */
     private void stopAsking() {
       if (probe != null) {
         probe.close();

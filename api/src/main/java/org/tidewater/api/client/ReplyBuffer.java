@@ -5,8 +5,10 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpStatusClass;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Json;
@@ -32,6 +34,25 @@ final class ReplyBuffer {
 
   boolean isSuccess() {
     return head.status().codeClass() == HttpStatusClass.SUCCESS;
+  }
+
+  HttpResponseStatus status() {
+    return head.status();
+  }
+
+  /** Whether its status says that the same request would be refused again. */
+  boolean isLastingRefusal() {
+    return status().codeClass() == HttpStatusClass.CLIENT_ERROR
+        && !status().equals(HttpResponseStatus.REQUEST_TIMEOUT)
+        && !status().equals(HttpResponseStatus.TOO_MANY_REQUESTS);
+  }
+
+  /** For a reply that is not the API's. Its reason phrase is a stranger's text, and is left out. */
+  IOException foreign(Exception cause) {
+    return new IOException(
+        "the reply is not from a Tidewater ledger, but perhaps a proxy's: "
+            + HttpResponseStatus.valueOf(status().code()),
+        cause);
   }
 
   HttpHeaders headers() {

@@ -3,7 +3,6 @@ package org.tidewater.api.client;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 
@@ -49,7 +48,7 @@ abstract class StreamExchange implements Exchange {
     try {
       error = refusal.error();
     } catch (RuntimeException e) {
-      onLost(new IOException("the reply is not from a Tidewater ledger", e), true);
+      onLost(refusal.foreign(e), true);
       return;
     }
     onRefused(error);

@@ -1,6 +1,7 @@
 package org.tidewater.api.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -27,6 +28,7 @@ public final class WholeFile {
     void judge(Path draft) throws IOException;
   }
 
+  private static final int MAX_LINKS = 40;
   private static final String DRAFT_PREFIX = ".tidewater-";
   private static final String DRAFT_SUFFIX = ".part";
 
@@ -50,6 +52,34 @@ public final class WholeFile {
     }
   }
 
+  /**
+   * The file that a save would replace, or an exception that says why there is none. A rename
+   * replaces whatever has the name, be it a link or a device, so links are followed here.
+   */
+  public static Path targetOf(Path file) throws IOException {
+    Path target = file.toAbsolutePath();
+    for (int links = 0; links <= MAX_LINKS; links++) {
+      Path folder = target.getParent();
+      if (folder == null || !Files.isDirectory(folder)) {
+        break;
+      }
+      target = folder.toRealPath().resolve(target.getFileName());
+      // It leads to whatever the shell has opened, perhaps to append to it.
+      if (target.startsWith("/proc")) {
+        throw new IOException(
+            file + " is an open stream; name a file, which will be replaced whole");
+      }
+      if (Files.isSymbolicLink(target)) {
+        target = target.resolveSibling(Files.readSymbolicLink(target));
+      } else if (Files.isRegularFile(target) || !Files.exists(target)) {
+        return target;
+      } else {
+        break;
+      }
+    }
+    throw new IOException(file + " must name a file in a folder that exists");
+  }
+
   public static void save(Path file, String text) throws IOException {
     save(file, out -> out.write(text.getBytes(UTF_8)));
   }
@@ -61,13 +91,8 @@ public final class WholeFile {
 
   /** Returns its size. The new contents replace the old only once they have passed the check. */
   public static long save(Path file, Contents contents, Check check) throws IOException {
-    // A rename replaces whatever has the name, be it a link or a device.
-    boolean present = Files.exists(file);
-    Path target = present ? file.toRealPath() : file.toAbsolutePath();
-    Path folder = target.getParent();
-    if (folder == null || !(present ? Files.isRegularFile(target) : Files.isDirectory(folder))) {
-      throw new IOException(file + " must name a file in a folder that exists");
-    }
+    Path target = targetOf(file);
+    Path folder = requireNonNull(target.getParent());
     Path draft = Files.createTempFile(folder, DRAFT_PREFIX, DRAFT_SUFFIX);
     DRAFTS.add(draft);
     try {

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WholeFileTest {
   @TempDir Path folder;
@@ -47,10 +49,7 @@ class WholeFileTest {
   @Test
   void aSignalLeavesNoDraftEither() throws Exception {
     Path file = Files.writeString(folder.resolve("backup"), "old");
-    String java = System.getProperty("java.home") + "/bin/java";
-    String classes = System.getProperty("java.class.path");
-    Process saver =
-        new ProcessBuilder(java, "-cp", classes, Saver.class.getName(), file.toString()).start();
+    Process saver = saver(file).start();
     assertThat(saver.inputReader().readLine()).isEqualTo("saving");
 
     saver.toHandle().destroy();
@@ -58,6 +57,37 @@ class WholeFileTest {
 
     assertThat(file).hasContent("old");
     assertThat(folder.toFile().list()).containsExactly("backup");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/dev/stdout", "/dev/fd/1", "/proc/self/fd/1", "link"})
+  void aFileThatTheShellOpenedIsNotReplaced(String name) throws Exception {
+    Path days = Files.writeString(folder.resolve("days.csv"), "monday\n");
+    Files.createSymbolicLink(folder.resolve("link"), Path.of("/dev/stdout"));
+    Process saver =
+        saver(folder.resolve(name))
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(days.toFile()))
+            .start();
+    saver.getOutputStream().close();
+
+    assertThat(saver.errorReader().readAllAsString()).contains("is an open stream");
+    assertThat(saver.waitFor()).isNotZero();
+    assertThat(days).hasContent("monday\n");
+  }
+
+  private static ProcessBuilder saver(Path file) {
+    String java = System.getProperty("java.home") + "/bin/java";
+    String classes = System.getProperty("java.class.path");
+    return new ProcessBuilder(java, "-cp", classes, Saver.class.getName(), file.toString());
+  }
+
+  @Test
+  void aLinkToAFileThatIsNotThereYetIsKept() throws IOException {
+    Path link = Files.createSymbolicLink(folder.resolve("link"), Path.of("file"));
+    WholeFile.save(link, "new");
+
+    assertThat(link).isSymbolicLink();
+    assertThat(folder.resolve("file")).hasContent("new");
   }
 
   @Test

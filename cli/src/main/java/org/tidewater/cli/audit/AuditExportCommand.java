@@ -23,7 +23,7 @@ public final class AuditExportCommand extends LedgerCommand {
 
   @Override
   protected boolean run(LedgerClient client) throws IOException {
-
+    spareProfile(file);
     try (InputStream export = client.history().auditExport(freshness.consistency()).join()) {
       long bytes = WholeFile.save(file, export::transferTo);
       print(

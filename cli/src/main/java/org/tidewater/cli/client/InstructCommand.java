@@ -183,11 +183,10 @@ public final class InstructCommand extends SettlingCommand {
   private boolean upload(LedgerClient client, Path path) throws IOException {
     Path answerFile = options.out;
     byte[] bytes = load(path);
-    if (answerFile != null && Files.exists(answerFile) && Files.isSameFile(path, answerFile)) {
-      throw misuse("--out would overwrite FILE");
-    }
-    if (answerFile != null && !canBeWritten(answerFile)) {
-      throw new IOException("cannot write " + answerFile + ", so nothing was sent");
+    if (answerFile != null) {
+      refuseToReplace(answerFile, path);
+      spareProfile(answerFile);
+      requireWritable(answerFile);
     }
     Answer answer = send(client, path, bytes);
     try {
@@ -221,11 +220,14 @@ public final class InstructCommand extends SettlingCommand {
   }
 
   /** Asked first, because an error after the upload would read as if no row had been accepted. */
-  private static boolean canBeWritten(Path answerFile) {
-    Path folder = answerFile.toAbsolutePath().resolveSibling(".");
-    return (!Files.exists(answerFile) || Files.isRegularFile(answerFile))
-        && Files.isDirectory(folder)
-        && Files.isWritable(folder);
+  private static void requireWritable(Path answerFile) throws IOException {
+    try {
+      if (!Files.isWritable(requireNonNull(WholeFile.targetOf(answerFile).getParent()))) {
+        throw new IOException("cannot write " + answerFile);
+      }
+    } catch (IOException e) {
+      throw new IOException(e.getMessage() + ", so nothing was sent", e);
+    }
   }
 
   private Answer send(LedgerClient client, Path path, byte[] bytes) {

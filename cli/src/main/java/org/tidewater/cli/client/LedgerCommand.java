@@ -1,5 +1,7 @@
 package org.tidewater.cli.client;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -145,6 +147,16 @@ public abstract class LedgerCommand extends Subcommand {
                   + " holds no network; start one with 'tidewater up', or give --profile");
     }
     return folder.readProfile(name);
+  }
+
+  /** Refuses to write over what this command reaches its ledger with. */
+  protected final void spareProfile(Path output) throws IOException {
+    refuseToReplace(output, readProfile().caFile());
+    refuseToReplace(
+        output,
+        profile != null
+            ? profile
+            : new NetworkFolder(dir).profileFile(new LedgerName(requireNonNull(ledger))));
   }
 
   protected final ClientProfile readProfile() throws IOException {

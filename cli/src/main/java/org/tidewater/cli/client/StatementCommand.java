@@ -71,6 +71,9 @@ public final class StatementCommand extends LedgerCommand {
 
   @Override
   protected boolean run(LedgerClient client) throws IOException {
+    if (file != null) {
+      spareProfile(file);
+    }
     boolean asJson =
         printsJson() || String.valueOf(file).toLowerCase(Locale.ROOT).endsWith(".json");
     StatementRequest request =

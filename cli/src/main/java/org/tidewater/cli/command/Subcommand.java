@@ -2,7 +2,10 @@ package org.tidewater.cli.command;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -54,5 +57,12 @@ public abstract class Subcommand implements Callable<Integer> {
 
   protected final CommandLine commandLine() {
     return requireNonNull(spec).commandLine();
+  }
+
+  /** One slip of the keyboard must not cost a command's own input. */
+  protected final void refuseToReplace(Path output, Path input) throws IOException {
+    if (Files.exists(output) && Files.exists(input) && Files.isSameFile(output, input)) {
+      throw misuse(output + " would overwrite what this command reads; name another file");
+    }
   }
 }

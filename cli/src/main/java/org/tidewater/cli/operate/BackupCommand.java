@@ -32,6 +32,7 @@ public final class BackupCommand extends LedgerCommand {
 
   @Override
   protected boolean run(LedgerClient client) throws IOException {
+    spareProfile(file);
     long bytes;
     try (Connector connector = new Connector(1);
         InputStream download = source(client, connector).operator().backUp().join()) {

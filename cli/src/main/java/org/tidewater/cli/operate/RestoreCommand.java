@@ -69,6 +69,8 @@ public final class RestoreCommand extends Subcommand {
         Restore.check(config, backup);
         out().println(file + " is a whole backup of " + what + ", and this replica's key opens it");
       } else if (export != null) {
+        refuseToReplace(export, file);
+        refuseToReplace(export, config);
         export(config, backup, export);
         out().println("wrote " + export + ", an audit export of " + what);
       } else if (accepted) {

@@ -71,6 +71,20 @@ class FilesTest {
   }
 
   @Test
+  void noCommandWritesOverItsOwnProfile() throws Exception {
+    Path profile = folder.resolve("network/clients/alder.json");
+    String before = Files.readString(profile);
+    String file = write("none.csv", HEADER);
+
+    for (String command :
+        List.of("statement --out", "backup --to", "audit export", "instruct " + file + " --out")) {
+      assertThat(live.fail(command + " " + profile + " --ledger alder"))
+          .contains("would overwrite");
+    }
+    assertThat(profile).hasContent(before);
+  }
+
+  @Test
   void aFileThatLacksARowOfItsTotalsIsNotCarriedOut() throws Exception {
     String first = row("counted-1", "sell", 10, FUNDED) + "\n";
     String cut = write("cut.csv", HEADER + first);

@@ -146,7 +146,7 @@ class MembershipTest {
       int logged = log(harbor.get(2)).length();
       String address = host();
       terminal.type("host=" + address);
-      terminal.follow(Manual.read("docs/runbooks/replace-replica.md"));
+      terminal.follow(Manual.read("docs/runbooks/replace-replica.md").under("Replace"));
       live.reach(HARBOR, new NetworkFolder(home()).readProfile(HARBOR));
       await(
           "a neighbour has the address",

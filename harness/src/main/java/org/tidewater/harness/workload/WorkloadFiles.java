@@ -1,10 +1,15 @@
 package org.tidewater.harness.workload;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.files.FileException;
 import org.tidewater.files.csv.CsvOutput;
 import org.tidewater.files.csv.CsvTable;
@@ -46,6 +51,31 @@ public final class WorkloadFiles {
     Thread.ofPlatform().daemon().name("trades").start(trades);
     return new Workload(
         topology, reader.holdings(folder.resolve(HOLDINGS)), Parallel.result(trades));
+  }
+
+  /**
+   * Refuses a folder in which files of these names are not an earlier workload's.
+   *
+   * @param shape the ledgers file that the new workload is drawn from, which may be there
+   */
+  public static void checkReplaceable(Path folder, @Nullable Path shape) throws IOException {
+    Path trades = folder.resolve(TRADES);
+    if (Files.exists(trades)) {
+      byte[] header = String.join(",", TRADES_TABLE.columns()).getBytes(UTF_8);
+      try (InputStream in = Files.newInputStream(trades)) {
+        if (Arrays.equals(in.readNBytes(header.length), header)) {
+          return;
+        }
+      }
+    }
+    for (String name : List.of(TRADES, HOLDINGS, TopologyFile.NAME)) {
+      Path file = folder.resolve(name);
+      if (Files.exists(file) && (shape == null || !Files.isSameFile(file, shape))) {
+        throw new IOException(
+            file
+                + " is not part of a whole workload, and is kept; move it, or name another folder");
+      }
+    }
   }
 
   public static void write(Workload workload, Path folder) throws IOException {

@@ -18,6 +18,18 @@ import org.tidewater.files.Problem;
 
 class WorkloadFilesTest {
   @Test
+  void aUsersOwnFileIsNotTakenForAnEarlierWorkloads(@TempDir Path own) throws IOException {
+    Path ledgers = Files.writeString(own.resolve("ledgers.csv"), "name,kind\n");
+    WorkloadFiles.checkReplaceable(own, ledgers);
+    assertThatThrownBy(() -> WorkloadFiles.checkReplaceable(own, null))
+        .hasMessageContaining("ledgers.csv is not part");
+
+    Files.writeString(own.resolve("trades.csv"), "reference,side\n");
+    assertThatThrownBy(() -> WorkloadFiles.checkReplaceable(own, ledgers))
+        .hasMessageContaining("trades.csv is not part");
+  }
+
+  @Test
   void aLongFileKeepsItsOrderAndItsProblemsTheirRows(@TempDir Path folder) throws IOException {
     Trade[] trades =
         IntStream.rangeClosed(1, 30_000)

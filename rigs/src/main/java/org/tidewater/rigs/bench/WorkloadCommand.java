@@ -72,6 +72,7 @@ public final class WorkloadCommand extends Subcommand {
             ? recipe.generate(seed, load)
             : recipe.generate(seed, load, TopologyFile.read(network));
     try (var _ = FolderLock.take(folder)) {
+      WorkloadFiles.checkReplaceable(folder, network);
       WorkloadFiles.write(workload, folder);
     }
     out.printf(

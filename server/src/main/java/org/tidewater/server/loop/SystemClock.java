@@ -1,14 +1,30 @@
 package org.tidewater.server.loop;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import org.tidewater.replica.port.Clock;
 
 /** The machine's clocks. The monotonic one starts at zero. */
 public final class SystemClock implements Clock {
-  private static final Path UPTIME = Path.of("/proc/uptime");
+  /**
+   * Linux's number for it. A service may not be allowed to see /proc/uptime, which has the same.
+   */
+  private static final int CLOCK_BOOTTIME = 7;
+
+  @SuppressWarnings("restricted")
+  private static final MethodHandle CLOCK_GETTIME =
+      Linker.nativeLinker()
+          .downcallHandle(
+              Linker.nativeLinker().defaultLookup().findOrThrow("clock_gettime"),
+              FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS));
 
   private final long originNanos = System.nanoTime();
   private final StolenTime stolen = new StolenTime(Path.of("/proc/stat"));
@@ -25,10 +41,21 @@ public final class SystemClock implements Clock {
 
   @Override
   public long uptimeMillis() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment time = arena.allocate(JAVA_LONG, 2);
+      if (readClock(time) != 0) {
+        throw new IllegalStateException("this system has no CLOCK_BOOTTIME");
+      }
+      return time.getAtIndex(JAVA_LONG, 0) * 1_000 + time.getAtIndex(JAVA_LONG, 1) / 1_000_000;
+    }
+  }
+
+  private static int readClock(MemorySegment time) {
     try {
-      return Math.round(1_000 * Double.parseDouble(Files.readString(UPTIME).split(" ", 2)[0]));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      return (int) CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, time);
+    } catch (Throwable e) {
+      Errors.escalate(e);
+      throw new IllegalStateException("a call into the C library throws nothing", e);
     }
   }
 

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -35,11 +36,13 @@ import java.util.OptionalInt;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
@@ -124,6 +127,68 @@ class ClientPatienceTest {
       loop.pass(Duration.ofMinutes(1));
       assertThatThrownBy(export::read).hasMessageContaining("cut short");
     }
+  }
+
+  @Test
+  void aDownloadOutlastsAProxyThatClosesAfterEachAnswer() throws Exception {
+    CompletableFuture<Channel> download = new CompletableFuture<>();
+    AtomicInteger probes = new AtomicInteger();
+    LedgerClient client =
+        behindProxy(
+            ClientOptions.DEFAULT,
+            (_, path, channel) -> {
+              if (path.contains("audit")) {
+                say(channel, 0, ENDLESS);
+                download.complete(channel);
+              } else {
+                sayAndClose(channel, OK + "connection: close\r\n" + NO_EVENTS);
+                probes.incrementAndGet();
+              }
+            });
+    try (InputStream export = client.history().auditExport(Consistency.FRESH).join()) {
+      loop.pass(ofSeconds(10));
+      assertThat(probes).hasValueGreaterThan(3);
+      say(download.join(), 0, "1\r\nx\r\n0\r\n\r\n");
+
+      assertThat(export).hasContent("x");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "413 Request Entity Too Large, 6, request_too_large, 1",
+    "413 Request Entity Too Large, 600, request_too_large, 1",
+    "403 Forbidden, 6, unknown_outcome, 3"
+  })
+  void aProxysOwnRefusalIsNamedAndEndsTheCall(String status, int length, String code, int tries)
+      throws Exception {
+    AtomicInteger uploads = new AtomicInteger();
+    LedgerClient client =
+        serve(
+            ClientOptions.DEFAULT,
+            (_, path, channel) -> {
+              if (path.contains("files")) {
+                uploads.incrementAndGet();
+                sayAndClose(
+                    channel,
+                    "HTTP/1.1 %s\r\ncontent-length: %d\r\n\r\n<html>".formatted(status, length));
+              } else {
+                say(channel, 0, OK + NO_EVENTS);
+              }
+            });
+
+    CompletableFuture<?> upload = client.files().upload(new byte[1], Map.of());
+
+    assertThatThrownBy(loop.within(Duration.ofMinutes(2), upload)::join)
+        .hasMessageContainingAll("proxy", status.substring(0, 3), code);
+    assertThat(uploads).hasValue(tries);
+  }
+
+  private static void sayAndClose(Channel channel, String text) {
+    var _ =
+        channel
+            .writeAndFlush(Unpooled.copiedBuffer(text, UTF_8))
+            .addListener(ChannelFutureListener.CLOSE);
   }
 
   @Test

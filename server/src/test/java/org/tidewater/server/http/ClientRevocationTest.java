@@ -2,12 +2,14 @@ package org.tidewater.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -15,6 +17,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
@@ -23,6 +27,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
@@ -69,6 +75,31 @@ class ClientRevocationTest {
     assertThat(callOnce(addresses)).contains("revoked");
     assertThat(overheard).isEmpty();
     assertThat(rig.connector.client(at(addresses)).credentials().whoAmI().join()).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUSTED CERTIFICATE", "X509 CERTIFICATE", "CERTIFICATE "})
+  void aRevocationCountsHoweverTheCaFileIsSpelt(String label) throws Exception {
+    // As openssl x509 -trustout does, put what it is trusted for after the certificate.
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bytes.write(rig.authority.identity().certificate().getEncoded());
+    bytes.write(HexFormat.of().parseHex("300c300a06082b06010505070301"));
+    Files.writeString(
+        rig.profile().caFile(),
+        "subject=CN = test\r\n-----BEGIN %s-----\r\n%s\r\n-----END %1$s-----"
+            .formatted(label, Base64.getMimeEncoder().encodeToString(bytes.toByteArray())));
+
+    aNewClientAsksTheOthersBeforeItSendsItsToken();
+  }
+
+  @Test
+  void aReplicasOwnCertificateIsNoCaFile() throws Exception {
+    revokeStolen();
+    Files.writeString(rig.profile().caFile(), stolen.certificatePem());
+
+    assertThatThrownBy(() -> callOnce(List.of(impostor(stolen))))
+        .hasMessageContaining("no authority");
+    assertThat(overheard).isEmpty();
   }
 
   @Test
