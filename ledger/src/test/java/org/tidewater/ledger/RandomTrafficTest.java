@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.tidewater.ledger.TestNetwork.Handle;
@@ -29,6 +30,12 @@ class RandomTrafficTest {
   private static final List<String> PARTIES = List.of("alpha", "beta", "gamma", "fund1", "fund2");
 
   private record Trade(Handle seller, Handle buyer, long shares, long cents) {}
+
+  /** In this run a ledger is copied between a trade's two legs, and is then asked about it. */
+  @Example
+  void aCopyKnowsWhenALegToComeIsDue() {
+    honestTradesEndWholeAndBalancesFollowThem(-509);
+  }
 
   @Property(tries = 60)
   void honestTradesEndWholeAndBalancesFollowThem(@ForAll long seed) {

@@ -337,6 +337,7 @@ public final class Parties {
   public List<Section> sections() {
     List<Section> sections = new ArrayList<>();
     sections.add(new Section("instructions", this::freeze, this::restore));
+    sections.add(new Section("first-legs", this::freezeFirstLegs, this::restoreFirstLegs));
     sections.addAll(waits.sections(book));
     sections.add(Section.flat("pacer", pacer::write, pacer::restore));
     sections.add(Section.flat("retries", timers::write, timers::restore));
@@ -363,6 +364,26 @@ public final class Parties {
             PartyCodec.write(new PartyRow(rows, slot), ladder, out);
           }
         });
+  }
+
+  /** When each party that has booked a leg did so, which says when its other leg is due. */
+  private Frozen freezeFirstLegs() {
+    Rows<PartyDetails> rows = table.rows().freeze();
+    return out -> {
+      for (int slot : rows.sortedBy(numbersIn(rows))) {
+        PartyRow row = new PartyRow(rows, slot);
+        if (row.decidedMillis() != 0) {
+          out.writeLong(row.number()).writeLong(row.decidedMillis());
+        }
+      }
+      out.writeLong(0);
+    };
+  }
+
+  private void restoreFirstLegs(ByteReader in) {
+    for (long number = in.readLong(); number != 0; number = in.readLong()) {
+      table.get(number).noteLegBooked(in.readLong());
+    }
   }
 
   private void restore(ByteReader in) {
