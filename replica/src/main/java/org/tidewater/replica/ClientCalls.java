@@ -159,7 +159,7 @@ final class ClientCalls {
       if (answer instanceof Answer.Failed<T>) {
         done.accept(answer);
       } else {
-        whenConfirmed(
+        atTheGate(
             deadlineMillis,
             confirmed -> done.accept(confirmed ? answer : new Answer.Failed<>(otherwise)));
       }
@@ -167,14 +167,25 @@ final class ClientCalls {
   }
 
   void whenConfirmed(long deadlineMillis, Consumer<Boolean> done) {
+    if (member.isDiverged() || member.ledger().recovery().isServing()) {
+      atTheGate(deadlineMillis, done);
+    } else {
+      // Such books show only why they do not serve, and the operator must be able to see that.
+      member.confirmation().await(deadlineMillis, later(done));
+    }
+  }
+
+  private Consumer<Boolean> later(Consumer<Boolean> done) {
+    return confirmed -> loop.later().accept(() -> done.accept(confirmed));
+  }
+
+  private void atTheGate(long deadlineMillis, Consumer<Boolean> done) {
     if (member.isDiverged()) {
       done.accept(false);
-    } else if (member.confirmation().isWhole()) {
+    } else if (member.gate().isOpen()) {
       done.accept(true);
     } else {
-      member
-          .confirmation()
-          .await(deadlineMillis, confirmed -> loop.later().accept(() -> done.accept(confirmed)));
+      member.gate().await(deadlineMillis, later(done));
     }
   }
 

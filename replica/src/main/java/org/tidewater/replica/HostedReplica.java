@@ -11,16 +11,21 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.ClockAlarm;
+import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.LeaderFigures;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.backup.Backup;
+import org.tidewater.replica.config.KeeperConfig;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.consensus.RaftGroup;
+import org.tidewater.replica.cover.Turns;
+import org.tidewater.replica.kept.KeeperLine;
 import org.tidewater.replica.link.LinkCarrier;
 import org.tidewater.replica.link.Path;
 import org.tidewater.replica.link.Uplink;
@@ -31,6 +36,7 @@ import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.read.FreshReads;
 import org.tidewater.replica.wire.Envelope;
 import org.tidewater.replica.wire.Frame;
+import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.PeerSender;
@@ -51,6 +57,7 @@ final class HostedReplica implements Replica {
   private final PeerSender peers = this::send;
   private final Uplink uplink;
   private final ClientCalls clients;
+  private final RandomGenerator tags;
   private @Nullable Leadership leadership;
   private Position awaitedOnDisk = Position.START;
   private long awakeUntilMillis;
@@ -75,11 +82,24 @@ final class HostedReplica implements Replica {
             loop.stalls(),
             loop.store().of(name),
             own,
+            keeperLine(self),
             submissions,
             this::wake);
+    tags = loop.ports().randomness().stream("tags/" + name);
     clients = new ClientCalls(loop, member, submissions, reads, this::wake);
     uplink = new Uplink(config, self, loop.ports(), loop.outgoing(), peers);
     uplink.meet(member.ledger().joined(), this::met);
+  }
+
+  private @Nullable KeeperLine keeperLine(int self) {
+    KeeperConfig keeper = config.keeper();
+    return keeper == null
+        ? null
+        : new KeeperLine(
+            loop.outgoing().route(name(), self, name(), List.of(keeper.host())),
+            keeper.sealer(),
+            config.ledger().rules(),
+            loop.ports().randomness().stream("keeper/" + name()));
   }
 
   private void met(LedgerName child, LinkCarrier carrier) {
@@ -101,6 +121,10 @@ final class HostedReplica implements Replica {
    */
   boolean admits(HostId host, Envelope envelope) {
     boolean own = envelope.from().equals(name());
+    if (envelope.frame() instanceof KeeperFrame.Reply) {
+      KeeperConfig keeper = config.keeper();
+      return own && keeper != null && keeper.host().equals(host);
+    }
     List<HostId> hosts = own ? config.members() : uplink.hostsOf(envelope.from());
     return hosts != null
         && envelope.replica() < hosts.size()
@@ -109,6 +133,7 @@ final class HostedReplica implements Replica {
           case Frame.Hello _, Frame.Peer _ -> own && envelope.replica() != member.self();
           case Frame.Detoured detoured -> !own && detoured.speaker() < hosts.size();
           case LinkFrame _ -> !own;
+          case KeeperFrame _ -> false;
         };
   }
 
@@ -128,6 +153,14 @@ final class HostedReplica implements Replica {
           uplink.withCourier(envelope.from(), carrier -> carrier.carryIn(leader, sender, detoured));
         }
       }
+      case KeeperFrame.Reply reply -> {
+        member.receive(reply);
+        Leadership leading = leadership();
+        if (leading != null) {
+          leading.receive(reply, loop.nowMillis());
+        }
+      }
+      case KeeperFrame.Request _ -> {}
       case LinkFrame frame ->
           receive(envelope.from(), new Path(member.self(), sender), sender, frame);
     }
@@ -175,6 +208,7 @@ final class HostedReplica implements Replica {
       case PeerMessage.Digest digest -> member.receive(peer, digest);
       case PeerMessage.Check check -> member.receive(peer, check);
       case PeerMessage.OnDisk note -> member.receive(peer, note);
+      case PeerMessage.Cleared news -> member.receive(peer, news);
       case PeerMessage.Overloaded refusal -> submissions.receive(refusal);
       case PeerMessage.Gap gap -> submissions.receive(gap);
       case PeerMessage.Barrier barrier -> reads.receive(barrier);
@@ -212,7 +246,7 @@ final class HostedReplica implements Replica {
       loop.ports().observer().notice(name() + ": no longer leads");
     }
     if (leadership == null && member.readyLeader() == member.self()) {
-      leadership = new Leadership(member, loop, peers, uplink);
+      leadership = new Leadership(member, loop, peers, uplink, tags);
       loop.ports().observer().notice(name() + ": leads in term " + member.raft().term());
     }
     return leadership;
@@ -378,15 +412,42 @@ final class HostedReplica implements Replica {
   @Override
   public boolean vouchForDisk() {
     wake();
-    if (!member.vouch()) {
+    if (isHalted() || !member.vouch()) {
       return false;
     }
     Leadership leading = leadership();
-    if (leading != null && member.ledger().recovery().awaitsParent()) {
+    if (leading != null && leading.awaitsParent()) {
       loop.ports().observer().warn(name() + ": an operator has vouched for these books");
       leading.vouch();
     }
     return true;
+  }
+
+  private boolean isHalted() {
+    return member.ledger().recovery().stage() == Recovery.Stage.HALTED;
+  }
+
+  @Override
+  public boolean acceptLoss() {
+    wake();
+    Leadership leading = leadership();
+    if (leading == null || !isHalted()) {
+      return false;
+    }
+    loop.ports().observer().warn(name() + ": an operator has given up whatever these books lack");
+    leading.acceptLoss();
+    return true;
+  }
+
+  @Override
+  public KeeperStatus keeper() {
+    KeeperStatus starting = member.comebackStatus();
+    if (starting != null) {
+      return starting;
+    }
+    return leadership == null || leadership.isOver()
+        ? Turns.statusOf(member)
+        : leadership.keeper(loop.nowMillis());
   }
 
   @Override

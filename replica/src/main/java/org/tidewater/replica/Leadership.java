@@ -3,6 +3,7 @@ package org.tidewater.replica;
 import java.util.IntSummaryStatistics;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
@@ -12,8 +13,11 @@ import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.consensus.Handover;
 import org.tidewater.replica.consensus.RaftGroup;
+import org.tidewater.replica.cover.Referee;
+import org.tidewater.replica.cover.Turns;
 import org.tidewater.replica.link.DescentGauge;
 import org.tidewater.replica.link.LinkCarrier;
 import org.tidewater.replica.link.LinkEnd;
@@ -24,9 +28,11 @@ import org.tidewater.replica.link.Uplink;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.EntryWeight;
 import org.tidewater.replica.member.Confirmation;
+import org.tidewater.replica.member.Gate;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.read.Barriers;
 import org.tidewater.replica.rejoin.RollbackGuard;
+import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.PeerSender;
@@ -45,7 +51,10 @@ final class Leadership {
   private final int term;
   private final PeerSender peers;
   private final EntryBody body;
+  private final Gate gate;
   private final LinkEnds links;
+  private final Turns turns;
+  private final Referee referee;
   private final Intake intake;
   private final Barriers barriers;
   private final NeighbourClocks neighbourClocks;
@@ -67,7 +76,8 @@ final class Leadership {
   /** Since when there has been work that no entry has taken. */
   private long queuedMillis = Long.MAX_VALUE;
 
-  Leadership(GroupMember member, HostContext loop, PeerSender peers, Uplink uplink) {
+  Leadership(
+      GroupMember member, HostContext loop, PeerSender peers, Uplink uplink, RandomGenerator tags) {
     this.member = member;
     this.raft = member.raft();
     this.confirmation = member.confirmation();
@@ -76,16 +86,22 @@ final class Leadership {
     this.peers = peers;
     this.uplink = uplink;
     this.body = loop.entryBody();
-    this.links = new LinkEnds(ledger, uplink.carriers());
+    this.gate = member.gate();
+    this.links = new LinkEnds(ledger, uplink.carriers(), isCleared());
+    this.guard = new RollbackGuard(ledger, raft, loop.config().firstStart(), loop.nowMillis());
+    this.turns =
+        new Turns(
+            member, links, uplink, this::log, guard.mayBeOld(), tags, loop.ports().observer());
     this.intake = new Intake(term, loop.config().tuning().backlogRequests());
-    this.barriers = new Barriers(ledger, raft, confirmation, links, uplink::noncesFor);
+    this.barriers =
+        new Barriers(ledger, raft, confirmation, gate, turns::confirm, links, uplink::noncesFor);
     this.pace = new Pace(place(ledger, loop), depth(ledger.config()), raft::distanceMillis);
     this.descent = new DescentGauge(ledger, loop.nowMillis());
     this.neighbourClocks =
         new NeighbourClocks(
             ledger, raft, links, uplink, descent, loop.ports().observer(), loop.nowMillis());
     this.handover = new Handover(raft);
-    this.guard = new RollbackGuard(ledger, raft, loop.config().firstStart(), loop.nowMillis());
+    this.referee = new Referee(member, barriers, this::log);
     uplink.carriers().keySet().forEach(this::watch);
   }
 
@@ -116,8 +132,12 @@ final class Leadership {
     return (int) Math.ceilDiv(depths.getSum(), depths.getCount());
   }
 
+  private boolean isCleared() {
+    return gate.clearedIndex() >= member.appliedIndex();
+  }
+
   void addLink(LedgerName child, LinkCarrier carrier) {
-    links.add(ledger, child, carrier);
+    links.add(ledger, child, carrier, isCleared());
     watch(child);
   }
 
@@ -131,6 +151,24 @@ final class Leadership {
 
   void vouch() {
     guard.vouch();
+    turns.vouch();
+  }
+
+  /** Whether clients are kept waiting for a parent that an operator's word could stand in for. */
+  boolean awaitsParent() {
+    return ledger.recovery().awaitsParent() || turns.awaitsReferee();
+  }
+
+  void acceptLoss() {
+    guard.acceptLoss();
+  }
+
+  KeeperStatus keeper(long nowMillis) {
+    return turns.status(nowMillis);
+  }
+
+  void receive(KeeperFrame.Reply reply, long nowMillis) {
+    turns.receive(reply, nowMillis);
   }
 
   boolean vouchForClocks() {
@@ -150,7 +188,8 @@ final class Leadership {
   }
 
   void receive(LedgerName neighbour, Path path, int replica, LinkFrame frame, long nowMillis) {
-    if (!guard.admits(neighbour, replica, frame, nowMillis)) {
+    boolean ofTurns = frame instanceof LinkFrame.Swap || frame instanceof LinkFrame.Swapped;
+    if (!guard.admits(neighbour, replica, frame, nowMillis) && !ofTurns) {
       return;
     }
     LinkEnd end = links.to(neighbour);
@@ -164,6 +203,8 @@ final class Leadership {
       case LinkFrame.Synced synced -> barriers.receive(end, synced);
       case LinkFrame.TimeQuery query -> neighbourClocks.receive(end, replica, query);
       case LinkFrame.Time time -> neighbourClocks.receive(end, time, nowMillis);
+      case LinkFrame.Swap swap -> referee.receive(end, replica, swap);
+      case LinkFrame.Swapped answer -> turns.receive(end, answer, nowMillis);
       case LinkFrame.Enquiry _, LinkFrame.Positions _ -> {}
     }
   }
@@ -193,6 +234,14 @@ final class Leadership {
 
   /** Does all that is due, and returns when more will be. */
   long step(long nowMillis) {
+    long due = Math.min(turns.step(nowMillis), lead(nowMillis));
+    return Math.min(due, turns.flush(nowMillis));
+  }
+
+  private long lead(long nowMillis) {
+    if (turns.isProved()) {
+      guard.prove();
+    }
     long due = Math.min(guard.step(nowMillis), handover.step(nowMillis));
     if (guard.needsEntry() && isIdle() && confirmation.isWhole()) {
       logFindings();
@@ -201,14 +250,22 @@ final class Leadership {
     if (ledger.recovery().isServing()) {
       due = Math.min(due, neighbourClocks.step(serving, nowMillis));
     }
-    raft.setOpen(serving && raft.clock().hasTime());
+    raft.setOpen(serving && turns.isStarted() && raft.clock().hasTime());
     if (!guard.isOpen()) {
       return due;
     }
-    raft.assure();
-    due = Math.min(due, links.step(member.appliedIndex(), confirmation.index(), nowMillis));
+    if (turns.isOnRecord()) {
+      raft.assure();
+    }
+    referee.step(nowMillis);
+    due =
+        Math.min(
+            due, links.step(member.appliedIndex(), gate.clearedIndex(), gate.index(), nowMillis));
     queuedMillis = hasWork() ? Math.min(queuedMillis, nowMillis) : Long.MAX_VALUE;
-    if (!handover.isUnderWay() && !guard.needsEntry() && member.appliedIndex() >= findingsIndex) {
+    if (turns.isStarted()
+        && !handover.isUnderWay()
+        && !guard.needsEntry()
+        && member.appliedIndex() >= findingsIndex) {
       due = Math.min(due, hasWork() ? proposeWork(nowMillis) : proposeTick(nowMillis));
     }
     watchOrRest();
@@ -217,9 +274,7 @@ final class Leadership {
 
   /** Until when this leader could do nothing with more messages or batches. */
   long napUntilMillis() {
-    return isIdle() && confirmation.isWhole() && !barriers.isBusy()
-        ? pace.napUntilMillis(queuedMillis)
-        : 0;
+    return isIdle() && gate.isOpen() && !barriers.isBusy() ? pace.napUntilMillis(queuedMillis) : 0;
   }
 
   long queueDelayMillis(long nowMillis) {
@@ -248,6 +303,13 @@ final class Leadership {
     guard.contribute(body, uplink::admitted);
     raft.propose(body.finish());
     findingsIndex = raft.last().index();
+  }
+
+  private long log(Command.Recovering command) {
+    body.begin(ledger.config().rules(), ledger.nowMillis());
+    body.add(command);
+    raft.propose(body.finish());
+    return raft.last().index();
   }
 
   private long proposeWork(long nowMillis) {
@@ -307,7 +369,7 @@ final class Leadership {
    * group is visited on its beat, which is often enough to see a timer come near.
    */
   private void watchOrRest() {
-    raft.setWatchful(hasWork() || links.awaitsAcknowledgement() || isTimerNear());
+    raft.setWatchful(hasWork() || !isCleared() || links.awaitsAcknowledgement() || isTimerNear());
   }
 
   private boolean isTimerNear() {

@@ -13,6 +13,7 @@ import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.ClockAlarm;
+import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.log.Position;
@@ -119,6 +120,16 @@ public interface Replica {
    * @return false, with nothing changed, if its start found damage that only a peer can make up for
    */
   boolean vouchForDisk();
+
+  /**
+   * An operator's word that a halted ledger is to go on without whatever its books lack. It then
+   * asks every neighbour, as a restored one does. The leader tries once to log that.
+   *
+   * @return false unless this replica leads a halted ledger
+   */
+  boolean acceptLoss();
+
+  KeeperStatus keeper();
 
   /**
    * An operator's word that the group's clocks are right, though a parent's are far behind them.

@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.port.Background;
 import org.tidewater.replica.port.Clock;
@@ -70,6 +71,12 @@ final class Machine implements Background, Clock, Observer {
     }
     haltedBy = null;
     dueMillis = 0;
+  }
+
+  /** From its next start, it has the rig's keeper and the key that this name stands for. */
+  void useKey(String name) {
+    ReplicaConfig kept = config.replicas().getFirst().keptBy(rig.keeper.config(name));
+    config = new HostConfig(config.id(), List.of(kept), config.tuning());
   }
 
   /** Ends the process. What it wrote and did not sync stays readable. */
@@ -199,6 +206,14 @@ final class Machine implements Background, Clock, Observer {
 
   @Override
   public String toString() {
-    return config.id() + (host == null ? " down" : " " + status());
+    return config.id()
+        + (host == null
+            ? " down"
+            : " "
+                + status()
+                + " "
+                + host.replica(ledger()).keeper()
+                + " "
+                + warnings.stream().distinct().toList());
   }
 }

@@ -89,6 +89,11 @@ public final class Rig {
   /** The chance that a frame is lost, and the chance that a late copy of it arrives too. */
   double unreliability;
 
+  final RigKeeper keeper = new RigKeeper(this);
+
+  /** Machines that were replaced and still run. They reach each other and the keeper. */
+  private final Map<HostId, Machine> replaced = new LinkedHashMap<>();
+
   private final Map<HostId, Machine> machines = new LinkedHashMap<>();
   private final NavigableMap<Long, List<Sent>> inFlight = new TreeMap<>();
 
@@ -115,6 +120,29 @@ public final class Rig {
 
   static Rig network(long seed) {
     return new Rig(seed, 3, SMALL, CSD, RESERVE, SELLER, BUYER).settled();
+  }
+
+  /** The same, with a keeper. */
+  static Rig keptNetwork(long seed) {
+    Rig rig = new Rig(seed, 3, SMALL, CSD, RESERVE, SELLER, BUYER);
+    for (Machine machine : rig.machines.values()) {
+      machine.useKey(machine.ledger().value());
+      machine.restartWith(new MemoryDisk());
+    }
+    return rig.settled();
+  }
+
+  /** Starts a ledger on new, empty machines. Returns the old ones, which go on running. */
+  List<Machine> replaceBeside(LedgerName ledger) {
+    List<Machine> old = group(ledger);
+    for (Machine machine : old) {
+      Machine successor = new Machine(this, machine.config);
+      replaced.put(machine.config.id(), machine);
+      machines.put(machine.config.id(), successor);
+      successor.useKey(ledger.value());
+      successor.start();
+    }
+    return old;
   }
 
   public static LedgerConfig ledger(LedgerName name) {
@@ -149,8 +177,16 @@ public final class Rig {
   }
 
   void carry(Machine from, HostId to, byte[] packet) {
+    if (to.equals(RigKeeper.ID)) {
+      keeper.carry(from, packet);
+      return;
+    }
+    Machine target =
+        replaced.containsValue(from)
+            ? replaced.getOrDefault(to, machines.get(to))
+            : machines.get(to);
     for (Envelope envelope : PacketCodec.decode(packet)) {
-      Sent frame = new Sent(nowMillis, from, machines.get(to), envelope);
+      Sent frame = new Sent(nowMillis, from, target, envelope);
       if (frame.to() != null) {
         sent.add(frame);
         if (!drop.test(frame) && random.nextDouble() >= unreliability) {
@@ -215,7 +251,9 @@ public final class Rig {
           frame.deliver();
         }
       }
+      keeper.tick();
       machines.values().stream().filter(Machine::isRunning).forEach(Machine::tick);
+      replaced.values().forEach(Machine::tick);
     }
   }
 

@@ -43,7 +43,9 @@ public record Condition(
      */
     UNCONFIRMED,
     /** It has lost messages that a neighbour has, and will never serve from these books. */
-    BEHIND
+    BEHIND,
+    /** Its keeper or its referee shows that work may be missing, so it waits for its operator. */
+    HALTED
   }
 
   /**

@@ -115,6 +115,9 @@ public final class ConditionCommand extends LedgerCommand {
               " has books from %s, and serves nothing until these have confirmed their links: %s"
                       .formatted(now.booksAt(), silent(now))
                   + unwitnessed(now);
+          case HALTED ->
+              " is halted: its books are from %s, and may lack work that was acknowledged; see docs/runbooks/restore.md"
+                  .formatted(now.booksAt());
           case BEHIND ->
               " is frozen: its books are from %s, and it has lost messages since. Only a later disk or backup can bring it back; see docs/runbooks/restore.md"
                   .formatted(now.booksAt());

@@ -100,7 +100,8 @@ public sealed interface Command {
   record LinkState(LedgerName neighbour, boolean stalled) implements Command {}
 
   /** The only commands that a ledger applies while it may have gone back in time. */
-  sealed interface Recovering extends Command {}
+  sealed interface Recovering extends Command
+      permits Protecting, Restored, Unwitnessed, Unheard, Excused, Compared {}
 
   /**
    * The leader was read from a backup, so the ledger must wait for its neighbours.

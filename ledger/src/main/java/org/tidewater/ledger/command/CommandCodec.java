@@ -58,6 +58,7 @@ public final class CommandCodec {
       }
       case Command.Widen widen ->
           out.writeByte(40).writeLong(widen.extraMillis()).writeLong(widen.leadMillis());
+      case Protecting change -> change.write(out.writeByte(36));
       case Command.Excused excused -> excused.child().write(out.writeByte(34));
       case Command.Restored restored ->
           out.writeByte(31).writeList(restored.forgotten(), Newcomer::write);
@@ -106,6 +107,7 @@ public final class CommandCodec {
               in.readNullable(LedgerName::read), in.readBoolean(), Revision.read(in));
       case 31 -> new Command.Restored(in.readList(Newcomer::read));
       case 40 -> new Command.Widen(in.readLong(), in.readLong());
+      case 36 -> Protecting.read(in);
       case 35 -> new Command.Unwitnessed(LedgerName.read(in));
       case 32 -> Command.Compared.read(in);
       case 34 -> new Command.Excused(LedgerName.read(in));

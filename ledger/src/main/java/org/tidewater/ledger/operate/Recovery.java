@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Newcomer;
@@ -25,14 +26,16 @@ import org.tidewater.protocol.value.LedgerName;
  * of that. Unless it is {@link Stage#SERVING}, the ledger applies nothing else and runs no timer.
  */
 public final class Recovery {
-  /** A ledger goes through these in order. The last is for good. */
+  /** A restored ledger goes through the first three in turn. {@link #BEHIND} is for good. */
   public enum Stage {
     SERVING,
     /** Read from a backup, and the log does not say so yet. Only this stage is not replicated. */
     FROM_BACKUP,
     /** Restored, and waiting for every neighbour to confirm its positions. */
     CONFIRMING,
-    BEHIND
+    BEHIND,
+    /** The keeper or the referee shows that work may be missing. An operator can give it up. */
+    HALTED
   }
 
   /** What the books say of each child. */
@@ -47,6 +50,7 @@ public final class Recovery {
   private final Children children;
   private final Roster roster;
   private final Runnable onConfirmed;
+  private final Protection protection;
   private final Map<LedgerName, Command.Compared> compared = new TreeMap<>();
 
   /** Each parent that is yet to confirm its link after a restart, and what had been sent to it. */
@@ -77,6 +81,11 @@ public final class Recovery {
     this.context = context;
     this.links = links;
     this.onConfirmed = onConfirmed;
+    this.protection = new Protection(context.config());
+  }
+
+  public Protection protection() {
+    return protection;
   }
 
   public Stage stage() {
@@ -122,7 +131,7 @@ public final class Recovery {
     }
     return switch (stage) {
       case SERVING -> true;
-      case FROM_BACKUP, BEHIND -> false;
+      case FROM_BACKUP, BEHIND, HALTED -> false;
       case CONFIRMING -> {
         LedgerConfig config = context.config();
         if (neighbour.equals(config.otherRoot())) {
@@ -207,10 +216,14 @@ public final class Recovery {
         if (awaitsParent()) {
           alarms.put(Alarm.PARENT_UNHEARD, (long) unheard.size());
         }
+        if (protection.hasTurned() && !protection.isCovered()) {
+          alarms.put(Alarm.UNCOVERED, 1L);
+        }
         yield alarms;
       }
       case FROM_BACKUP, CONFIRMING -> Map.of(Alarm.UNCONFIRMED, 1L);
       case BEHIND -> Map.of(Alarm.BEHIND_NEIGHBOURS, 1L);
+      case HALTED -> Map.of(Alarm.HALTED, 1L);
     };
   }
 
@@ -241,11 +254,18 @@ public final class Recovery {
   public void apply(Command.Recovering command) {
     switch (command) {
       case Command.Restored(List<Newcomer> admitted) -> {
-        if (isServing()) {
+        if (isServing() || stage == Stage.HALTED) {
           stage = Stage.CONFIRMING;
+          protection.forget();
           unwitnessed.clear();
           disputed.addAll(compared.keySet());
           admitted.forEach(roster::admit);
+        }
+      }
+      case Protecting change -> {
+        if (isServing()) {
+          protection.apply(change);
+          stage = protection.haltedBy() == null ? stage : Stage.HALTED;
         }
       }
       case Command.Unwitnessed(LedgerName neighbour) -> noteUnwitnessed(neighbour);
@@ -266,6 +286,9 @@ public final class Recovery {
   }
 
   private void note(Command.Compared comparison) {
+    if (stage == Stage.HALTED) {
+      return; // Every neighbour is asked afresh, if an operator lets these books go on.
+    }
     LedgerName neighbour = comparison.neighbour();
     unheard.remove(neighbour);
     if (isServing()) {
@@ -330,7 +353,9 @@ public final class Recovery {
       List<Newcomer> forgotten) {}
 
   public List<Section> sections() {
-    return List.of(Section.ofRecord("recovery", Stored.class, this::stored, this::restore));
+    return List.of(
+        Section.ofRecord("recovery", Stored.class, this::stored, this::restore),
+        protection.section());
   }
 
   private Stored stored() {

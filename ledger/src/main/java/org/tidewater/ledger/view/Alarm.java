@@ -19,12 +19,17 @@ public enum Alarm {
   /** Restored and confirmed. Changes after the backup that no neighbour saw are lost. */
   RESTORED,
   /** The whole group has restarted, and cannot tell yet whether its disks are old. */
-  PARENT_UNHEARD;
+  PARENT_UNHEARD,
+  /** The ledger goes on without its keeper, so losing its machines now would lose work. */
+  UNCOVERED,
+  /** These books may lack acknowledged work. They serve nothing until an operator gives it up. */
+  HALTED;
 
   public boolean freezes() {
     return this == OMNIBUS_MISMATCH
         || this == UNCONFIRMED
         || this == BEHIND_NEIGHBOURS
+        || this == HALTED
         || this == PARENT_UNHEARD;
   }
 }

@@ -367,6 +367,42 @@ public final class RaftGroup {
     }
   }
 
+  /**
+   * While it leads, it keeps what follows this entry for the keeper, as for a follower that lags.
+   */
+  public void holdAfter(long index) {
+    retention.holdAfter(index);
+  }
+
+  /** Whether it still has all that follows this index. */
+  public boolean reachesBackTo(long index) {
+    return index >= log.start().index();
+  }
+
+  /** Whether its log has this very entry, and all that follows it. */
+  public boolean continuesFrom(Position entry) {
+    return reachesBackTo(entry.index()) && holds(entry);
+  }
+
+  /** From an index that it reaches back to, up to the entry that fills {@code mostBytes}. */
+  public EntryRun entriesAfter(long index, long mostBytes) {
+    return log.after(index, mostBytes);
+  }
+
+  public long bytesBetween(long after, long through) {
+    return log.bytesBetween(after, through);
+  }
+
+  /** Takes a keeper's entries, before it follows anybody. Returns whether they joined on. */
+  public boolean absorb(EntryRun run, long committedThere) {
+    retention.trim(null, polled, now());
+    if (!take(run)) {
+      return false;
+    }
+    committed = Math.max(committed, Math.min(committedThere, run.last().index()));
+    return true;
+  }
+
   private boolean holds(Position entry) {
     return entry.index() <= log.lastIndex() && !log.contradicts(entry);
   }

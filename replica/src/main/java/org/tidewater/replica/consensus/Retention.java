@@ -17,6 +17,7 @@ final class Retention {
   private final RaftLog log;
   private final CopyHolds copyHolds;
   private long leaderDropped;
+  private long keeperHas = Long.MAX_VALUE;
 
   Retention(RaftContext context, RaftLog log) {
     this.context = context;
@@ -29,12 +30,17 @@ final class Retention {
     leaderDropped = through;
   }
 
+  void holdAfter(long index) {
+    keeperHas = index;
+  }
+
   void holdFor(int peer, long copiedIndex, long copyBytes) {
     copyHolds.add(peer, copiedIndex, context.retainedBytes() + copyBytes);
   }
 
   void trim(@Nullable Replication leading, long applied, long nowMillis) {
-    long unneeded = leading == null ? leaderDropped : leading.firstNeeded(nowMillis) - 1;
+    long unneeded =
+        leading == null ? leaderDropped : Math.min(leading.firstNeeded(nowMillis) - 1, keeperHas);
     long unheld =
         leading == null ? applied : copyHolds.droppable(leading, applied - context.lagEntries());
     long through = log.start().index();

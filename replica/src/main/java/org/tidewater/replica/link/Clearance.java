@@ -1,30 +1,30 @@
 package org.tidewater.replica.link;
 
 import java.util.ArrayDeque;
-import org.tidewater.ledger.link.Link;
+import java.util.function.LongSupplier;
 
-/** How much of an outbox may leave: what was put there by entries whose books are confirmed. */
+/** How far one of a link's positions may be shown: as far as entries that may leave took it. */
 final class Clearance {
-  /** The outbox's length once that entry was applied. */
+  /** The position once that entry was applied. */
   private record Mark(long index, long position) {}
 
-  private final Link link;
+  private final LongSupplier applied;
   private final ArrayDeque<Mark> marks = new ArrayDeque<>();
   private long marked;
   private long position;
 
-  Clearance(Link link) {
-    this.link = link;
-    marked = link.acknowledged();
+  Clearance(LongSupplier applied, long shown) {
+    this.applied = applied;
+    marked = shown;
     position = marked;
   }
 
-  void update(long applied, long confirmed) {
-    if (link.sent() > marked) {
-      marked = link.sent();
-      marks.add(new Mark(applied, marked));
+  void update(long appliedIndex, long releasedIndex) {
+    if (applied.getAsLong() > marked) {
+      marked = applied.getAsLong();
+      marks.add(new Mark(appliedIndex, marked));
     }
-    while (!marks.isEmpty() && marks.getFirst().index() <= confirmed) {
+    while (!marks.isEmpty() && marks.getFirst().index() <= releasedIndex) {
       position = marks.removeFirst().position();
     }
   }

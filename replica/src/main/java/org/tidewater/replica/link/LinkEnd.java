@@ -63,22 +63,27 @@ public final class LinkEnd {
   private final Deque<MessageRun> unproposed = new ArrayDeque<>();
   private long proposed;
   private long held;
+
+  /** The neighbour drops what is acknowledged, so a restore from the keeper must have it. */
+  private final Clearance receipts;
+
   private long toldReceived;
   private long ackAt = NEVER;
   private long gapReportedAfter = -1;
 
-  LinkEnd(Ledger ledger, Link link, LinkCarrier carrier) {
+  LinkEnd(Ledger ledger, Link link, LinkCarrier carrier, boolean cleared) {
     this.ledger = ledger;
     this.link = link;
     this.paths = new PathChooser(carrier);
-    this.clearance = new Clearance(link);
+    this.clearance = new Clearance(link::sent, link.acknowledged());
+    this.receipts = new Clearance(link::received, cleared ? link.received() : 0);
     acknowledged = link.acknowledged();
     sent = acknowledged;
     stalled = link.isStalled();
     proposedStalled = stalled;
     held = link.received();
     proposed = held;
-    toldReceived = held;
+    toldReceived = receipts.position();
     announce(LinkFrame.Resume.UNASKED);
   }
 
@@ -86,8 +91,10 @@ public final class LinkEnd {
     return link;
   }
 
-  Clearance clearance() {
-    return clearance;
+  /** Hears how far the log is applied, cleared, and both cleared and confirmed. */
+  void clear(long applied, long cleared, long released) {
+    clearance.update(applied, released);
+    receipts.update(applied, cleared);
   }
 
   /** How many of the neighbour's messages are here, committed or not. */
@@ -111,7 +118,7 @@ public final class LinkEnd {
 
   /** Tells every replica there who leads here. Only a leader replies. */
   private void announce(long mark) {
-    paths.broadcast(new LinkFrame.Resume(link.received(), held, true, mark));
+    paths.broadcast(new LinkFrame.Resume(receipts.position(), held, true, mark));
   }
 
   /** Asks who leads there, and returns when other paths will be tried if nobody says. */
@@ -219,7 +226,7 @@ public final class LinkEnd {
   }
 
   private void sendResume(long mark) {
-    sendToLeader(new LinkFrame.Resume(link.received(), held, false, mark));
+    sendToLeader(new LinkFrame.Resume(receipts.position(), held, false, mark));
   }
 
   /** Sends all that is due, and returns when more will be. */
@@ -231,21 +238,21 @@ public final class LinkEnd {
         sendMessages(link.after(sent, (int) Math.min(FRAME, last - sent)));
       }
     }
-    if (link.received() > toldReceived) {
+    if (receipts.position() > toldReceived) {
       ackAt = Math.min(ackAt, nowMillis + ACK_DELAY_MILLIS);
-      if (nowMillis >= ackAt || link.received() - toldReceived >= BATCH) {
+      if (nowMillis >= ackAt || receipts.position() - toldReceived >= BATCH) {
         sendMessages(List.of());
       }
     }
     watch(nowMillis);
-    long due = link.received() > toldReceived ? Math.min(ackAt, retryAt) : retryAt;
+    long due = receipts.position() > toldReceived ? Math.min(ackAt, retryAt) : retryAt;
     due = stalled || awaitedSince == NEVER ? due : Math.min(due, awaitedSince + STALL_MILLIS);
     due = Math.min(due, paths.step(nowMillis));
     return logAckAt > nowMillis ? Math.min(due, logAckAt) : due;
   }
 
   private void sendMessages(List<Message> messages) {
-    toldReceived = link.received();
+    toldReceived = receipts.position();
     ackAt = NEVER;
     sendToLeader(new LinkFrame.Messages(toldReceived, sent + 1, messages));
     sent += messages.size();

@@ -20,12 +20,13 @@ public final class LinkEnds {
   private boolean awaitsAcknowledgement;
 
   /** Announces the new leader to every neighbour. */
-  public LinkEnds(Ledger ledger, Map<LedgerName, LinkCarrier> carriers) {
-    carriers.forEach((neighbour, carrier) -> add(ledger, neighbour, carrier));
+  public LinkEnds(Ledger ledger, Map<LedgerName, LinkCarrier> carriers, boolean cleared) {
+    carriers.forEach((neighbour, carrier) -> add(ledger, neighbour, carrier, cleared));
   }
 
-  public void add(Ledger ledger, LedgerName neighbour, LinkCarrier carrier) {
-    LinkEnd end = new LinkEnd(ledger, ledger.links().get(neighbour), carrier);
+  /** {@code cleared} says whether the keeper is known to have all that is applied. */
+  public void add(Ledger ledger, LedgerName neighbour, LinkCarrier carrier, boolean cleared) {
+    LinkEnd end = new LinkEnd(ledger, ledger.links().get(neighbour), carrier, cleared);
     byNeighbour.put(neighbour, end);
     ends.add(end);
   }
@@ -34,14 +35,14 @@ public final class LinkEnds {
     return Objects.requireNonNull(byNeighbour.get(neighbour));
   }
 
-  /** Sends all that is due from the entries that are confirmed, and returns when more will be. */
-  public long step(long applied, long confirmed, long nowMillis) {
+  /** Sends all that is due from the entries that may leave, and returns when more will be. */
+  public long step(long applied, long cleared, long released, long nowMillis) {
     long due = Long.MAX_VALUE;
     needsEntry = false;
     messagesWaiting = 0;
     awaitsAcknowledgement = false;
     for (LinkEnd end : ends) {
-      end.clearance().update(applied, confirmed);
+      end.clear(applied, cleared, released);
       due = Math.min(due, end.step(nowMillis));
       needsEntry |= end.needsEntry(nowMillis);
       messagesWaiting += end.messagesWaiting();

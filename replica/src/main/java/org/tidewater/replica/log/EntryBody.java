@@ -2,9 +2,11 @@ package org.tidewater.replica.log;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommandCodec;
+import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Rules;
 import org.tidewater.protocol.wire.ByteReader;
@@ -19,6 +21,7 @@ public final class EntryBody {
   private static final int VERSION = 2;
   private static final int COMMAND = 1;
   private static final int SUBMISSION = 2;
+  private static final int TURN_BYTES = 64;
 
   /** Hears the results of each client's batch in an entry. */
   public interface Results {
@@ -84,6 +87,20 @@ public final class EntryBody {
         var _ = open(entry.body(), ledger);
       }
     }
+  }
+
+  /** The turn that this entry is, or null. A turn has a small entry to itself. */
+  public static Protecting.@Nullable Turn turnIn(byte[] body, Ledger ledger) {
+    if (body.length == 0 || body.length > TURN_BYTES) {
+      return null;
+    }
+    ByteReader in = open(body, ledger);
+    in.readLong();
+    return in.remaining() > 0
+            && in.readByte() == COMMAND
+            && CommandCodec.read(in) instanceof Protecting.Turn turn
+        ? turn
+        : null;
   }
 
   private static ByteReader open(byte[] body, Ledger ledger) {

@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.Snapshot;
+import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.ledger.command.Protecting;
+import org.tidewater.ledger.operate.Protection;
 import org.tidewater.replica.consensus.RaftContext;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.log.Entry;
@@ -51,7 +54,7 @@ final class AppliedLog {
     adopt(recovered);
   }
 
-  private void adopt(LogReplay replay) {
+  void adopt(LogReplay replay) {
     ledger = replay.ledger();
     applied = replay.applied();
     lineage = replay.lineage();
@@ -172,6 +175,18 @@ final class AppliedLog {
         Fork.isShownBy(applied, lineage, itsApplied)
             || Fork.isShownBy(requireNonNull(raft.after(applied)), itsApplied);
     return forked ? null : raft.after(itsApplied);
+  }
+
+  /** The run that covers the ledger at the end of this log, or none. */
+  CoverTag runAtEnd() {
+    for (Entry entry : requireNonNull(raft.after(applied)).entries().reversed()) {
+      Protecting.Turn turn = EntryBody.turnIn(entry.body(), ledger);
+      if (turn != null) {
+        return turn.covers() ? turn.tag() : CoverTag.NONE;
+      }
+    }
+    Protection protection = ledger.recovery().protection();
+    return protection.isCovered() ? protection.tag() : CoverTag.NONE;
   }
 
   /** The books as they are, with no entries after them. */

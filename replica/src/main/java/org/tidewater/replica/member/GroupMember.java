@@ -2,14 +2,19 @@ package org.tidewater.replica.member;
 
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.consensus.RaftContext;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.consensus.Stalls;
 import org.tidewater.replica.consensus.SteadyClock;
+import org.tidewater.replica.kept.Books;
+import org.tidewater.replica.kept.Comeback;
+import org.tidewater.replica.kept.KeeperLine;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.LogReplay;
@@ -24,6 +29,8 @@ import org.tidewater.replica.rejoin.Sessions;
 import org.tidewater.replica.rejoin.TermSkip;
 import org.tidewater.replica.store.ReplicaStore;
 import org.tidewater.replica.wire.Frame;
+import org.tidewater.replica.wire.KeeperFrame;
+import org.tidewater.replica.wire.KeptRun;
 import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.ReplicaStanding;
 import org.tidewater.replica.wire.Route;
@@ -37,6 +44,9 @@ public final class GroupMember {
 
   /** The most of its log that a replica keeps in memory for one that lags. */
   private static final long RETAINED_BYTES = 64 << 20;
+
+  /** A restore then replays less than a restart does. */
+  private static final int LOG_PER_BASE_GAP = 4;
 
   public interface Listener extends EntryBody.Results {
     /** A copy has taken the ledger past entries whose results nobody here saw. */
@@ -61,6 +71,10 @@ public final class GroupMember {
   private final AppliedLog log;
   private final Confirmation confirmation;
   private final Copies copies;
+  private final Gate gate;
+  private final Books books;
+  private final @Nullable KeeperLine keeper;
+  private final @Nullable Comeback comeback;
 
   private Stage stage = Stage.PROBING;
   private boolean caughtUp;
@@ -68,6 +82,7 @@ public final class GroupMember {
 
   private long standsFromMillis;
   private long nextProbeMillis;
+  private long comebackDueMillis = Long.MAX_VALUE;
 
   public GroupMember(
       HostConfig host,
@@ -77,6 +92,7 @@ public final class GroupMember {
       Stalls stalls,
       ReplicaStore store,
       Route route,
+      @Nullable KeeperLine keeper,
       Listener listener,
       Runnable wake) {
     this.config = config;
@@ -103,12 +119,21 @@ public final class GroupMember {
             store,
             this::send);
     sessions = new Sessions(self, route, clock, random, new Greetings());
-    rejoin = new Rejoin(size, this::standing, new TermSkip(clock, random));
+    rejoin = new Rejoin(size, this::standing, new TermSkip(clock, random), keeper != null);
     crossCheck = new CrossCheck(context, observer, this::diverge);
     Position mark = host.marks().getOrDefault(config.name(), Position.START);
     log = new AppliedLog(context, listener, crossCheck, recovered, mark);
     confirmation = new Confirmation(context, log, crossCheck, wake);
     copies = new Copies(context, sessions, log, crossCheck, confirmation, observer, this::install);
+    gate = new Gate(context, log, confirmation, wake);
+    books =
+        new KeptBooks(log, confirmation, store, host.tuning().logBytes() / LOG_PER_BASE_GAP, wake);
+    this.keeper = keeper;
+    var loader = new FromKeeper(context, log, rejoin, host.firstStart(), this::diverge, wake);
+    comeback =
+        keeper == null
+            ? null
+            : new Comeback(config.name(), keeper, loader, store.shelf(), observer);
   }
 
   private LedgerImage freeze() {
@@ -174,6 +199,16 @@ public final class GroupMember {
     }
   }
 
+  public void receive(int peer, PeerMessage.Cleared news) {
+    gate.receive(peer, news);
+  }
+
+  public void receive(KeeperFrame.Reply reply) {
+    if (comeback != null && stage == Stage.PROBING) {
+      comeback.receive(reply, now());
+    }
+  }
+
   /** Someone may be waiting on the books here, for as long as a call can last. */
   public void noteClient() {
     raft().noteClient();
@@ -216,9 +251,12 @@ public final class GroupMember {
       return;
     }
     copies.beginTurn(nowMillis);
+    comebackDueMillis =
+        comeback != null && stage == Stage.PROBING ? comeback.step(nowMillis) : Long.MAX_VALUE;
     reviewRejoin();
     if (stage != Stage.RUNNING) {
       confirmation.expire(nowMillis); // A copy may be waiting.
+      gate.step(nowMillis, Vote.NOBODY);
       return;
     }
     raft().runTimers(nowMillis, rejoin.isVoting() && nowMillis >= standsFromMillis);
@@ -226,6 +264,7 @@ public final class GroupMember {
       log.applyCommitted();
     }
     confirmation.step(nowMillis, readyLeader());
+    gate.step(nowMillis, readyLeader());
     crossCheck.step(nowMillis, readyLeader());
     if (crossCheck.isDisputed()) {
       IntStream.range(0, context.size()).forEach(raft()::attend);
@@ -283,17 +322,24 @@ public final class GroupMember {
       }
       due = Math.min(due, nextProbeMillis);
     }
+    due = Math.min(due, Math.min(gate.dueMillis(), comebackDueMillis));
     due = nowMillis < standsFromMillis ? Math.min(due, standsFromMillis) : due;
     return Math.min(due, Math.min(log.dueMillis(nowMillis), copies.endTurn(nowMillis)));
   }
 
   private void reviewRejoin() {
+    if (comeback != null && comeback.isLoading()) {
+      return;
+    }
     rejoin.review(raft().last());
     if (rejoin.isVoting()) {
       context.store().endDoubt();
     }
     if (stage == Stage.PROBING && rejoin.heardEnough()) {
       stage = Stage.RUNNING;
+      if (comeback != null) {
+        comeback.end();
+      }
       standsFromMillis = context.self() == config.preferredLeader() ? 0 : now() + HEAD_START_MILLIS;
 
       raft().start(rejoin.highestTerm());
@@ -369,6 +415,7 @@ public final class GroupMember {
       caughtUp = false;
       copies.dropFetch();
       confirmation.reset();
+      gate.reset();
       observer.warn(
           config.name()
               + ": has diverged and stopped serving, because "
@@ -397,7 +444,15 @@ public final class GroupMember {
     if (rejoin.isVoting()) {
       return true;
     }
-    if (isGroupOld()) {
+    if (comeback != null && stage == Stage.PROBING && comeback.provesOld(rejoin.bestLast())) {
+      observer.warn(
+          config.name()
+              + ": refused an operator's word, since the keeper has entries that these disks lack");
+      return false;
+    } else if (rejoin.waiveKeeper()) {
+      observer.warn(
+          config.name() + ": an operator has vouched for these disks in the keeper's place");
+    } else if (isGroupOld()) {
       observer.warn(config.name() + ": an operator has given up the writes that its disks lack");
       rejoin.waive();
     } else if (context.store().isDoubted()) {
@@ -442,6 +497,29 @@ public final class GroupMember {
     return confirmation;
   }
 
+  public Gate gate() {
+    return gate;
+  }
+
+  public Books books() {
+    return books;
+  }
+
+  /** Null if none is configured. */
+  public @Nullable KeeperLine keeper() {
+    return keeper;
+  }
+
+  /** The keeper's run that this start closed, and whose end the group's best log reached. */
+  public @Nullable KeptRun reachedRun() {
+    return comeback == null ? null : comeback.reached();
+  }
+
+  /** Null unless this start is waiting for the keeper. */
+  public @Nullable KeeperStatus comebackStatus() {
+    return comeback == null ? null : comeback.status();
+  }
+
   public Position mark() {
     return log.mark();
   }
@@ -477,7 +555,9 @@ public final class GroupMember {
   }
 
   private ReplicaStanding standing() {
-    boolean restored = ledger().recovery().stage() == Recovery.Stage.FROM_BACKUP;
+    // Halted books go on only if an operator gives up what came later, as with a backup.
+    Recovery.Stage recovery = ledger().recovery().stage();
+    boolean restored = recovery == Recovery.Stage.FROM_BACKUP || recovery == Recovery.Stage.HALTED;
     return new ReplicaStanding(
         raft().term(),
         raft().last(),
@@ -485,7 +565,8 @@ public final class GroupMember {
         rejoin.isVoting(),
         log.mark(),
         restored,
-        context.store().timeMillis());
+        context.store().timeMillis(),
+        log.runAtEnd());
   }
 
   private final class Greetings implements Sessions.Listener {

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.link.LinkEnd;
 import org.tidewater.replica.link.LinkEnds;
 import org.tidewater.replica.member.Confirmation;
+import org.tidewater.replica.member.Gate;
 import org.tidewater.replica.wire.LinkFrame;
 
 /**
@@ -34,6 +36,8 @@ public final class Barriers {
   private final Ledger ledger;
   private final RaftGroup raft;
   private final Confirmation confirmation;
+  private final Gate gate;
+  private final Consumer<Runnable> fence;
   private final LinkEnds links;
   private final Function<LedgerName, RandomGenerator> nonces;
   private final Map<Reach, SyncRounds> rounds = new LinkedHashMap<>();
@@ -42,19 +46,25 @@ public final class Barriers {
   private final List<FreshnessWaiter> arrived = new ArrayList<>();
   private final List<FreshnessWaiter> confirming = new ArrayList<>();
   private boolean confirmed;
+  private boolean fenced;
   private boolean askedAbove;
   private long steppedMillis;
   private long awaitedIndex;
 
+  /** {@code fence} calls back once it knows that no other machines have taken the ledger over. */
   public Barriers(
       Ledger ledger,
       RaftGroup raft,
       Confirmation confirmation,
+      Gate gate,
+      Consumer<Runnable> fence,
       LinkEnds links,
       Function<LedgerName, RandomGenerator> nonces) {
     this.ledger = ledger;
     this.raft = raft;
     this.confirmation = confirmation;
+    this.gate = gate;
+    this.fence = fence;
     this.links = links;
     this.nonces = nonces;
   }
@@ -73,13 +83,23 @@ public final class Barriers {
           EnumSet.of(sync.tree()),
           sync.scope(),
           asker,
-          syncQuotas.computeIfAbsent(asker, _ -> new FreshnessWaiter.Quota(MAX_SYNCS_OF_A_CHILD)),
+          quotaOf(asker),
           () -> answer(from, replica, new LinkFrame.Synced(sync.nonce(), from.link().sent())));
     }
   }
 
+  /** Runs {@code current} if this leader is still the ledger's, for a neighbour that asks. */
+  public void confirm(LinkEnd from, Runnable current) {
+    LedgerName asker = from.link().neighbour();
+    await(Set.of(), Scope.NETWORK, asker, quotaOf(asker), current);
+  }
+
+  private FreshnessWaiter.Quota quotaOf(LedgerName asker) {
+    return syncQuotas.computeIfAbsent(asker, _ -> new FreshnessWaiter.Quota(MAX_SYNCS_OF_A_CHILD));
+  }
+
   private void answer(LinkEnd to, int replica, LinkFrame.Synced answer) {
-    confirmation.await(
+    gate.await(
         steppedMillis + SyncRounds.GIVE_UP_MILLIS,
         sound -> {
           if (sound) {
@@ -106,12 +126,14 @@ public final class Barriers {
   /** Moves each waiter on as far as it can go, and returns when more is due. */
   public long step(long nowMillis) {
     steppedMillis = nowMillis;
-    if (confirmed && confirmation.hasApplied(awaitedIndex)) {
+    if (confirmed && fenced && confirmation.hasApplied(awaitedIndex)) {
       confirmed = false;
       confirming.forEach(this::askAbove);
       confirming.clear();
     }
     if (confirming.isEmpty() && !arrived.isEmpty()) {
+      fenced = false;
+      fence.accept(() -> fenced = true);
       confirming.addAll(arrived);
       arrived.clear();
       awaitedIndex = confirmation.announcedIndex();

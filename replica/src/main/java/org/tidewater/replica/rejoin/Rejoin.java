@@ -7,8 +7,11 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.replica.kept.Comeback;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
+import org.tidewater.replica.wire.KeptRun;
 import org.tidewater.replica.wire.ReplicaStanding;
 
 /**
@@ -27,6 +30,11 @@ public final class Rejoin {
   /** A standing older than this does not show that a peer is there to copy from. */
   private static final int FRESH_MILLIS = 1_000;
 
+  /**
+   * Peers that are starting too are worth a short wait, which spares the ledger a jump in terms.
+   */
+  private static final int SILENT_PEER_MILLIS = 2_000;
+
   private record Report(ReplicaStanding standing, long heardMillis) {}
 
   private final int size;
@@ -40,7 +48,19 @@ public final class Rejoin {
   private @Nullable Position lacked;
   private boolean waived;
 
-  public Rejoin(int size, Supplier<ReplicaStanding> own, IntUnaryOperator skip) {
+  /** Whether the keeper must have its say, unless a majority turn out to be voting. */
+  private boolean awaitsKeeper;
+
+  /** The end of the keeper's run, which was closed. No acknowledged work lies beyond it. */
+  private Position kept = Position.START;
+
+  /** That run stands in for the peers that are silent. */
+  private boolean proved;
+
+  private long firstReportMillis = Long.MAX_VALUE;
+
+  public Rejoin(int size, Supplier<ReplicaStanding> own, IntUnaryOperator skip, boolean hasKeeper) {
+    this.awaitsKeeper = hasKeeper;
     this.size = size;
     this.own = own;
     this.skip = skip;
@@ -58,6 +78,13 @@ public final class Rejoin {
     }
     reports.put(peer, new Report(standing, nowMillis));
     highestTerm = Math.max(highestTerm, standing.term());
+    firstReportMillis = Math.min(firstReportMillis, nowMillis);
+    if (!needsKeeper()) {
+      setGoal();
+    }
+  }
+
+  private void setGoal() {
     Position unreached = !voting && reportsSuffice() ? unreachedMark() : null;
     lacked = waived || isMajorityVoting() || best().restored() ? null : unreached;
     if (reportsSuffice() && lacked == null) {
@@ -66,13 +93,82 @@ public final class Rejoin {
       }
       // Any sufficient set is safe, and nobody may still hold the end of an earlier set's log.
       Position best = standings().map(ReplicaStanding::last).max(Position::compareTo).orElseThrow();
+      best = kept.isAfter(best) ? kept : best;
       goal = goal == null || goal.isAfter(best) ? best : goal;
     }
   }
 
   /** Whether every majority that this replica was ever in has an intact member among them. */
   private boolean reportsSuffice() {
-    return reports.size() == size - 1 || isMajorityVoting();
+    return reports.size() == size - 1 || isMajorityVoting() || (proved && isMajorityHeard());
+  }
+
+  private boolean isMajorityHeard() {
+    return reports.size() >= size / 2;
+  }
+
+  private boolean needsKeeper() {
+    return awaitsKeeper && !heardEnough() && !isMajorityVoting() && !best().restored();
+  }
+
+  /**
+   * What the keeper's run is to be set against. Null unless that is needed, and either every peer
+   * has answered, or a majority have been without a leader for a while.
+   */
+  public Comeback.@Nullable Disks disks(boolean hasReferee, long nowMillis) {
+    if (!awaitsKeeper || !isMajorityHeard() || !needsKeeper()) {
+      return null;
+    }
+    ReplicaStanding best = best();
+    boolean fresh =
+        reports.values().stream().allMatch(one -> nowMillis - one.heardMillis() <= FRESH_MILLIS);
+    if (reportsSuffice()) {
+      boolean unled = fresh && standings().noneMatch(ReplicaStanding::voting);
+      return new Comeback.Disks(best.last(), best.run(), true, unled);
+    }
+    boolean provable =
+        hasReferee
+            && fresh
+            && !best.run().equals(CoverTag.NONE)
+            && nowMillis - firstReportMillis >= SILENT_PEER_MILLIS
+            && standings().allMatch(standing -> standing.leader() == Vote.NOBODY);
+    return provable ? new Comeback.Disks(best.last(), best.run(), false, false) : null;
+  }
+
+  /** The end of the best log that it knows of. */
+  public Position bestLast() {
+    return best().last();
+  }
+
+  /** A history that the disks have lost may have used any term after this one. */
+  public void skipTermsAfter(int term) {
+    highestTerm = Math.max(highestTerm, skip.applyAsInt(term));
+  }
+
+  /**
+   * The keeper has no more to add. If it gave a run, that is closed and the best log reaches it.
+   */
+  public void keeperSettled(@Nullable KeptRun run) {
+    awaitsKeeper = false;
+    if (run != null) {
+      kept = run.last();
+      highestTerm = Math.max(highestTerm, run.term());
+      if (!reportsSuffice()) {
+        proved = true;
+        skipTerms(); // A silent peer may lead in a term that nobody here remembers.
+      }
+    }
+    setGoal();
+  }
+
+  /** Goes on without the keeper, if that is all that it waits for. Returns whether it was. */
+  public boolean waiveKeeper() {
+    boolean waits = needsKeeper() && reportsSuffice();
+    if (waits) {
+      skipTerms();
+      keeperSettled(null);
+    }
+    return waits;
   }
 
   /** Returns the latest mark, if no log that it knows of reaches that. */

@@ -47,6 +47,8 @@ public final class RollbackGuard {
     /** Until the neighbour is heard, nothing is sent, and new messages must not hide a gap. */
     final long sentAtElection;
 
+    final boolean unheardAtElection;
+
     long nonce;
 
     /** A neighbour that now holds fewer messages than this has gone back in time itself. */
@@ -82,6 +84,7 @@ public final class RollbackGuard {
       this.nonces = nonces;
       this.sentAtElection = recovery.mostHeldBy(end.link());
       this.unheard = recovery.isUnheard(neighbour);
+      this.unheardAtElection = unheard;
       this.awaited = trusted && mayBeOld;
       this.unproved = trusted && (founding || recovery.isUnproved(neighbour));
       enquire();
@@ -129,6 +132,8 @@ public final class RollbackGuard {
   /** Whether this leader has seen enough to stop the ledger, though the log may not say so yet. */
   private boolean stopping;
 
+  private boolean lossAccepted;
+
   public RollbackGuard(Ledger ledger, RaftGroup raft, boolean firstStart, long nowMillis) {
     this.ledger = ledger;
     this.recovery = ledger.recovery();
@@ -158,6 +163,11 @@ public final class RollbackGuard {
             watch.neighbour.equals(asker)
                 ? watch.unproved || watch.contradicts
                 : watch.unproved && !isParent);
+  }
+
+  /** Whether it is yet to be shown that a majority have stayed up. */
+  public boolean mayBeOld() {
+    return mayBeOld;
   }
 
   /** Whether the leader may speak on its links and let time pass. */
@@ -192,6 +202,8 @@ public final class RollbackGuard {
       case LinkFrame.Sync _,
           LinkFrame.Synced _,
           LinkFrame.Probe _,
+          LinkFrame.Swap _,
+          LinkFrame.Swapped _,
           LinkFrame.TimeQuery _,
           LinkFrame.Time _ -> {}
     }
@@ -227,7 +239,8 @@ public final class RollbackGuard {
   private void compare(Watch watch, LinkFrame.Positions positions) {
     if (watch.answered
         || positions.nonce() != watch.nonce
-        || recovery.stage() == Recovery.Stage.FROM_BACKUP) {
+        || recovery.stage() == Recovery.Stage.FROM_BACKUP
+        || recovery.stage() == Recovery.Stage.HALTED) {
       return;
     }
     long unapplied = Math.max(0, positions.acknowledged() - watch.end.link().received());
@@ -284,16 +297,40 @@ public final class RollbackGuard {
     }
   }
 
+  /**
+   * The keeper and the referee have shown that this start lost nothing, so no parent need say so.
+   */
+  public void prove() {
+    if (mayBeOld) {
+      mayBeOld = false;
+      for (Watch watch : trusted) {
+        watch.awaited &= watch.unheard;
+        if (watch.unheard && !watch.unheardAtElection) {
+          standIn(watch);
+        }
+      }
+    }
+  }
+
   /** An operator's word stands in for each parent that is unheard. One may still answer later. */
   public void vouch() {
     for (Watch watch : trusted) {
       if (watch.unheard && recovery.isServing()) {
-        watch.unheard = false;
-        watch.awaited = false;
-        watch.unproved = false;
-        findings.putIfAbsent(watch.neighbour, new Command.Compared(watch.neighbour, 0, 0));
+        standIn(watch);
       }
     }
+  }
+
+  private void standIn(Watch watch) {
+    watch.unheard = false;
+    watch.awaited = false;
+    watch.unproved = false;
+    findings.putIfAbsent(watch.neighbour, new Command.Compared(watch.neighbour, 0, 0));
+  }
+
+  /** An operator gives up whatever halted books lack. They then go on as restored ones do. */
+  public void acceptLoss() {
+    lossAccepted = true;
   }
 
   /** An operator's word that a restored ledger need not wait for this child. */
@@ -362,6 +399,7 @@ public final class RollbackGuard {
 
   public boolean needsEntry() {
     return recovery.stage() == Recovery.Stage.FROM_BACKUP
+        || lossAccepted
         || !findings.isEmpty()
         || !silences.isEmpty()
         || !undecided.isEmpty()
@@ -369,7 +407,14 @@ public final class RollbackGuard {
   }
 
   public void contribute(EntryBody body, Supplier<List<Newcomer>> admitted) {
-    if (recovery.stage() == Recovery.Stage.FROM_BACKUP) {
+    if (lossAccepted) {
+      // What the neighbours said before was not said to a restored ledger.
+      findings.clear();
+      stopping = false;
+      watches.values().forEach(Watch::enquire);
+    }
+    if (recovery.stage() == Recovery.Stage.FROM_BACKUP || lossAccepted) {
+      lossAccepted = false;
       Set<Newcomer> forgotten = new LinkedHashSet<>(recovery.forgotten());
       forgotten.addAll(admitted.get());
       forgotten.removeIf(child -> ledger.links().find(child.name()) != null);

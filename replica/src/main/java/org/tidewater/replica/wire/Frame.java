@@ -1,7 +1,8 @@
 package org.tidewater.replica.wire;
 
 /** What one replica says to another. */
-public sealed interface Frame permits Frame.Hello, Frame.Peer, Frame.Detoured, LinkFrame {
+public sealed interface Frame
+    permits Frame.Hello, Frame.Peer, Frame.Detoured, LinkFrame, KeeperFrame {
   /**
    * Opens or renews a session between two replicas of one ledger.
    *

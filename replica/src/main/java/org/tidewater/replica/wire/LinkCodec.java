@@ -1,5 +1,6 @@
 package org.tidewater.replica.wire;
 
+import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.protocol.message.MessageRun;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
@@ -31,6 +32,11 @@ final class LinkCodec {
               .writeLong(m.nonce())
               .writeLong(m.held())
               .writeLong(m.acknowledged());
+      case LinkFrame.Swap m -> {
+        m.previous().write(out.writeByte(40).writeLong(m.nonce()));
+        m.next().write(out);
+      }
+      case LinkFrame.Swapped m -> m.held().write(out.writeByte(41).writeLong(m.nonce()));
       case LinkFrame.TimeQuery m -> out.writeByte(30).writeLong(m.nonce());
       case LinkFrame.Time m ->
           out.writeByte(31)
@@ -58,6 +64,8 @@ final class LinkCodec {
       case 7 -> in.readEnum(LinkFrame.Probe.values());
       case 20, 23 -> new LinkFrame.Enquiry(in.readLong(), tag == 23);
       case 21, 22 -> new LinkFrame.Positions(in.readLong(), position(in), position(in), tag == 21);
+      case 40 -> new LinkFrame.Swap(in.readLong(), CoverTag.read(in), CoverTag.read(in));
+      case 41 -> new LinkFrame.Swapped(in.readLong(), CoverTag.read(in));
       case 30 -> new LinkFrame.TimeQuery(in.readLong());
       case 31 ->
           new LinkFrame.Time(in.readLong(), in.readLong(), in.readNullable(LinkCodec::readDescent));

@@ -2,6 +2,7 @@ package org.tidewater.replica.wire;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
@@ -56,6 +57,15 @@ public sealed interface LinkFrame extends Frame {
    */
   record Positions(long nonce, long held, long acknowledged, boolean witness)
       implements LinkFrame {}
+
+  /**
+   * Asks the sender's referee to replace its tag, if that is {@code previous}. It passes the
+   * sender's gate, which is shut until the answer comes.
+   */
+  record Swap(long nonce, CoverTag previous, CoverTag next) implements LinkFrame {}
+
+  /** The tag that the referee holds for the receiver. */
+  record Swapped(long nonce, CoverTag held) implements LinkFrame {}
 
   /** Asks a parent or the other root for its agreed time. */
   record TimeQuery(long nonce) implements LinkFrame {}

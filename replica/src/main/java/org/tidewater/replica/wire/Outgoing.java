@@ -64,12 +64,14 @@ public final class Outgoing {
   }
 
   /**
-   * A link carries only what is committed. A leader's append is safe too: its term was synced
-   * before it led, and it commits nothing that its own disk lacks. A request for votes promises
-   * nothing, and the other two tell only of what is synced already.
+   * A link carries only what is committed. A leader's append is safe too, even to a keeper: its
+   * term was synced before it led, and it commits nothing that its own disk lacks. A request for
+   * votes promises nothing, and the others tell only of what is synced already.
    */
   private static boolean mayLeaveEarly(Frame frame) {
     return frame instanceof LinkFrame
+        || frame instanceof KeeperFrame
+        || frame instanceof Frame.Peer(_, PeerMessage.Cleared _)
         || frame instanceof Frame.Peer(_, PeerMessage.Append _)
         || frame instanceof Frame.Peer(_, PeerMessage.VoteRequest _)
         || frame instanceof Frame.Peer(_, PeerMessage.Check _)

@@ -3,6 +3,7 @@ package org.tidewater.replica.wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -11,7 +12,7 @@ import org.tidewater.replica.log.Position;
 
 /** A packet is a version and then envelopes, to its end. */
 public final class PacketCodec {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   private PacketCodec() {}
 
@@ -65,11 +66,14 @@ public final class PacketCodec {
         standing.last().write(out.writeInt(standing.term()));
         out.writeInt(standing.leader()).writeBoolean(standing.voting());
         standing.mark().write(out);
-        out.writeBoolean(standing.restored()).writeLong(standing.savedMillis());
+        standing
+            .run()
+            .write(out.writeBoolean(standing.restored()).writeLong(standing.savedMillis()));
       }
       case Frame.Peer peer ->
           PeerCodec.write(peer.message(), out.writeByte(2).writeInt(peer.token()));
       case Frame.Detoured detoured -> LinkCodec.writeDetoured(detoured, out.writeByte(8));
+      case KeeperFrame kept -> KeeperCodec.write(kept, out.writeByte(9));
       case LinkFrame link -> LinkCodec.write(link, out);
     }
   }
@@ -90,8 +94,10 @@ public final class PacketCodec {
                   in.readBoolean(),
                   Position.read(in),
                   in.readBoolean(),
-                  in.readLong()));
+                  in.readLong(),
+                  CoverTag.read(in)));
       case 2 -> new Frame.Peer(in.readInt(), PeerCodec.read(in));
+      case 9 -> KeeperCodec.read(in);
       case 8 -> LinkCodec.readDetoured(in);
       default -> LinkCodec.read(tag, in);
     };

@@ -44,6 +44,7 @@ final class PeerCodec {
         out.writeLong(m.digest());
       }
       case PeerMessage.OnDisk m -> m.entry().write(out.writeByte(42));
+      case PeerMessage.Cleared m -> out.writeByte(43).writeLong(m.index()).writeBoolean(m.asks());
       case PeerMessage.Gap m -> out.writeByte(21).writeInt(m.round());
       case PeerMessage.Overloaded m -> out.writeByte(7).writeInt(m.term()).writeLong(m.id());
       case PeerMessage.BarrierRequest m -> {
@@ -214,6 +215,7 @@ final class PeerCodec {
               in.readInt(),
               Position.read(in),
               in.readLong());
+      case 43 -> new PeerMessage.Cleared(in.readLong(), in.readBoolean());
       case 42 -> new PeerMessage.OnDisk(Position.read(in));
       default -> throw new MalformedException("no such peer message: " + tag);
     };

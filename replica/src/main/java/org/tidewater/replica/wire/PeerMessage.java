@@ -194,6 +194,13 @@ public sealed interface PeerMessage {
    */
   record OnDisk(Position entry) implements PeerMessage {}
 
+  /**
+   * The keeper has the log this far, as the sender has heard.
+   *
+   * @param asks an answer there is waiting for more
+   */
+  record Cleared(long index, boolean asks) implements PeerMessage {}
+
   /** Asks for one part of a copy of all that follows {@code applied}. */
   record CopyRequest(long id, Position applied, int part) implements PeerMessage {}
 

@@ -1,6 +1,8 @@
 package org.tidewater.replica.wire;
 
+import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.replica.log.Position;
+import org.tidewater.replica.log.Vote;
 
 /**
  * How far a replica has got.
@@ -10,6 +12,7 @@ import org.tidewater.replica.log.Position;
  * @param mark the last work that its process has applied, whatever its disk now holds
  * @param restored its books are as read from a backup, so an operator gives up all that came later
  * @param savedMillis the agreed time that it last saved, or 0
+ * @param run the keeper's run, if the last turn in its log covers the ledger
  */
 public record ReplicaStanding(
     int term,
@@ -18,4 +21,5 @@ public record ReplicaStanding(
     boolean voting,
     Position mark,
     boolean restored,
-    long savedMillis) {}
+    long savedMillis,
+    CoverTag run) {}

@@ -3,6 +3,7 @@ package org.tidewater.replica.rejoin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.wire.ReplicaStanding;
@@ -14,7 +15,7 @@ class ReplacedPeerTest {
   /** Only the successor and this replica's lost disk held the longer log. */
   @Test
   void aRejoiningReplicaWaitsForTheSuccessorAndNotForWhatItReplaced() {
-    Rejoin rejoin = new Rejoin(3, () -> standing(1, SHORT), term -> term + 1_000);
+    Rejoin rejoin = new Rejoin(3, () -> standing(1, SHORT), term -> term + 1_000, false);
     rejoin.report(2, 0, standing(1, SHORT), 10);
 
     rejoin.discard(2);
@@ -31,7 +32,7 @@ class ReplacedPeerTest {
 
   @Test
   void aWholeSetOfAnswersIsVoidIfOneCameFromTheReplacedMachine() {
-    Rejoin rejoin = new Rejoin(3, () -> standing(1, SHORT), term -> term + 1_000);
+    Rejoin rejoin = new Rejoin(3, () -> standing(1, SHORT), term -> term + 1_000, false);
     rejoin.report(1, 0, standing(1, SHORT), 10);
     rejoin.report(2, 0, standing(1, SHORT), 10);
 
@@ -41,6 +42,7 @@ class ReplacedPeerTest {
   }
 
   private static ReplicaStanding standing(int term, Position last) {
-    return new ReplicaStanding(term, last, Vote.NOBODY, true, Position.START, false, 0);
+    return new ReplicaStanding(
+        term, last, Vote.NOBODY, true, Position.START, false, 0, CoverTag.NONE);
   }
 }

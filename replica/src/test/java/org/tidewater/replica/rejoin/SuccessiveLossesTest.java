@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.wire.ReplicaStanding;
@@ -14,7 +15,7 @@ class SuccessiveLossesTest {
   private static final Position WHOLE = new Position(1, 28);
 
   private final Rejoin rejoin =
-      new Rejoin(5, () -> standing(Position.START, false), term -> term + 1_000);
+      new Rejoin(5, () -> standing(Position.START, false), term -> term + 1_000, false);
   private int round;
 
   @BeforeEach
@@ -75,7 +76,8 @@ class SuccessiveLossesTest {
   }
 
   private static ReplicaStanding standing(Position last, boolean voting) {
-    return new ReplicaStanding(1, last, Vote.NOBODY, voting, Position.START, false, 0);
+    return new ReplicaStanding(
+        1, last, Vote.NOBODY, voting, Position.START, false, 0, CoverTag.NONE);
   }
 
   private boolean votesWith(Position last) {

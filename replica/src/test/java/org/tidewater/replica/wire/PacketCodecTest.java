@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
@@ -30,6 +31,28 @@ import org.tidewater.replica.log.Vote;
 class PacketCodecTest {
   private static final LedgerName BANK = new LedgerName("bank");
   private static final LedgerName FUND = new LedgerName("fund");
+  private static final CoverTag TAG = new CoverTag(11);
+
+  private static Stream<Frame> keepers(Position position, EntryRun run) {
+    byte[] sealed = {7, 8};
+    var base = new KeptRun.Base(position, List.of(new KeptRun.Bundle(1, 2)), sealed);
+    var kept = new KeptRun(TAG, sealed, KeptRun.Status.BROKEN, true, 4, position, run.last(), base);
+    return Stream.of(
+        new KeeperFrame.Survey(1),
+        new KeeperFrame.Close(1, TAG, true),
+        new KeeperFrame.Holdings(1, kept, null, true),
+        new KeeperFrame.Open(TAG, 1, CoverTag.NONE, sealed, position, true),
+        new KeeperFrame.Append(TAG, 1, run, 2, true, 3),
+        new KeeperFrame.Kept(TAG, 1, 2, KeeperFrame.Verdict.GAP, 3, 4, true, 5),
+        new KeeperFrame.Put(TAG, 1, 2, 3, sealed),
+        new KeeperFrame.Rebase(TAG, 1, base),
+        new KeeperFrame.Stored(1, 2, true),
+        new KeeperFrame.ReadPart(1, TAG, 2, 3),
+        new KeeperFrame.ReadEntries(1, TAG, position),
+        new KeeperFrame.Part(1, sealed),
+        new KeeperFrame.Entries(1, run),
+        new KeeperFrame.Missing(1, KeeperFrame.Lack.FORKED));
+  }
 
   static List<Envelope> oneOfEach() {
     Position position = new Position(2, 3);
@@ -62,6 +85,7 @@ class PacketCodecTest {
                 new PeerMessage.VoteReply(false, 1, true, 2),
                 new PeerMessage.Forward(1, 5, 2, 4, 3, requests),
                 new PeerMessage.Gap(5),
+                new PeerMessage.Cleared(6, true),
                 new PeerMessage.OnDisk(position),
                 new PeerMessage.Check(PeerMessage.Check.Kind.KEPT, 9, position, -8),
                 new PeerMessage.Digest(new Position(3, 9), -7, true),
@@ -83,7 +107,10 @@ class PacketCodecTest {
                 new Epoch(2, 6),
                 3,
                 true,
-                new ReplicaStanding(4, position, Vote.NOBODY, false, new Position(2, 7), true, 9)),
+                new ReplicaStanding(
+                    4, position, Vote.NOBODY, false, new Position(2, 7), true, 9, TAG)),
+            new LinkFrame.Swap(1, TAG, CoverTag.BLANK),
+            new LinkFrame.Swapped(2, TAG),
             new LinkFrame.Messages(
                 1, 2, List.of(new Message.Wanted(new Secret(1, 2, 3, 4).hash()))),
             new LinkFrame.TimeQuery(1),
@@ -94,7 +121,7 @@ class PacketCodecTest {
             new LinkFrame.Enquiry(1, false),
             new LinkFrame.Positions(1, 2, 3, true),
             new LinkFrame.Synced(1, 2));
-    return Stream.concat(peers, others)
+    return Stream.concat(Stream.concat(peers, others), keepers(position, run))
         .map(frame -> new Envelope(BANK, frame instanceof LinkFrame ? FUND : BANK, 1, frame))
         .toList();
   }
@@ -113,13 +140,13 @@ class PacketCodecTest {
             List.of(new Envelope(BANK, FUND, 2, new LinkFrame.Sync(Tree.CASH, 7, Scope.NETWORK))));
     assertThat(HexFormat.of().formatHex(packet))
         .isEqualTo(
-            "03" + "0000000462616e6b" + "010000000466756e64" + "02" + "0501000000000000000700");
+            "04" + "0000000462616e6b" + "010000000466756e64" + "02" + "0501000000000000000700");
   }
 
   @Test
   void anotherVersionIsRefusedByName() {
     assertThatThrownBy(() -> PacketCodec.decode(new byte[] {1}))
-        .hasMessage("a packet has version 1, not 3");
+        .hasMessage("a packet has version 1, not 4");
   }
 
   @Test

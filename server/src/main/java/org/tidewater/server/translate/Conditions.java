@@ -41,6 +41,7 @@ public final class Conditions {
                   : Condition.Stage.SERVING;
           case FROM_BACKUP, CONFIRMING -> Condition.Stage.UNCONFIRMED;
           case BEHIND -> Condition.Stage.BEHIND;
+          case HALTED -> Condition.Stage.HALTED;
         },
         ledger.closures().isDraining(),
         fresh ? ledger.closures().of(null).revision().number() : null,

@@ -26,6 +26,7 @@ import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.log.Position;
@@ -314,5 +315,15 @@ final class ScriptedReplica implements Replica {
     synchronized (ledger) {
       return work.apply(ledger);
     }
+  }
+
+  @Override
+  public boolean acceptLoss() {
+    return false;
+  }
+
+  @Override
+  public KeeperStatus keeper() {
+    return KeeperStatus.NONE;
   }
 }

@@ -54,6 +54,8 @@ final class ForgedLink {
           LinkFrame.Sync _,
           LinkFrame.Probe _,
           LinkFrame.Enquiry _,
+          LinkFrame.Swap _,
+          LinkFrame.Swapped _,
           LinkFrame.TimeQuery _,
           LinkFrame.Time _ ->
           frame;
@@ -73,6 +75,8 @@ final class ForgedLink {
           LinkFrame.Synced _,
           LinkFrame.Probe _,
           LinkFrame.Enquiry _,
+          LinkFrame.Swap _,
+          LinkFrame.Swapped _,
           LinkFrame.TimeQuery _,
           LinkFrame.Time _ ->
           frame;

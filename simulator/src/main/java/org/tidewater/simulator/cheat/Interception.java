@@ -4,6 +4,7 @@ import java.util.function.UnaryOperator;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.wire.Envelope;
 import org.tidewater.replica.wire.Frame;
+import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.replica.wire.PacketCodec;
 import org.tidewater.simulator.layout.Cluster;
@@ -35,7 +36,7 @@ public final class Interception {
       case LinkFrame direct -> change.apply(direct);
       case Frame.Detoured(int speaker, LinkFrame inner) ->
           new Frame.Detoured(speaker, change.apply(inner));
-      case Frame.Hello _, Frame.Peer _ -> frame;
+      case Frame.Hello _, Frame.Peer _, KeeperFrame _ -> frame;
     };
   }
 }

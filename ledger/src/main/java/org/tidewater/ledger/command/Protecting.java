@@ -1,0 +1,69 @@
+package org.tidewater.ledger.command;
+
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
+
+/** What a leader logs about its ledger's keeper, or as the referee of a child. */
+public sealed interface Protecting extends Command.Recovering {
+  /**
+   * A change of protection. Nothing more leaves the ledger until its referee has granted it.
+   *
+   * @param covers whether the ledger then waits for the keeper's run of that tag
+   * @param reloaded whether these books came back from the keeper
+   */
+  record Turn(CoverTag tag, boolean covers, boolean reloaded) implements Protecting {}
+
+  /** The referee holds this tag. */
+  record Granted(CoverTag tag) implements Protecting {}
+
+  /** An operator's word stands in for the referee's, until that answers. */
+  record Waived() implements Protecting {}
+
+  /** As referee: replaces a child's tag, if it is {@code previous}. */
+  record Swap(LedgerName child, CoverTag previous, CoverTag next) implements Protecting {}
+
+  /** These books may lack work that was acknowledged, so they serve nobody. */
+  record Halted(Cause cause) implements Protecting {}
+
+  /** Why books are halted. */
+  enum Cause {
+    /** The referee or the keeper knows of a later turn. */
+    OUTDATED,
+    /** They came from a run that may have lost its end. */
+    BROKEN_RUN,
+    /** They came from the keeper, and no referee can say that no turn followed. */
+    NO_REFEREE
+  }
+
+  default void write(ByteWriter out) {
+    switch (this) {
+      case Turn(CoverTag tag, boolean covers, boolean reloaded) ->
+          tag.write(out.writeByte(1).writeBoolean(covers).writeBoolean(reloaded));
+      case Granted(CoverTag tag) -> tag.write(out.writeByte(2));
+      case Waived() -> out.writeByte(3);
+      case Swap(LedgerName child, CoverTag previous, CoverTag next) -> {
+        child.write(out.writeByte(4));
+        previous.write(out);
+        next.write(out);
+      }
+      case Halted(Cause cause) -> out.writeByte(5).writeEnum(cause);
+    }
+  }
+
+  static Protecting read(ByteReader in) {
+    return switch (in.readByte()) {
+      case 1 -> {
+        boolean covers = in.readBoolean();
+        boolean reloaded = in.readBoolean();
+        yield new Turn(CoverTag.read(in), covers, reloaded);
+      }
+      case 2 -> new Granted(CoverTag.read(in));
+      case 3 -> new Waived();
+      case 4 -> new Swap(LedgerName.read(in), CoverTag.read(in), CoverTag.read(in));
+      case 5 -> new Halted(in.readEnum(Cause.values()));
+      default -> throw new MalformedException("no such change of protection");
+    };
+  }
+}

@@ -1,0 +1,223 @@
+package org.tidewater.ledger.operate;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.ledger.command.Protecting;
+import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.protocol.value.LedgerName;
+
+/**
+ * Whether the ledger waits for a keeper, and as referee, one tag for each child.
+ *
+ * <p>Nothing leaves a ledger between a turn and its grant. So if the referee's tag names an
+ * unbroken run, that run holds everything that ever left the ledger.
+ */
+public final class Protection {
+  private static final int REMEMBERED_TAGS = 32;
+
+  /** What a tag that the referee holds says about these books. */
+  public enum Finding {
+    /** It is that of their last turn. */
+    CURRENT,
+    /** Their later turns have yet to reach the referee. */
+    EARLIER,
+    /** The referee has lost its own memory of them. */
+    FORGOTTEN,
+    /** Another history of this ledger has turned since. */
+    UNKNOWN
+  }
+
+  private final @Nullable LedgerName referee;
+
+  /** This ledger's own, oldest first. */
+  private final List<CoverTag> recent = new ArrayList<>();
+
+  private CoverTag granted = CoverTag.NONE;
+  private boolean covered;
+  private boolean waived;
+  private boolean reloaded;
+  private boolean adrift;
+  private boolean owesTurn;
+  private Protecting.@Nullable Cause haltedBy;
+
+  private final Map<LedgerName, CoverTag> childTags = new TreeMap<>();
+  private CoverTag otherChildren = CoverTag.NONE;
+
+  Protection(LedgerConfig config) {
+    Branch branch = config.cash() != null ? config.cash() : config.securities();
+    LedgerName parent = Objects.requireNonNull(branch).parent();
+    referee = config.role() == Role.DEPOSITORY ? config.otherRoot() : parent;
+  }
+
+  /** Its cash parent, or else its securities parent. The depository's is the cash root. */
+  public @Nullable LedgerName referee() {
+    return referee;
+  }
+
+  /** That of its last turn. */
+  public CoverTag tag() {
+    return recent.isEmpty() ? CoverTag.NONE : recent.getLast();
+  }
+
+  public boolean hasTurned() {
+    return !recent.isEmpty();
+  }
+
+  /** The last tag that the referee is known to have held. */
+  public CoverTag granted() {
+    return granted;
+  }
+
+  public boolean isGranted() {
+    return granted.equals(tag());
+  }
+
+  /** Whether its last turn was granted, or an operator's word stands in for that. */
+  public boolean isInForce() {
+    return isGranted() || waived;
+  }
+
+  public boolean isWaived() {
+    return waived;
+  }
+
+  /** Whether its last turn was to cover it, granted or not. */
+  public boolean isCovered() {
+    return covered;
+  }
+
+  /** Whether it came back from the keeper, and has been granted no turn since. */
+  public boolean isReloaded() {
+    return reloaded;
+  }
+
+  /** Whether an operator has given up a later history, so that it may turn from any tag. */
+  public boolean isAdrift() {
+    return adrift;
+  }
+
+  /** Whether it has taken no turn since then. */
+  public boolean owesTurn() {
+    return owesTurn;
+  }
+
+  public Protecting.@Nullable Cause haltedBy() {
+    return haltedBy;
+  }
+
+  public Finding judge(CoverTag held) {
+    int place = recent.indexOf(held);
+    if (held.equals(tag())) {
+      return Finding.CURRENT;
+    } else if (held.equals(granted) || place > recent.indexOf(granted)) {
+      return Finding.EARLIER;
+    }
+    boolean forgotten = place >= 0 || held.equals(CoverTag.BLANK) || held.equals(CoverTag.NONE);
+    return forgotten ? Finding.FORGOTTEN : Finding.UNKNOWN;
+  }
+
+  /** As referee. */
+  public CoverTag tagOf(LedgerName child) {
+    return childTags.getOrDefault(child, otherChildren);
+  }
+
+  void apply(Protecting command) {
+    switch (command) {
+      case Protecting.Turn turn -> take(turn);
+      case Protecting.Granted(CoverTag tag) -> grant(tag);
+      case Protecting.Waived() -> waived = !isGranted();
+      case Protecting.Swap(LedgerName child, CoverTag previous, CoverTag next) -> {
+        if (tagOf(child).equals(previous)) {
+          childTags.put(child, next);
+        }
+      }
+      case Protecting.Halted(Protecting.Cause cause) -> haltedBy = cause;
+    }
+  }
+
+  private void take(Protecting.Turn turn) {
+    if (recent.size() == REMEMBERED_TAGS) {
+      recent.removeFirst();
+    }
+    recent.add(turn.tag());
+    covered = turn.covers();
+    reloaded |= turn.reloaded();
+    owesTurn = false;
+    if (referee == null) {
+      grant(turn.tag());
+    }
+  }
+
+  private void grant(CoverTag tag) {
+    if (tag.equals(tag()) && !owesTurn) {
+      granted = tag;
+      waived = false;
+      reloaded = false;
+      adrift = false;
+    }
+  }
+
+  /** After a restore with a loss, a child's tag here may name a run that ended long ago. */
+  void forget() {
+    childTags.clear();
+    otherChildren = CoverTag.BLANK;
+    adrift = true;
+    owesTurn = true;
+    covered = false;
+    reloaded = false;
+    haltedBy = null;
+  }
+
+  private record Stored(
+      List<Long> recent,
+      long granted,
+      boolean covered,
+      boolean waived,
+      boolean reloaded,
+      boolean adrift,
+      boolean owesTurn,
+      Protecting.@Nullable Cause haltedBy,
+      Map<LedgerName, Long> childTags,
+      long otherChildren) {}
+
+  Section section() {
+    return Section.ofRecord("protection", Stored.class, this::stored, this::restore);
+  }
+
+  private Stored stored() {
+    Map<LedgerName, Long> children = new TreeMap<>();
+    childTags.forEach((child, tag) -> children.put(child, tag.bits()));
+    return new Stored(
+        recent.stream().map(CoverTag::bits).toList(),
+        granted.bits(),
+        covered,
+        waived,
+        reloaded,
+        adrift,
+        owesTurn,
+        haltedBy,
+        children,
+        otherChildren.bits());
+  }
+
+  private void restore(Stored stored) {
+    stored.recent().forEach(bits -> recent.add(new CoverTag(bits)));
+    granted = new CoverTag(stored.granted());
+    covered = stored.covered();
+    waived = stored.waived();
+    reloaded = stored.reloaded();
+    adrift = stored.adrift();
+    owesTurn = stored.owesTurn();
+    haltedBy = stored.haltedBy();
+    stored.childTags().forEach((child, bits) -> childTags.put(child, new CoverTag(bits)));
+    otherChildren = new CoverTag(stored.otherChildren());
+  }
+}

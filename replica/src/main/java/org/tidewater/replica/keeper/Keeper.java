@@ -1,0 +1,126 @@
+package org.tidewater.replica.keeper;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.wire.MalformedException;
+import org.tidewater.replica.port.Clock;
+import org.tidewater.replica.port.HostId;
+import org.tidewater.replica.port.Network;
+import org.tidewater.replica.port.Observer;
+import org.tidewater.replica.port.Vault;
+import org.tidewater.replica.wire.Envelope;
+import org.tidewater.replica.wire.KeeperFrame;
+import org.tidewater.replica.wire.PacketCodec;
+
+/**
+ * A keeper of any number of ledgers. It has no thread or timer, and answers each packet at once,
+ * from memory. Its driver calls it on one thread.
+ */
+public final class Keeper {
+  private final Clock clock;
+  private final Network network;
+  private final Vault vault;
+  private final Observer observer;
+  private final BiPredicate<HostId, LedgerName> isMember;
+  private final Map<LedgerName, Runs> ledgers = new TreeMap<>();
+  private boolean stopped;
+  private long refused;
+
+  /** {@code isMember} says whether a host has a replica of a ledger that is kept here. */
+  public Keeper(
+      Clock clock,
+      Network network,
+      Vault vault,
+      Observer observer,
+      BiPredicate<HostId, LedgerName> isMember) {
+    this.clock = clock;
+    this.network = network;
+    this.vault = vault;
+    this.observer = observer;
+    this.isMember = isMember;
+  }
+
+  /** Takes a packet, which may hold any bytes. The caller has authenticated {@code from}. */
+  public void receive(HostId from, byte[] packet) {
+    if (stopped) {
+      return;
+    }
+    List<Envelope> replies = new ArrayList<>();
+    try {
+      for (Envelope envelope : decode(from, packet)) {
+        LedgerName ledger = envelope.to();
+        if (envelope.frame() instanceof KeeperFrame.Request request
+            && isMember.test(from, ledger)) {
+          KeeperFrame.Reply reply = runsOf(ledger).answer(request, clock.monotonicMillis());
+          if (reply instanceof KeeperFrame.Found) {
+            send(from, List.of(new Envelope(ledger, ledger, 0, reply))); // It may fill a packet.
+          } else if (reply != null) {
+            replies.add(new Envelope(ledger, ledger, 0, reply));
+          }
+        } else {
+          refuse(from, "it has no replica of " + ledger + " that is kept here");
+        }
+      }
+      send(from, replies);
+    } catch (IOException | RuntimeException e) {
+      halt(e);
+    }
+  }
+
+  private List<Envelope> decode(HostId from, byte[] packet) {
+    try {
+      return PacketCodec.decode(packet);
+    } catch (MalformedException e) {
+      refuse(from, e.getMessage());
+      return List.of();
+    }
+  }
+
+  private void send(HostId to, List<Envelope> replies) {
+    if (!replies.isEmpty()) {
+      network.send(to, PacketCodec.encode(replies));
+    }
+  }
+
+  private Runs runsOf(LedgerName ledger) throws IOException {
+    Runs runs = ledgers.get(ledger);
+    if (runs == null) {
+      runs = new Runs(new Locker(vault, ledger), observer);
+      ledgers.put(ledger, runs);
+    }
+    return runs;
+  }
+
+  /** Warns ever less often, so that no sender can flood the log. */
+  private void refuse(HostId from, @Nullable String reason) {
+    if (Long.bitCount(++refused) == 1) {
+      observer.warn("refused a frame from " + from + ": " + reason + " (" + refused + " so far)");
+    }
+  }
+
+  /** Closes every run. Unless the vault then becomes durable, the next start finds them broken. */
+  public void stop() {
+    if (stopped) {
+      return;
+    }
+    try {
+      for (Runs runs : ledgers.values()) {
+        runs.closeAll();
+      }
+      stopped = true;
+    } catch (IOException e) {
+      halt(e);
+    }
+  }
+
+  private void halt(Exception cause) {
+    stopped = true;
+    observer.halted(cause);
+  }
+}

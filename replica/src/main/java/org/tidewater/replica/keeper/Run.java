@@ -1,0 +1,195 @@
+package org.tidewater.replica.keeper;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.replica.log.Entry;
+import org.tidewater.replica.log.EntryRun;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.wire.KeeperFrame;
+import org.tidewater.replica.wire.KeptRun;
+import org.tidewater.replica.wire.KeptRun.Status;
+
+/**
+ * One run. It takes appends as a Raft follower would. Entries that a later leader may replace stay
+ * in memory until they are committed or the run is closed.
+ */
+final class Run {
+  /** A leader has far fewer in flight. */
+  private static final int MOST_UNCOMMITTED = 256;
+
+  private static final int READ_BYTES = 1 << 20;
+  private static final int READ_ENTRIES = 2_048;
+
+  private final Locker locker;
+  private final CoverTag tag;
+  private final byte[] label;
+  private final Chain chain;
+  private final List<Entry> tail = new ArrayList<>();
+  private Status status = Status.OPEN;
+  private boolean taken;
+  private int term;
+  private Position committed;
+
+  Run(Locker locker, CoverTag tag, byte[] label, int term, Chain chain) {
+    this.locker = locker;
+    this.tag = tag;
+    this.label = label;
+    this.term = term;
+    this.chain = chain;
+    this.committed = chain.end();
+  }
+
+  /** One that was not closed, or lacks anything that it had then, is broken. */
+  static Run recover(Locker locker, KeptRun saved, Chain chain) throws IOException {
+    Run run = new Run(locker, saved.tag(), saved.label(), saved.term(), chain);
+    run.taken = saved.taken();
+    long first = saved.committed().index() + 1;
+    long uncommitted = saved.last().index() - saved.committed().index();
+    if (saved.status() == Status.CLOSED
+        && chain.end().index() >= saved.committed().index()
+        && locker.count(run.tailFile()) == uncommitted) {
+      run.status = Status.CLOSED;
+      run.committed = saved.committed();
+      for (int record = 0; record < uncommitted; record++) {
+        run.tail.add(locker.readEntry(run.tailFile(), record, first + record));
+      }
+    } else {
+      run.status = Status.BROKEN;
+      run.term = Math.max(run.term, run.committed.term());
+    }
+    return run;
+  }
+
+  CoverTag tag() {
+    return tag;
+  }
+
+  Chain chain() {
+    return chain;
+  }
+
+  long committedIndex() {
+    return committed.index();
+  }
+
+  KeptRun account() {
+    return new KeptRun(tag, label, status, taken, term, committed, last(), chain.base());
+  }
+
+  private Position last() {
+    return tail.isEmpty() ? committed : tail.getLast().position();
+  }
+
+  /** Whether a leader of this term may write to it. If so, none of an earlier one may again. */
+  boolean follows(int leaderTerm) {
+    if (status != Status.OPEN || leaderTerm < term) {
+      return false;
+    }
+    term = leaderTerm;
+    return true;
+  }
+
+  boolean canBeContinuedFrom(Position from) {
+    return status != Status.BROKEN && chain.base() != null && chain.end().equals(from);
+  }
+
+  /** Returns whether the entries joined on. */
+  boolean append(EntryRun entries, long leaderCommitted) throws IOException {
+    if (entries.previous().index() > last().index()
+        || contradicts(entries.previous())
+        || entries.last().index() - leaderCommitted > MOST_UNCOMMITTED) {
+      return false;
+    }
+    for (Entry entry : entries.entries()) {
+      if (contradicts(entry.position())) {
+        if (entry.index() == committed.index()) {
+          return false;
+        }
+        tail.subList(place(entry.index()), tail.size()).clear();
+      }
+      if (entry.index() > last().index()) {
+        tail.add(entry);
+      }
+    }
+    long through = Math.min(leaderCommitted, entries.last().index());
+    if (through > committed.index()) {
+      List<Entry> done = tail.subList(0, place(through) + 1);
+      for (Entry entry : done) {
+        chain.add(entry);
+      }
+      done.clear();
+      committed = chain.end();
+    }
+    return true;
+  }
+
+  private boolean contradicts(Position other) {
+    if (other.index() < committed.index() || other.index() > last().index()) {
+      return false;
+    }
+    return other.index() == committed.index()
+        ? !other.equals(committed)
+        : tail.get(place(other.index())).term() != other.term();
+  }
+
+  private int place(long index) {
+    return Math.toIntExact(index - committed.index() - 1);
+  }
+
+  /** Returns whether that is news. */
+  boolean take() {
+    boolean news = !taken;
+    taken = true;
+    return news;
+  }
+
+  void close() throws IOException {
+    if (status == Status.OPEN) {
+      status = Status.CLOSED;
+      for (Entry entry : tail) {
+        locker.append(tailFile(), entry);
+      }
+    }
+  }
+
+  boolean isTaken() {
+    return taken;
+  }
+
+  KeeperFrame.Found read(long nonce, Position after) throws IOException {
+    KeptRun.Base base = chain.base();
+    if (base == null || after.index() < base.position().index()) {
+      return new KeeperFrame.Missing(nonce, KeeperFrame.Lack.TRIMMED);
+    }
+    if (after.index() > last().index()
+        || !after.equals(
+            after.index() == base.position().index()
+                ? base.position()
+                : entry(after.index()).position())) {
+      return new KeeperFrame.Missing(nonce, KeeperFrame.Lack.FORKED);
+    }
+    List<Entry> entries = new ArrayList<>();
+    long end = Math.min(last().index(), after.index() + READ_ENTRIES);
+    long bytes = 0;
+    for (long index = after.index() + 1; index <= end && bytes < READ_BYTES; index++) {
+      entries.add(entry(index));
+      bytes += entries.getLast().body().length;
+    }
+    return new KeeperFrame.Entries(nonce, new EntryRun(after, entries));
+  }
+
+  private Entry entry(long index) throws IOException {
+    return index <= committed.index() ? chain.entry(index) : tail.get(place(index));
+  }
+
+  Stream<String> files() {
+    return Stream.concat(chain.files(), Stream.of(tailFile()));
+  }
+
+  private String tailFile() {
+    return Locker.name("tail", tag.bits());
+  }
+}

@@ -1,0 +1,149 @@
+package org.tidewater.replica.kept;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.ledger.tape.Extent;
+import org.tidewater.ledger.tape.PageLostException;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.replica.log.LedgerImage;
+import org.tidewater.replica.log.Lineage;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.store.DiskShelf;
+import org.tidewater.replica.store.ReplicaStore;
+import org.tidewater.replica.wire.KeeperFrame;
+import org.tidewater.replica.wire.KeptRun;
+
+/** Sends one base, a part at a time, so that no entry waits behind more than one. */
+final class BaseUpload {
+  private static final int RETRY_MILLIS = 300;
+
+  private final KeeperLine line;
+  private final DiskShelf shelf;
+  private final CoverTag run;
+  private final int term;
+  private final Position position;
+  private final Lineage lineage;
+  private final long stateId;
+  private final long pagesId;
+  private final List<BaseContents.Pages> history = new ArrayList<>();
+  private final List<Extent> pageParts;
+
+  /** None until they have been encoded. */
+  private List<byte[]> chunks = List.of();
+
+  private int chunksStored;
+  private int pagePartsStored;
+  private long dueMillis;
+  private boolean failed;
+
+  BaseUpload(
+      KeeperLine line,
+      ReplicaStore store,
+      CoverTag run,
+      int term,
+      LedgerImage image,
+      @Nullable BaseContents last,
+      Runnable wake) {
+    this.line = line;
+    this.shelf = store.shelf();
+    this.run = run;
+    this.term = term;
+    this.position = image.position();
+    this.lineage = image.lineage();
+    this.stateId = line.nonce();
+    this.pagesId = line.nonce();
+    List<Extent> needed = image.state().extents();
+    if (last != null) {
+      last.history().stream().filter(pages -> pages.overlaps(needed)).forEach(history::add);
+    }
+    List<Extent> unsent =
+        needed.stream().map(this::unsent).filter(pages -> pages.first() < pages.end()).toList();
+    pageParts = BaseContents.Pages.cut(unsent, shelf.pageBytes());
+    if (!unsent.isEmpty()) {
+      history.add(BaseContents.Pages.of(pagesId, unsent, shelf.pageBytes()));
+    }
+    store.inBackground(
+        image.state()::chunks,
+        encoded -> {
+          chunks = encoded;
+          wake.run();
+        });
+  }
+
+  /** A tape grows only at its end. */
+  private Extent unsent(Extent needed) {
+    long sentEnd =
+        history.stream()
+            .flatMap(pages -> pages.extents().stream())
+            .filter(sent -> sent.series() == needed.series())
+            .mapToLong(Extent::end)
+            .reduce(0, Math::max);
+    return new Extent(
+        needed.series(), Math.clamp(sentEnd, needed.first(), needed.end()), needed.end());
+  }
+
+  /** Returns the base, once the keeper has made it the run's. */
+  @Nullable BaseContents receive(KeeperFrame.Stored stored) {
+    if (stored.bundle() == stateId && stored.based()) {
+      return contents();
+    } else if (stored.bundle() == stateId && stored.parts() != chunksStored) {
+      chunksStored = stored.parts();
+      dueMillis = 0;
+    } else if (stored.bundle() == pagesId && stored.parts() != pagePartsStored) {
+      pagePartsStored = stored.parts();
+      dueMillis = 0;
+    }
+    return null;
+  }
+
+  /**
+   * Returns when more is due.
+   *
+   * @param soundIndex how far a majority has had the same books, and the keeper calls committed
+   */
+  long step(long soundIndex, long nowMillis) {
+    if (chunks.isEmpty() || nowMillis < dueMillis) {
+      return chunks.isEmpty() ? Long.MAX_VALUE : dueMillis;
+    }
+    // Pages go first, before the ledger lets its oldest go.
+    if (pagePartsStored < pageParts.size()) {
+      sendPages(pageParts.get(pagePartsStored));
+    } else if (chunksStored < chunks.size()) {
+      put(stateId, chunksStored, chunks.get(chunksStored));
+    } else if (soundIndex >= position.index()) {
+      line.send(new KeeperFrame.Rebase(run, term, line.seal(position, contents())));
+    } else {
+      return Long.MAX_VALUE;
+    }
+    dueMillis = nowMillis + RETRY_MILLIS;
+    return dueMillis;
+  }
+
+  private void sendPages(Extent pages) {
+    ByteWriter out = new ByteWriter();
+    try {
+      for (long page = pages.first(); page < pages.end(); page++) {
+        out.writeBytes(shelf.read(pages.series(), page));
+      }
+      put(pagesId, pagePartsStored, out.toArray());
+    } catch (PageLostException e) {
+      failed = true; // A peer's page will mend it, if it is still needed.
+    }
+  }
+
+  private void put(long bundle, int part, byte[] plain) {
+    line.send(new KeeperFrame.Put(run, term, bundle, part, line.sealPart(bundle, part, plain)));
+  }
+
+  boolean hasFailed() {
+    return failed;
+  }
+
+  private BaseContents contents() {
+    long bytes = chunks.stream().mapToLong(chunk -> chunk.length).sum();
+    return new BaseContents(
+        lineage, new KeptRun.Bundle(stateId, chunks.size()), bytes, List.copyOf(history));
+  }
+}

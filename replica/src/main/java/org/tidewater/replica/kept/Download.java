@@ -1,0 +1,188 @@
+package org.tidewater.replica.kept;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.Snapshot;
+import org.tidewater.ledger.tape.Extent;
+import org.tidewater.ledger.tape.Series;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.MalformedException;
+import org.tidewater.replica.log.EntryRun;
+import org.tidewater.replica.log.LedgerImage;
+import org.tidewater.replica.log.Lineage;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.store.DiskShelf;
+import org.tidewater.replica.wire.KeeperFrame;
+import org.tidewater.replica.wire.KeptRun;
+
+/**
+ * Brings one replica's log up to the end of a run that takes no more, by way of its base if need
+ * be.
+ */
+final class Download {
+  private static final int RETRY_MILLIS = 500;
+
+  private final KeeperLine line;
+  private final Comeback.Replica replica;
+  private final DiskShelf shelf;
+  private final KeptRun run;
+
+  private Position reached;
+  private @Nullable BaseContents base;
+  private final List<byte[]> chunks = new ArrayList<>();
+  private List<Extent> needed = List.of();
+  private final ArrayDeque<PagePart> pageParts = new ArrayDeque<>();
+  private boolean installing;
+  private long nonce;
+  private long dueMillis;
+  private KeeperFrame.@Nullable Lack lack;
+
+  private record PagePart(long bundle, int part, Extent pages) {}
+
+  Download(KeeperLine line, Comeback.Replica replica, DiskShelf shelf, KeptRun run) {
+    this.line = line;
+    this.replica = replica;
+    this.shelf = shelf;
+    this.run = run;
+    this.reached = replica.applied();
+    this.nonce = line.nonce();
+  }
+
+  /** Asks for what comes next, and returns when it will again. */
+  long step(long nowMillis) {
+    if (!installing && nowMillis >= dueMillis) {
+      line.send(next());
+    }
+    dueMillis = nowMillis >= dueMillis ? nowMillis + RETRY_MILLIS : dueMillis;
+    return dueMillis;
+  }
+
+  private KeeperFrame.Request next() {
+    if (base == null) {
+      return new KeeperFrame.ReadEntries(nonce, run.tag(), reached);
+    } else if (chunks.size() < base.state().parts()) {
+      return new KeeperFrame.ReadPart(nonce, run.tag(), base.state().id(), chunks.size());
+    }
+    PagePart first = pageParts.element();
+    return new KeeperFrame.ReadPart(nonce, run.tag(), first.bundle(), first.part());
+  }
+
+  void receive(KeeperFrame.Found found) {
+    if (found.nonce() != nonce || lack != null) {
+      return;
+    }
+    nonce = line.nonce();
+    dueMillis = 0;
+    try {
+      switch (found) {
+        case KeeperFrame.Entries(long _, EntryRun sealed) -> take(line.open(sealed));
+        case KeeperFrame.Part(long _, byte[] sealed) -> take(whole(base), sealed);
+        case KeeperFrame.Missing(long _, KeeperFrame.Lack why) -> {
+          if (why == KeeperFrame.Lack.TRIMMED && base == null) {
+            beginBase();
+          } else {
+            lack = why;
+          }
+        }
+      }
+    } catch (MalformedException e) {
+      lack = KeeperFrame.Lack.DAMAGED;
+    }
+  }
+
+  private static <T> T whole(@Nullable T base) {
+    if (base == null) {
+      throw new MalformedException("there is no base");
+    }
+    return base;
+  }
+
+  private void take(EntryRun entries) {
+    if (!entries.previous().equals(reached) || entries.entries().isEmpty()) {
+      lack = KeeperFrame.Lack.DAMAGED;
+    } else if (replica.absorb(entries, run.committed().index())) {
+      reached = entries.last();
+    } else {
+      lack = KeeperFrame.Lack.FORKED;
+    }
+  }
+
+  private void beginBase() {
+    KeptRun.Base kept = whole(run.base());
+    BaseContents contents = line.open(kept);
+    if (replica.isForkedFrom(kept.position(), contents.lineage())) {
+      lack = KeeperFrame.Lack.FORKED;
+      return;
+    }
+    base = contents;
+    for (BaseContents.Pages pages : contents.history()) {
+      List<Extent> parts = BaseContents.Pages.cut(pages.extents(), shelf.pageBytes());
+      for (int part = 0; part < parts.size(); part++) {
+        pageParts.add(new PagePart(pages.bundle().id(), part, parts.get(part)));
+      }
+    }
+  }
+
+  private void take(BaseContents contents, byte[] sealed) {
+    if (chunks.size() < contents.state().parts()) {
+      chunks.add(line.openPart(contents.state().id(), chunks.size(), sealed));
+      needed = Snapshot.of(chunks).extents();
+    } else {
+      PagePart part = pageParts.remove();
+      shelve(part.pages(), new ByteReader(line.openPart(part.bundle(), part.part(), sealed)));
+    }
+    if (chunks.size() == contents.state().parts() && pageParts.isEmpty()) {
+      install(contents.lineage());
+    }
+  }
+
+  private void shelve(Extent pages, ByteReader in) {
+    for (long page = pages.first(); page < pages.end(); page++) {
+      byte[] bytes = in.readBytes();
+      if (isNeeded(pages.series(), page)) {
+        shelf.write(pages.series(), page, bytes);
+      }
+    }
+  }
+
+  private boolean isNeeded(Series series, long page) {
+    return needed.stream().anyMatch(all -> all.series() == series && all.contains(page));
+  }
+
+  private void install(Lineage lineage) {
+    Position position = whole(run.base()).position();
+    installing = true;
+    replica.install(
+        new LedgerImage(Snapshot.of(List.copyOf(chunks)), lineage, EntryRun.emptyAfter(position)),
+        () -> {
+          installing = false;
+          reached = position;
+          dueMillis = 0;
+        });
+    base = null;
+    chunks.clear();
+  }
+
+  KeptRun run() {
+    return run;
+  }
+
+  boolean isDone() {
+    return reached.equals(run.last());
+  }
+
+  boolean isInstalling() {
+    return installing;
+  }
+
+  long reachedIndex() {
+    return reached.index();
+  }
+
+  /** Why it cannot go on, or null. */
+  KeeperFrame.@Nullable Lack lack() {
+    return lack;
+  }
+}

@@ -1,0 +1,394 @@
+package org.tidewater.replica.kept;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.protocol.wire.MalformedException;
+import org.tidewater.replica.answer.KeeperStatus.Obstacle;
+import org.tidewater.replica.consensus.RaftGroup;
+import org.tidewater.replica.log.EntryRun;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.wire.KeeperFrame;
+import org.tidewater.replica.wire.KeptRun;
+
+/**
+ * One leader's stream of entries and bases to one run. Once it has failed it is over, and a new one
+ * begins by asking the keeper afresh.
+ */
+public final class Feed {
+  /** How long anybody waits for a keeper that says nothing. */
+  public static final int PATIENCE_MILLIS = 200;
+
+  /** A new leader may have to connect first, and an idle one keeps nobody waiting. */
+  private static final int LONG_PATIENCE_MILLIS = 1_000;
+
+  private static final int FIRST_PATIENCE_MILLIS = 400;
+  private static final int RETRY_MILLIS = 60;
+  private static final int COMMIT_NEWS_MILLIS = 100;
+  private static final int REST_MILLIS = 1_000;
+  private static final int BASE_RETRY_MILLIS = 2_000;
+  private static final int APPEND_BYTES = 256 << 10;
+  private static final int WINDOW_BYTES = 4 << 20;
+
+  /** A level keeper lacks only the entries that are in flight. */
+  private static final int LEVEL_ENTRIES = 16;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** A feed goes through the first three in order, and may end in any of the others. */
+  public enum Stage {
+    SURVEYING,
+    OPENING,
+    FEEDING,
+    /** The keeper answers, but the run takes no more, or needs entries that have left memory. */
+    SHUT,
+    /** Other machines are loading the run. */
+    TAKEN,
+    /** The keeper holds a later history of this ledger. */
+    OUTDATED,
+    /** See {@link #obstacle}. */
+    FAILED
+  }
+
+  private final KeeperLine line;
+  private final Books books;
+  private final RaftGroup raft;
+  private final int term;
+  private final CoverTag run;
+  private final boolean opens;
+  private final boolean mayBeOutdated;
+  private final long nonce;
+  private Stage stage = Stage.SURVEYING;
+  private @Nullable Obstacle obstacle;
+  private KeeperFrame.@Nullable Holdings holdings;
+  private KeeperFrame.@Nullable Open open;
+
+  private long sent;
+  private long held;
+  private long committed;
+  private long toldCommitted;
+  private boolean names;
+  private boolean named;
+
+  /** Every append has a round of its own, so an answer shows how recent it is. */
+  private long round;
+
+  private long answeredRound;
+  private long wantedRound;
+  private long rewoundRound;
+  private long sentMillis = Long.MIN_VALUE;
+  private long tripMillis;
+
+  /** Since when an answer has been owed, and since when somebody has been waiting for it. */
+  private long owedMillis = NEVER;
+
+  private long neededMillis = NEVER;
+  private long dueMillis = NEVER;
+
+  private @Nullable BaseContents base;
+  private @Nullable BaseUpload upload;
+  private long sinceBaseBytes;
+  private long baseNotBeforeMillis;
+
+  private Feed(KeeperLine line, Books books, CoverTag run, boolean opens, boolean mayBeOutdated) {
+    this.line = line;
+    this.books = books;
+    this.raft = books.raft();
+    this.term = raft.term();
+    this.run = run;
+    this.opens = opens;
+    this.mayBeOutdated = mayBeOutdated;
+    this.nonce = line.nonce();
+  }
+
+  /** Goes on with the run that covers the ledger. */
+  public static Feed resuming(KeeperLine line, Books books, CoverTag run) {
+    return new Feed(line, books, run, false, true);
+  }
+
+  /** {@code adrift} says that an operator has given up any later history. */
+  public static Feed opening(KeeperLine line, Books books, CoverTag run, boolean adrift) {
+    return new Feed(line, books, run, true, !adrift);
+  }
+
+  public void receive(KeeperFrame.Reply reply, long nowMillis) {
+    switch (reply) {
+      case KeeperFrame.Holdings found -> {
+        if (stage == Stage.SURVEYING && found.nonce() == nonce) {
+          heard(nowMillis);
+          holdings = found;
+          begin(found);
+        }
+      }
+      case KeeperFrame.Kept kept -> {
+        if (kept.run().equals(run) && kept.term() == term && isWriting()) {
+          receive(kept, nowMillis);
+        }
+      }
+      case KeeperFrame.Stored stored -> {
+        BaseContents done = upload == null ? null : upload.receive(stored);
+        if (done != null) {
+          base = done;
+          upload = null;
+          sinceBaseBytes = 0;
+          baseNotBeforeMillis = nowMillis + BASE_RETRY_MILLIS;
+        }
+      }
+      case KeeperFrame.Found _ -> {}
+    }
+  }
+
+  private boolean isWriting() {
+    return stage == Stage.OPENING || stage == Stage.FEEDING;
+  }
+
+  private void begin(KeeperFrame.Holdings found) {
+    KeptRun last = found.named();
+    KeptRun from = opens ? found.newest() : found.find(run);
+    if (last != null && line.obstacleTo(last) == Obstacle.WRONG_KEY) {
+      fail(Obstacle.WRONG_KEY); // A run under this key would take the place of the true one.
+    } else if (last != null && mayBeOutdated && last.committed().isAfter(raft.last())) {
+      stage = Stage.OUTDATED;
+    } else if (opens) {
+      boolean continues = from != null && adopt(from);
+      if (!continues) {
+        startFrom(books.applied());
+        beginBase();
+      }
+      CoverTag after = from == null ? CoverTag.NONE : from.tag();
+      Position start = raft.entriesAfter(sent, 0).previous();
+      open = new KeeperFrame.Open(run, term, after, line.label(run), start, continues);
+      stage = Stage.OPENING;
+    } else {
+      stage = from != null && adopt(from) ? Stage.FEEDING : Stage.SHUT;
+    }
+    sentMillis = Long.MIN_VALUE;
+  }
+
+  /** Takes that run's base and entries for its own, if this log follows on from them. */
+  private boolean adopt(KeptRun from) {
+    KeptRun.Base itsBase = from.base();
+    if (itsBase == null
+        || from.status() == KeptRun.Status.BROKEN
+        || line.obstacleTo(from) != null
+        || !raft.continuesFrom(from.committed())) {
+      return false;
+    }
+    try {
+      base = line.open(itsBase);
+    } catch (MalformedException e) {
+      return false;
+    }
+    startFrom(from.committed());
+    return true;
+  }
+
+  private void startFrom(Position position) {
+    sent = position.index();
+    committed = sent;
+    toldCommitted = sent;
+    raft.holdAfter(committed);
+  }
+
+  private void receive(KeeperFrame.Kept kept, long nowMillis) {
+    switch (kept.verdict()) {
+      case SHUT -> stage = Stage.SHUT;
+      case TAKEN -> stage = Stage.TAKEN;
+      case FULL -> fail(Obstacle.KEEPER_FULL);
+      case GAP -> {
+        if (kept.round() > rewoundRound) {
+          rewoundRound = round;
+          sent = Math.max(held, committed);
+        }
+      }
+      case HELD -> {
+        if (stage == Stage.OPENING || kept.held() > held || kept.round() > answeredRound) {
+          heard(nowMillis);
+        }
+        stage = Stage.FEEDING;
+        answeredRound = Math.max(answeredRound, kept.round());
+        held = Math.max(held, kept.held());
+        committed = Math.max(committed, kept.committed());
+        named |= kept.named();
+        sinceBaseBytes = kept.sinceBaseBytes();
+        raft.holdAfter(committed);
+      }
+    }
+  }
+
+  private void heard(long nowMillis) {
+    tripMillis = owedMillis == NEVER ? tripMillis : nowMillis - owedMillis;
+    owedMillis = NEVER;
+    neededMillis = NEVER;
+  }
+
+  private void fail(Obstacle why) {
+    stage = Stage.FAILED;
+    obstacle = why;
+  }
+
+  /** Sends what is due, and returns when more will be. */
+  public long step(long nowMillis) {
+    if (nowMillis - RETRY_MILLIS > dueMillis) {
+      // This host was the one that stalled, and the answer may be waiting to be read.
+      owedMillis = owedMillis == NEVER ? NEVER : nowMillis;
+      neededMillis = neededMillis == NEVER ? NEVER : nowMillis;
+    }
+    if (stage == Stage.SURVEYING) {
+      repeat(new KeeperFrame.Survey(nonce), nowMillis);
+    } else if (stage == Stage.OPENING) {
+      repeat(Objects.requireNonNull(open), nowMillis);
+    } else if (stage == Stage.FEEDING) {
+      append(nowMillis);
+    }
+    if (!isOver() && nowMillis >= silentMillis()) {
+      fail(Obstacle.KEEPER_SILENT);
+    }
+    if (isOver()) {
+      return NEVER;
+    }
+    dueMillis = Math.min(silentMillis(), nextSendMillis());
+    return stage == Stage.FEEDING ? Math.min(dueMillis, stepBase(nowMillis)) : dueMillis;
+  }
+
+  private long silentMillis() {
+    if (owedMillis == NEVER) {
+      return NEVER;
+    } else if (stage != Stage.FEEDING) {
+      return owedMillis + FIRST_PATIENCE_MILLIS;
+    }
+    long idle = owedMillis + LONG_PATIENCE_MILLIS;
+    return neededMillis == NEVER ? idle : Math.min(idle, neededMillis + PATIENCE_MILLIS);
+  }
+
+  private long nextSendMillis() {
+    if (owedMillis != NEVER) {
+      return sentMillis + RETRY_MILLIS;
+    }
+    return sentMillis
+        + (toldCommitted < books.applied().index() ? COMMIT_NEWS_MILLIS : REST_MILLIS);
+  }
+
+  private void repeat(KeeperFrame.Request request, long nowMillis) {
+    if (nowMillis >= sentMillis + RETRY_MILLIS) {
+      send(request, nowMillis);
+    }
+  }
+
+  private void send(KeeperFrame.Request request, long nowMillis) {
+    line.send(request);
+    sentMillis = nowMillis;
+    owedMillis = Math.min(owedMillis, nowMillis);
+  }
+
+  private void append(long nowMillis) {
+    if (!raft.reachesBackTo(sent)) {
+      stage = Stage.SHUT;
+      return;
+    }
+    long last = raft.last().index();
+    while (sent < last && raft.bytesBetween(Math.max(held, committed), sent) < WINDOW_BYTES) {
+      append(raft.entriesAfter(sent, APPEND_BYTES), nowMillis);
+    }
+    boolean baseWaits = upload != null && toldCommitted < books.applied().index() && sent == last;
+    if (round < wantedRound || nowMillis >= nextSendMillis() || baseWaits) {
+      append(raft.entriesAfter(sent, 0), nowMillis);
+    }
+    if (answeredRound < round) {
+      owedMillis = Math.min(owedMillis, nowMillis);
+    }
+    if (held < sent || answeredRound < wantedRound) {
+      neededMillis = Math.min(neededMillis, nowMillis);
+    }
+  }
+
+  private void append(EntryRun entries, long nowMillis) {
+    toldCommitted = books.applied().index();
+    sent = entries.last().index();
+    send(
+        new KeeperFrame.Append(run, term, line.seal(entries), toldCommitted, names, ++round),
+        nowMillis);
+  }
+
+  private long stepBase(long nowMillis) {
+    if (upload != null && upload.hasFailed()) {
+      upload = null;
+      baseNotBeforeMillis = nowMillis + BASE_RETRY_MILLIS;
+    }
+    if (upload == null && nowMillis >= baseNotBeforeMillis && needsBase()) {
+      beginBase();
+    }
+    return upload == null
+        ? NEVER
+        : upload.step(Math.min(committed, books.confirmedIndex()), nowMillis);
+  }
+
+  /** Bases are then at most a third of what is sent, and a restore replays little. */
+  private boolean needsBase() {
+    return base == null
+        || (named && sinceBaseBytes > Math.max(books.baseGapBytes(), 2 * base.stateBytes()));
+  }
+
+  private void beginBase() {
+    upload = new BaseUpload(line, books.store(), run, term, books.freeze(), base, books::wake);
+  }
+
+  /** Returns a round that is answered only if the run is open after this call. */
+  public long ask() {
+    wantedRound = round + 1;
+    return wantedRound;
+  }
+
+  public boolean hasAnswered(long askedRound) {
+    return answeredRound >= askedRound;
+  }
+
+  /** The turn that covers the ledger with this run is in force, so a start should load this one. */
+  public void name() {
+    if (!names) {
+      names = true;
+      var _ = ask();
+    }
+  }
+
+  /** The last entry that a restore is sure to find, or 0. */
+  public long keptIndex() {
+    return named ? held : 0;
+  }
+
+  /** Whether a ledger that began to wait for this run would not wait long. */
+  public boolean isLevel() {
+    return stage == Stage.FEEDING && base != null && raft.last().index() - held <= LEVEL_ENTRIES;
+  }
+
+  public CoverTag run() {
+    return run;
+  }
+
+  /** Whether this leader opened the run. */
+  public boolean opens() {
+    return opens;
+  }
+
+  public Stage stage() {
+    return stage;
+  }
+
+  public boolean isOver() {
+    return stage != Stage.SURVEYING && !isWriting();
+  }
+
+  public @Nullable Obstacle obstacle() {
+    return obstacle;
+  }
+
+  /** The keeper's last named run when this feed began, once that is known. */
+  public @Nullable KeptRun found() {
+    return holdings == null ? null : holdings.named();
+  }
+
+  /** How long the keeper last took to answer. */
+  public long tripMillis() {
+    return tripMillis;
+  }
+}

@@ -1,0 +1,114 @@
+package org.tidewater.replica.kept;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.ledger.config.Rules;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.MalformedException;
+import org.tidewater.replica.answer.KeeperStatus.Obstacle;
+import org.tidewater.replica.log.Entry;
+import org.tidewater.replica.log.EntryRun;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.port.Sealer;
+import org.tidewater.replica.wire.KeeperFrame;
+import org.tidewater.replica.wire.KeptRun;
+import org.tidewater.replica.wire.Route;
+
+/** One replica's way to its ledger's keeper. It seals all that goes there, bound to its place. */
+public final class KeeperLine {
+  /** What a sealed array is, so that none can pass for another. */
+  private enum Use {
+    LABEL,
+    ENTRY,
+    PART,
+    CONTENTS
+  }
+
+  private final Route route;
+  private final Sealer sealer;
+  private final Rules rules;
+  private final RandomGenerator random;
+
+  public KeeperLine(Route route, Sealer sealer, Rules rules, RandomGenerator random) {
+    this.route = route;
+    this.sealer = sealer;
+    this.rules = rules;
+    this.random = random;
+  }
+
+  void send(KeeperFrame.Request request) {
+    route.send(0, request);
+  }
+
+  long nonce() {
+    return random.nextLong();
+  }
+
+  byte[] label(CoverTag run) {
+    byte[] stamp = new ByteWriter().writeLong(rules.stamp()).toArray();
+    return sealer.seal(context(Use.LABEL, run.bits(), 0), stamp);
+  }
+
+  /** Why this replica could not read that run, or null. */
+  @Nullable Obstacle obstacleTo(KeptRun run) {
+    Optional<byte[]> stamp = sealer.open(context(Use.LABEL, run.tag().bits(), 0), run.label());
+    if (stamp.isEmpty()) {
+      return Obstacle.WRONG_KEY;
+    }
+    return new ByteReader(stamp.get()).readLong() == rules.stamp() ? null : Obstacle.OTHER_RULES;
+  }
+
+  EntryRun seal(EntryRun run) {
+    List<Entry> sealed = new ArrayList<>(run.entries().size());
+    for (Entry entry : run.entries()) {
+      sealed.add(new Entry(entry.term(), entry.index(), sealer.seal(context(entry), entry.body())));
+    }
+    return new EntryRun(run.previous(), sealed);
+  }
+
+  /** Like the other ways to open, it throws {@link MalformedException} for damage. */
+  EntryRun open(EntryRun run) {
+    List<Entry> plain = new ArrayList<>(run.entries().size());
+    for (Entry entry : run.entries()) {
+      plain.add(new Entry(entry.term(), entry.index(), open(context(entry), entry.body())));
+    }
+    return new EntryRun(run.previous(), plain);
+  }
+
+  byte[] sealPart(long bundle, int part, byte[] plain) {
+    return sealer.seal(context(Use.PART, bundle, part), plain);
+  }
+
+  byte[] openPart(long bundle, int part, byte[] sealed) {
+    return open(context(Use.PART, bundle, part), sealed);
+  }
+
+  KeptRun.Base seal(Position position, BaseContents contents) {
+    byte[] context = context(Use.CONTENTS, position.index(), position.term());
+    return new KeptRun.Base(position, contents.bundles(), sealer.seal(context, contents.toBytes()));
+  }
+
+  BaseContents open(KeptRun.Base base) {
+    byte[] context = context(Use.CONTENTS, base.position().index(), base.position().term());
+    return new ByteReader(open(context, base.contents())).read(BaseContents::read);
+  }
+
+  private byte[] open(byte[] context, byte[] sealed) {
+    return sealer
+        .open(context, sealed)
+        .orElseThrow(() -> new MalformedException("its seal is broken"));
+  }
+
+  private static byte[] context(Entry entry) {
+    return context(Use.ENTRY, entry.index(), entry.term());
+  }
+
+  private static byte[] context(Use use, long first, int second) {
+    return new ByteWriter(16).writeEnum(use).writeLong(first).writeInt(second).toArray();
+  }
+}

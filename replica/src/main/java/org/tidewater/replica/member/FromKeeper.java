@@ -1,0 +1,96 @@
+package org.tidewater.replica.member;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.replica.consensus.RaftContext;
+import org.tidewater.replica.kept.Comeback;
+import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.log.EntryRun;
+import org.tidewater.replica.log.LedgerImage;
+import org.tidewater.replica.log.Lineage;
+import org.tidewater.replica.log.Position;
+import org.tidewater.replica.rejoin.Fork;
+import org.tidewater.replica.rejoin.Rejoin;
+import org.tidewater.replica.wire.KeptRun;
+
+/** Lets a {@link Comeback} see a starting replica's peers, and add to its log. */
+final class FromKeeper implements Comeback.Replica {
+  private final RaftContext context;
+  private final AppliedLog log;
+  private final Rejoin rejoin;
+  private final boolean firstStart;
+  private final Consumer<String> diverge;
+  private final Runnable wake;
+
+  FromKeeper(
+      RaftContext context,
+      AppliedLog log,
+      Rejoin rejoin,
+      boolean firstStart,
+      Consumer<String> diverge,
+      Runnable wake) {
+    this.context = context;
+    this.log = log;
+    this.rejoin = rejoin;
+    this.firstStart = firstStart;
+    this.diverge = diverge;
+    this.wake = wake;
+  }
+
+  @Override
+  public Position applied() {
+    return log.applied();
+  }
+
+  @Override
+  public Comeback.@Nullable Disks disks() {
+    boolean hasReferee = log.ledger().recovery().protection().referee() != null;
+    return rejoin.disks(hasReferee, context.clock().monotonicMillis());
+  }
+
+  @Override
+  public void willLoad(int term) {
+    rejoin.skipTermsAfter(term);
+    log.raft().start(rejoin.highestTerm());
+  }
+
+  @Override
+  public boolean isForkedFrom(Position position, Lineage lineage) {
+    return Fork.isShownBy(position, lineage, log.applied());
+  }
+
+  @Override
+  public void install(LedgerImage image, Runnable done) {
+    context
+        .store()
+        .install(
+            image,
+            replay -> {
+              log.adopt(replay);
+              done.run();
+              wake.run();
+            });
+  }
+
+  @Override
+  public boolean absorb(EntryRun entries, long committed) {
+    EntryBody.checkRules(entries, log.ledger());
+    boolean joined = log.raft().absorb(entries, committed);
+    log.applyCommitted();
+    return joined;
+  }
+
+  @Override
+  public void forked() {
+    diverge.accept(Fork.REASON);
+  }
+
+  @Override
+  public void settled(@Nullable KeptRun run) {
+    if (run == null && !firstStart && rejoin.bestLast().equals(Position.START)) {
+      // If the keeper has a run after all, no entry that is logged here must pass for one of its.
+      rejoin.skipTermsAfter(0);
+    }
+    rejoin.keeperSettled(run);
+  }
+}

@@ -1,0 +1,118 @@
+package org.tidewater.replica.member;
+
+import java.util.function.Consumer;
+import org.tidewater.ledger.operate.Protection;
+import org.tidewater.replica.consensus.RaftContext;
+import org.tidewater.replica.log.Vote;
+import org.tidewater.replica.wire.PeerMessage;
+
+/**
+ * What may leave the ledger: whatever comes from books that a majority has {@linkplain Confirmation
+ * confirmed}, and that are <em>cleared</em>. Those of a covered ledger are cleared once the keeper
+ * has them, which only the leader hears. None are between a turn and its grant.
+ */
+public final class Gate {
+  private static final int RETRY_MILLIS = 50;
+  private static final long NONE = -1;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final RaftContext context;
+  private final AppliedLog log;
+  private final Confirmation confirmation;
+  private final Runnable wake;
+  private final HeldAnswers held = new HeldAnswers();
+  private final long[] told;
+  private long cleared = NONE;
+  private long askMillis = NEVER;
+
+  Gate(RaftContext context, AppliedLog log, Confirmation confirmation, Runnable wake) {
+    this.context = context;
+    this.log = log;
+    this.confirmation = confirmation;
+    this.wake = wake;
+    this.told = new long[context.size()];
+  }
+
+  /** The last entry that is cleared, though it may be yet to be confirmed. */
+  public long clearedIndex() {
+    Protection protection = log.ledger().recovery().protection();
+    if (!protection.isCovered() && protection.isInForce() && protection.haltedBy() == null) {
+      cleared = Math.max(cleared, log.applied().index());
+    }
+    return cleared;
+  }
+
+  /** The last entry whose results may leave. */
+  public long index() {
+    return Math.min(confirmation.index(), clearedIndex());
+  }
+
+  /** Whether the books may be shown as they stand. */
+  public boolean isOpen() {
+    return confirmation.isWhole() && clearedIndex() >= log.applied().index();
+  }
+
+  /**
+   * Tells {@code done} whether the books as they now stand could be shown by that time. It may run
+   * inside this call.
+   */
+  public void await(long deadlineMillis, Consumer<Boolean> done) {
+    long index = log.applied().index();
+    confirmation.await(
+        deadlineMillis,
+        confirmed -> {
+          if (!confirmed || (clearedIndex() >= index && held.lastIndex() == NONE)) {
+            done.accept(confirmed);
+          } else {
+            held.add(index, deadlineMillis, done);
+            wake.run();
+          }
+        });
+  }
+
+  /** At a leader: the keeper has this entry, under a turn that is in force. */
+  public void clear(long index) {
+    cleared = Math.max(cleared, Math.min(index, log.applied().index()));
+    held.releaseThrough(clearedIndex());
+    for (int peer = 0; peer < told.length; peer++) {
+      if (peer != context.self() && told[peer] < cleared && log.raft().attends(peer)) {
+        tell(peer);
+      }
+    }
+  }
+
+  private void tell(int peer) {
+    told[peer] = cleared;
+    context.peers().send(peer, new PeerMessage.Cleared(cleared, false));
+  }
+
+  void receive(int peer, PeerMessage.Cleared news) {
+    cleared = Math.max(cleared, news.index());
+    if (news.asks()) {
+      log.raft().attend(peer);
+      tell(peer);
+    }
+  }
+
+  /** {@code leader} is the ready one, or nobody. */
+  void step(long nowMillis, int leader) {
+    held.releaseThrough(clearedIndex());
+    held.expire(nowMillis);
+    if (held.lastIndex() == NONE || leader == Vote.NOBODY || leader == context.self()) {
+      askMillis = NEVER;
+    } else if (askMillis == NEVER || nowMillis >= askMillis) {
+      askMillis = nowMillis + RETRY_MILLIS;
+      context.peers().send(leader, new PeerMessage.Cleared(cleared, true));
+    }
+  }
+
+  /** For other books, or none. */
+  void reset() {
+    askMillis = NEVER;
+    held.expire(NEVER);
+  }
+
+  long dueMillis() {
+    return Math.min(askMillis, held.dueMillis());
+  }
+}

@@ -1,0 +1,271 @@
+package org.tidewater.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.replica.Rig.BUYER;
+import static org.tidewater.replica.Rig.CSD;
+import static org.tidewater.replica.Rig.RESERVE;
+import static org.tidewater.replica.Rig.SELLER;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.answer.KeeperStatus.Obstacle;
+import org.tidewater.replica.answer.KeeperStatus.State;
+
+/** Ledgers that start on empty or old disks, with a keeper to ask. */
+class ComebackTest extends KeptNetwork {
+  private void awaitBlocked(LedgerName ledger, Obstacle obstacle) {
+    rig.runUntil(() ->
+        rig.group(ledger).stream().allMatch(one -> one.replica().keeper().obstacle() == obstacle));
+  }
+
+  private void acceptLoss(LedgerName ledger) {
+    assertThat(rig.leader(ledger).replica().vouchForDisk()).isFalse();
+    assertThat(rig.leader(ledger).replica().acceptLoss()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"seller", "buyer", "csd"})
+  void aLedgerThatIsWipedInTheMiddleOfATradeLosesNothing(String name) {
+    LedgerName ledger = new LedgerName(name);
+    open(ledger, "local");
+    Orders.trade(rig, "open");
+    rig.run(12);
+    wipe(ledger);
+
+    assertHas(ledger, "local");
+    Orders.awaitStatus(rig, SELLER, "open", Status.SETTLED);
+    Orders.awaitStatus(rig, BUYER, "open", Status.SETTLED);
+    assertThat(rig.leader(ledger).replica().inspect().health(rig.wallMillis()).alarms()).isEmpty();
+  }
+
+  @Test
+  void neighboursThatAreWipedTogetherLoseNothing() {
+    assertTrades("before");
+    List.of(SELLER, BUYER, CSD).forEach(this::wipe);
+    List.of(SELLER, BUYER, CSD).forEach(ledger -> assertHas(ledger, "main"));
+    assertTrades("after");
+  }
+
+  @Test
+  void itComesBackFromLaterBasesWithItsHistory() {
+    Orders.write(rig, rig.leader(CSD), "issue-", 4_000);
+    assertThat(keeper.vault.of(CSD, "base")).hasSizeGreaterThan(2);
+    wipe(CSD);
+
+    assertHas(CSD, "main");
+    for (Machine machine : rig.group(CSD)) {
+      Ledger books = machine.replica().inspect();
+      assertThat(IntStream.range(0, 4_000)).allMatch(i -> Orders.has(books, "issue-" + i));
+    }
+    restart(CSD);
+    assertHas(CSD, "main");
+  }
+
+  @Test
+  void machinesThatGoBackToASnapshotAreBroughtForward() {
+    Runnable rollBack = snapshot(SELLER);
+    open(SELLER, "later");
+    rollBack.run();
+    assertHas(SELLER, "later");
+  }
+
+  @Test
+  void theyWaitForAKeeperThatCoveredThem() {
+    Runnable rollBack = snapshot(SELLER);
+    open(SELLER, "later");
+    keeper.stop();
+    rollBack.run();
+    awaitBlocked(SELLER, Obstacle.KEEPER_SILENT);
+    assertServesNobody(SELLER);
+
+    keeper.start();
+    assertHas(SELLER, "later");
+  }
+
+  @Test
+  void anOperatorCanVouchInThePlaceOfAKeeperThatIsGone() {
+    open(SELLER, "local");
+    keeper.kill();
+    restart(SELLER);
+    awaitBlocked(SELLER, Obstacle.KEEPER_SILENT);
+    rig.group(SELLER).forEach(machine -> assertThat(machine.replica().vouchForDisk()).isTrue());
+    await(SELLER, State.UNCOVERED);
+    assertTrades("after");
+  }
+
+  @Test
+  void aPowerCutOfEverythingNeedsNoOperator() {
+    open(SELLER, "local");
+    keeper.kill();
+    keeper.start();
+    ALL.forEach(this::restart);
+    ALL.forEach(ledger -> assertHas(ledger, "main"));
+    assertTrades("after");
+  }
+
+  @Test
+  void booksThatLackAnUncoveredSpellHaltUntilAnOperatorGivesItUp() {
+    open(SELLER, "kept");
+    keeper.cutOff.add(SELLER);
+    open(SELLER, "lost");
+    wipe(SELLER);
+    keeper.cutOff.clear();
+    awaitBlocked(SELLER, Obstacle.OUTDATED);
+    assertServesNobody(SELLER);
+    restart(SELLER);
+    awaitBlocked(SELLER, Obstacle.OUTDATED);
+
+    acceptLoss(SELLER);
+    assertHas(SELLER, "kept");
+    assertTrades("after");
+  }
+
+  @Test
+  void soDoThoseFromABrokenRun() {
+    open(SELLER, "kept");
+    rig.run(500);
+    keeper.kill();
+    keeper.start();
+    wipe(SELLER);
+    awaitBlocked(SELLER, Obstacle.BROKEN_RUN);
+    assertServesNobody(SELLER);
+
+    acceptLoss(SELLER);
+    assertHas(SELLER, "kept");
+  }
+
+  @Test
+  void theCashRootAsksItsOperatorAndEveryNeighbourAndLosesNothing() {
+    assertTrades("before");
+    open(RESERVE, "local");
+    wipe(RESERVE);
+    awaitBlocked(RESERVE, Obstacle.NO_REFEREE);
+    acceptLoss(RESERVE);
+    assertHas(RESERVE, "local");
+    assertTrades("after");
+
+    // It has forgotten its children's tags, and they take new ones.
+    keeper.stop();
+    keeper.start();
+    open(SELLER, "turned");
+    await(SELLER, State.COVERED);
+    wipe(SELLER);
+    assertHas(SELLER, "turned");
+  }
+
+  @Test
+  void aWrongKeyIsNamedAndDisturbsNothing() {
+    open(SELLER, "local");
+    rig.group(SELLER).forEach(machine -> machine.useKey("another"));
+    wipe(SELLER);
+    awaitBlocked(SELLER, Obstacle.WRONG_KEY);
+
+    rig.group(SELLER).forEach(machine -> machine.useKey(SELLER.value()));
+    restart(SELLER);
+    assertHas(SELLER, "local");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log", "base"})
+  void aDamagedRunIsNamedAndNeverServed(String kind) {
+    open(SELLER, "local");
+    rig.run(500);
+    byte[] record = keeper.vault.of(SELLER, kind).getLast().getLast();
+    record[record.length - 1] ^= 1;
+    wipe(SELLER);
+    awaitBlocked(SELLER, Obstacle.DAMAGED_RUN);
+    assertServesNobody(SELLER);
+    assertThat(rig.group(SELLER)).noneMatch(machine -> machine.replica().vouchForDisk());
+
+    record[record.length - 1] ^= 1;
+    assertHas(SELLER, "local");
+  }
+
+  @Test
+  void aKeeperThatHoldsNothingDoesNotMakeANewLedgerOfIt() {
+    keeper.kill();
+    keeper.vault.files.clear();
+    keeper.start();
+    wipe(SELLER);
+    rig.run(10_000);
+    assertServesNobody(SELLER);
+  }
+
+  @Test
+  void aRestoreThatIsInterruptedAtAnyMomentLosesNothing() {
+    for (int millis = 0; millis < 120; millis += 3) {
+      open(SELLER, "local-" + millis);
+      wipe(SELLER);
+      rig.run(millis);
+      restart(SELLER);
+      assertHas(SELLER, "local-" + millis);
+    }
+  }
+
+  @Test
+  void oldMachinesThatStillRunAreShutOut() {
+    open(SELLER, "local");
+    List<Machine> old = rig.replaceBeside(SELLER);
+    assertHas(SELLER, "local");
+    rig.run(3_000);
+
+    for (Machine machine : old) {
+      assertThat(rig.submit(machine, Orders.open("late"))).isEqualTo(Rig.failed(Failure.WITHHELD));
+      assertThat(machine.replica().keeper().state()).isEqualTo(State.HALTED);
+    }
+    open(SELLER, "new");
+  }
+
+  @Test
+  void twoOfThreeGoOnAfterOneOfThemRestartsEvenWithAnEmptyDisk() {
+    List<Machine> followers = rig.followers(SELLER);
+    followers.getFirst().paused = true;
+    open(SELLER, "local");
+    rig.leader(SELLER).kill();
+    followers.getLast().restartWith(new MemoryDisk());
+    followers.getFirst().paused = false;
+    assertHas(SELLER, "local");
+  }
+
+  @Test
+  void theyDoNotIfTheLedgerWasUncovered() {
+    keeper.cutOff.add(SELLER);
+    open(SELLER, "local");
+    List<Machine> followers = rig.followers(SELLER);
+    rig.leader(SELLER).kill();
+    followers.getLast().restartWith(followers.getLast().disk);
+    keeper.cutOff.clear();
+    rig.run(20_000);
+    assertThat(rig.findLeader(SELLER)).isNull();
+  }
+
+  @Test
+  void aLedgerThatRestartsWholeServesWhileItsOtherParentIsAway() {
+    rig.group(CSD).forEach(Machine::kill);
+    restart(SELLER);
+    rig.run(5_000);
+    open(SELLER, "served");
+  }
+
+  @Test
+  void ifItsRefereeIsAwayItNeedsAnOperatorsWord() {
+    rig.group(RESERVE).forEach(Machine::kill);
+    restart(SELLER);
+    rig.run(5_000);
+    assertServesNobody(SELLER);
+
+    assertThat(rig.leader(SELLER).replica().vouchForDisk()).isTrue();
+    open(SELLER, "vouched");
+    rig.group(RESERVE).forEach(Machine::start);
+    rig.run(10_000);
+    wipe(SELLER);
+    assertHas(SELLER, "vouched");
+  }
+}

@@ -1,0 +1,78 @@
+package org.tidewater.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.KeeperStatus;
+import org.tidewater.replica.answer.KeeperStatus.State;
+
+/** The two roots and two funded institutions, all covered by one keeper. */
+abstract class KeptNetwork {
+  static final List<LedgerName> ALL = List.of(Rig.CSD, Rig.RESERVE, Rig.SELLER, Rig.BUYER);
+
+  final Rig rig = Orders.funded(Rig.keptNetwork(1));
+  final RigKeeper keeper = rig.keeper;
+
+  KeptNetwork() {
+    ALL.forEach(ledger -> await(ledger, State.COVERED));
+  }
+
+  KeeperStatus status(LedgerName ledger) {
+    Machine leader = rig.findLeader(ledger);
+    return leader == null ? KeeperStatus.NONE : leader.replica().keeper();
+  }
+
+  void await(LedgerName ledger, State state) {
+    rig.runUntil(() -> status(ledger).state() == state);
+  }
+
+  /** Work that no neighbour hears of. */
+  void open(LedgerName ledger, String account) {
+    rig.runUntil(() -> rig.findLeader(ledger) != null && rig.findLeader(ledger).replica().isOpen());
+    rig.commit(rig.leader(ledger), Orders.open(account));
+  }
+
+  void assertHas(LedgerName ledger, String... accounts) {
+    await(ledger, State.COVERED);
+    rig.assertAgreed(ledger);
+    List<AccountPath> found =
+        Rig.valueOf(rig.read(rig.leader(ledger), books -> books.accounts(null, null, 10_000)));
+    assertThat(found).map(AccountPath::value).contains(accounts);
+  }
+
+  void assertTrades(String reference) {
+    Orders.trade(rig, reference);
+    Orders.awaitStatus(rig, Rig.SELLER, reference, Status.SETTLED);
+    Orders.awaitStatus(rig, Rig.BUYER, reference, Status.SETTLED);
+  }
+
+  void assertServesNobody(LedgerName ledger) {
+    for (Machine machine : rig.group(ledger)) {
+      assertThat(rig.submit(machine, Orders.open("late"))).isInstanceOf(Answer.Failed.class);
+      assertThat(rig.read(machine, Ledger::nowMillis)).isInstanceOf(Answer.Failed.class);
+      assertThat(machine.replica().readAsItStands(Ledger::nowMillis))
+          .isInstanceOf(Answer.Failed.class);
+    }
+  }
+
+  void wipe(LedgerName ledger) {
+    rig.group(ledger).forEach(machine -> machine.restartWith(new MemoryDisk()));
+  }
+
+  void restart(LedgerName ledger) {
+    rig.group(ledger).forEach(machine -> machine.restartWith(machine.disk));
+  }
+
+  /** Returns what puts the machines back to this moment. */
+  Runnable snapshot(LedgerName ledger) {
+    rig.run(2_000);
+    List<Machine> group = rig.group(ledger);
+    List<MemoryDisk> disks = group.stream().map(machine -> machine.disk.backup()).toList();
+    return () -> group.forEach(machine -> machine.restartWith(disks.get(group.indexOf(machine))));
+  }
+}
