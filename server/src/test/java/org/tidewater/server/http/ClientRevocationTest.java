@@ -68,6 +68,10 @@ class ClientRevocationTest {
 
   @Test
   void aNewClientAsksTheOthersBeforeItSendsItsToken() throws Exception {
+    assertARevokedReplicaHearsNoToken();
+  }
+
+  private void assertARevokedReplicaHearsNoToken() throws Exception {
     revokeStolen();
     List<String> addresses = new ArrayList<>(rig.profile().addresses());
     addresses.set(0, impostor(stolen));
@@ -89,7 +93,7 @@ class ClientRevocationTest {
         "subject=CN = test\r\n-----BEGIN %s-----\r\n%s\r\n-----END %1$s-----"
             .formatted(label, Base64.getMimeEncoder().encodeToString(bytes.toByteArray())));
 
-    aNewClientAsksTheOthersBeforeItSendsItsToken();
+    assertARevokedReplicaHearsNoToken();
   }
 
   @Test
