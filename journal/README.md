@@ -79,6 +79,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Loosened checks of replicas](loosened-checks-of-replicas.md) | What do the checks of recovery, clocks and slow disks demand now? |
 | [Loosened checks](loosened-checks.md) | Which checks were changed after they failed, and what do they demand now? |
 | [The rigs apart from the node](rigs-apart.md) | How are the test rigs kept out of the jar that holds money, and which checks stay twice? |
+| [Quick CI](quick-ci.md) | How do all the checks run in a quarter of an hour? |
 | [Bugs](bugs.md) | Which real bugs were found, and by what? Those since 0.2.0 have [a page each](bugs) |
 | [What the fixes of 0.3.0 cost](cost-of-the-fixes.md) | Did they slow a trade, and what do they refuse? |
 | [Limits](limits.md) | Which faults break no promise, and why? |
