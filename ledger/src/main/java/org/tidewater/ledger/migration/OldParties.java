@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -108,11 +110,13 @@ final class OldParties {
   }
 
   private static void crowdedOut(Transcript old, List<Long> asking) {
-    old.listSince(2, Long.BYTES);
     if (old.version() < 3) {
+      List<Long> waiting = old.version() == 1 ? List.of() : old.in().readList(ByteReader::readLong);
+      Set<Long> asked = new TreeSet<>(asking);
+      old.writeNumbers(waiting.stream().filter(number -> !asked.contains(number)).toList());
       old.writeNumbers(asking);
     } else {
-      old.list(Long.BYTES);
+      old.list(Long.BYTES).list(Long.BYTES);
     }
     old.bytesSince(3, Long.BYTES);
   }
