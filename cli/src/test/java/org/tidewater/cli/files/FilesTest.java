@@ -154,7 +154,7 @@ class FilesTest {
                     .getQty()
                     .getUnit())
         .containsExactly("block/a=60", "block/b=40");
-    FileClient.Answer whole = live.client(BIRCH).files().holdings(Map.of("limit", "2")).join();
+    FileClient.Answer whole = live.client(BIRCH).files().holdings(Map.of()).join();
     var all = MxSemt00200111.parse(whole.text()).getSctiesBalCtdyRpt();
     assertThat(all.getPgntn().isLastPgInd()).isTrue();
     assertThat(all.getSubAcctDtls())

@@ -89,7 +89,7 @@ class SnapshotsTest {
               try (InputStream stream = client.snapshots().holdings(null).join()) {
                 return List.of(
                     new String(stream.readAllBytes(), UTF_8),
-                    client.files().holdings(Map.of("limit", "2")).join().text());
+                    client.files().holdings(Map.of()).join().text());
               }
             })) {
       assertThat(statement).contains("<LastPgInd>true<");

@@ -214,7 +214,7 @@ public enum Endpoint {
               "ignore_columns");
 
       case ADVICES -> List.of("after", "limit", "client", "consistency");
-      case HOLDINGS -> List.of("account", "limit");
+      case HOLDINGS -> List.of("account");
       case ALIAS -> List.of("account");
       case STATEMENT -> List.of("account", "asset", "from", "to", "format", "consistency");
       case AUDIT, CONDITION -> List.of("consistency");
