@@ -27,17 +27,20 @@ No peer can dispute what it never computes, so damage that was only read, sent o
 We first guarded rows, pages and indexes. A test that flips a bit in every element of every array of a ledger then found five more classes, and a table of balances that could hang a search.
 Taking the parity bit of the index of outcomes from its fingerprint doubled its needless page reads and failed `PageIndexTest`, so those bits are kept beside it.
 
-Still open:
+Plain Java objects came last. The limits, the clock, suspensions and alarms are small, so the digest takes them in afresh whenever an answer is released, and a peer has thus confirmed the values that the read went by.
+Credentials and links are too many for that, so each has a checksum.
 
-- **Plain Java objects**: limits, credentials, link positions, waiting lines, a block's resolved legs, and every table's own counters and references. They have no one place where they are written or read, so each field would need its own check,
-  and Java code cannot check a reference or an object's header at all. Running every read on two replicas would cover them. It is not built, and would not cover copies, or reads of the books as they stand.
-- **One figure read by its key**, which does not verify its table. A rehearsal, a waiter's cause or a posting's running balance can show a damaged balance until the next list of it or snapshot.
-- **An answer after its check**, which no check in the ledger can see. That needs memory that corrects its errors.
-- [A copy that no peer has confirmed](unconfirmed-copy.md).
+| Weighed, and not built | Why |
+|---|---|
+| Run each read on a second replica too | Both must be at one entry, and a busy group never is. Holding a follower there would stall its applying for a round trip at each read |
+| Log each read, so that its answer enters the digest | Every fresh read would cost a sync on a majority and run three times, and a read would change the books |
+
+What is left is among the [assumptions](../../docs/assumptions.md#memory): waiting lines and each table's own counters and references, one figure that is read by its key, and an answer after its check.
+Java code cannot check a reference or an object's header at all. [Copies](unconfirmed-copy.md) have their own page.
 
 ## Test
 
-`ConfirmationTest`, `UnconfirmedBooksTest`, `FiguresTest`, `DamagedMemoryTest` and `DivergenceTest.theOneThatDiffersGivesNoAnswerFirst`. `KnownIssuesTest.damageThatNoEntryHasMetIsNotRead`, in `replica`, changes a limit to show what is left, and is expected to fail.
+`ConfirmationTest`, `UnconfirmedBooksTest`, `FiguresTest`, `DamagedMemoryTest` and `DivergenceTest.theOneThatDiffersGivesNoAnswerFirst`. `ConfirmationTest.damageThatNoEntryHasMetIsNotRead` changes a limit.
 
 ## Cost
 

@@ -15,14 +15,23 @@ Only a replica that has applied the same entries can confirm books. The taker ha
 
 ## Fix
 
-None that closes it.
+When no peer has answered in 3 s, the giver replays its own snapshot and log into a second ledger (`DiskReplay`), and compares digests. Damage to its memory cannot have reached what it logged.
+If they differ it stops as diverged, and a restart mends it.
 
 | Tried or weighed | Result |
 |---|---|
 | Refuse the copy | Failed 8 of 390 tests. A group with one sound replica never recovered, and neither did two sound ones of three |
 | Verify every flat table as the copy is written | Kept. Damage to a table ends the giver's process, and no copy leaves. But an entry that has read a damaged plain object writes its wrong results with sound checksums |
-| Give the snapshot and the log from the giver's disk, for the taker to apply | Not built. The store reads its log only at a start, a copy holds all its entries in memory, and a snapshot is not confirmed before it is written either |
+| Give the snapshot and the log, for the taker to replay | Not built. A copy holds all its entries in memory, and a log grows to between 128 and 512 MiB, where a replica retains at most 64. The taker would also apply them all in one turn of its loop |
+| The giver replays them | Kept. It is the same computation, but reads a segment at a time, in the background, and changes no message |
+| Write only confirmed snapshots | Not built. A diverged replica would pin the log that it shares with the other ledgers of its host. A snapshot holds the running digest, so it is wrong only if it was taken during the few entries that nobody confirmed |
+
+## Cost
+
+None while a peer confirms. Otherwise the copy waits as long as a start would take, the host writes no snapshot meanwhile, and the giver holds a second ledger, as a taker does.
+A copy is now encoded after it is cleared, and not beside that, so that its bytes and the second ledger are never on the heap together.
 
 ## Test
 
-`ConfirmationTest.aDamagedTableEndsItsProcessAndIsNotCopied`. `wrongBooksAreNotCopiedThoughTheOnlyPeerThatCouldDisputeThemIsGone` shows what is left, and is expected to fail.
+`ConfirmationTest.wrongBooksAreNotCopiedThoughTheOnlyPeerThatCouldDisputeThemIsGone`, `aDiskConfirmsACopyFromItsSnapshotAndTheLogAfterIt` and `aDamagedTableEndsItsProcessAndIsNotCopied`.
+What is left is among the [assumptions](../../docs/assumptions.md#memory).

@@ -123,9 +123,12 @@ public final class Ledger {
     return parts.context.limits();
   }
 
-  /** Of all that it has given out. Replicas that have applied the same entries have the same. */
+  /**
+   * Of all that it has given out, and of its settings as they stand. Replicas that have applied the
+   * same entries have the same, so a peer confirms the settings that a read went by.
+   */
   public long digest() {
-    return parts.digest.value();
+    return parts.digest.value() ^ parts.context.settingsDigest();
   }
 
   /** The log's clock, which never goes back. */

@@ -1,6 +1,8 @@
 package org.tidewater.ledger;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
@@ -21,11 +23,19 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.access.Credentials;
+import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.CredentialName;
+import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.table.DamagedMemoryError;
 import org.tidewater.ledger.tape.FrozenTape;
 import org.tidewater.ledger.tape.Shelf;
@@ -75,6 +85,53 @@ class DamagedMemoryTest {
     assertThat(wrong).isEmpty();
     assertThat(caught).contains("Rows.pages", "Tape.tail", "AccountNames.pages", "Outbox.starts");
     assertThat(reads.stream().map(Supplier::get).toList()).isEqualTo(sound);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"acknowledged", "received"})
+  void aDamagedPositionOfALinkIsNotStatedOrCopied(String position)
+      throws ReflectiveOperationException {
+    trade();
+    Ledger ledger = net.ledgers.get("alpha");
+    for (Link link : ledger.links().all()) {
+      field(link, position).setLong(link, field(link, position).getLong(link) ^ 4);
+    }
+
+    assertThatThrownBy(() -> ledger.balances(new BalanceQuery(null, null, null, 5, null, 99)))
+        .isInstanceOf(DamagedMemoryError.class);
+    assertThatThrownBy(ledger::snapshot).isInstanceOf(DamagedMemoryError.class);
+  }
+
+  /** A record's fields cannot be set, so the damaged one is built beside its old checksum. */
+  @Test
+  void aRevokedCredentialThatDamageRevivesAdmitsNobody() throws ReflectiveOperationException {
+    Ledger ledger = net.ledgers.get("alpha");
+    String token = "d".repeat(64);
+    Grant grant =
+        new Grant(
+            new CredentialName("desk"), new ClientId("desk"), Rights.READER, Subtree.WHOLE, token);
+    ledger.apply(net.nowMillis + 1, new Access.Issue(grant));
+    ledger.apply(net.nowMillis + 1, new Access.Revoke(grant.name()));
+    Credentials credentials = ledger.credentials();
+    @SuppressWarnings("unchecked")
+    var byToken = (Map<String, Object>) field(credentials, "byToken").get(credentials);
+    Object sound = requireNonNull(byToken.get(token));
+    var constructor = sound.getClass().getDeclaredConstructors()[0];
+    constructor.setAccessible(true);
+    byToken.put(
+        token,
+        constructor.newInstance(
+            new Credentials.Issued(grant, net.nowMillis + 1, 0),
+            field(sound, "checksum").get(sound)));
+
+    assertThatThrownBy(() -> credentials.findByToken(token)).isInstanceOf(DamagedMemoryError.class);
+    assertThatThrownBy(credentials::all).isInstanceOf(DamagedMemoryError.class);
+  }
+
+  private static Field field(Object owner, String name) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
   }
 
   /** It leaves outcomes, open and short sales, locks, and messages that nobody has taken. */

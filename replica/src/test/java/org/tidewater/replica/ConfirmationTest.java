@@ -9,10 +9,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.table.DamagedMemoryError;
+import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.ReplicaStatus.Phase;
 import org.tidewater.replica.wire.LinkFrame;
@@ -31,6 +32,21 @@ class ConfirmationTest {
     assertThat(rig.submit(odd, Orders.open("main"))).isEqualTo(Rig.failed(Failure.UNKNOWN_OUTCOME));
     assertThat(odd.status().phase()).isEqualTo(Phase.DIVERGED);
     rig.commit(rig.leader(Rig.CSD), Orders.issue("later", Orders.SHARE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void damageThatNoEntryHasMetIsNotRead(boolean leads) {
+    Rig rig = Rig.alone(3);
+    Machine odd = leads ? rig.leader(Rig.CSD) : rig.followers(Rig.CSD).getFirst();
+    Machine sound = rig.followers(Rig.CSD).getLast();
+    odd.replica().inspect().limitMemory(12_345);
+
+    assertThat(rig.<Integer>read(odd, books -> books.limits().memoryMib()))
+        .isNotEqualTo(new Answer.Ok<>(12_345));
+    rig.submit(sound, Orders.open("next"));
+    rig.runUntil(() -> odd.status().phase() == Phase.DIVERGED);
+    rig.commit(sound, Orders.open("later"));
   }
 
   @Test
@@ -183,7 +199,23 @@ class ConfirmationTest {
     assertThat(rig.runUntil(() -> taker.status().appliedIndex() >= leader.status().appliedIndex()))
         .isLessThan(4_000);
     rig.commit(leader, Orders.open("later"));
-    assertThat(leader.warnings).anyMatch(text -> text.contains("no peer is there to confirm"));
+    assertThat(leader.warnings)
+        .anyMatch(text -> text.contains("to confirm, though its own disk does"));
+  }
+
+  @Test
+  void aDiskConfirmsACopyFromItsSnapshotAndTheLogAfterIt() {
+    Rig rig = Rig.alone(3);
+    Machine leader = rig.leader(Rig.CSD);
+    Machine gone = rig.followers(Rig.CSD).getFirst();
+    Machine taker = leftBehind(rig, rig.followers(Rig.CSD).getLast());
+    for (int round = 0; !leader.disk.list().contains("snapshot-" + Rig.CSD); round++) {
+      Orders.write(rig, leader, "more-" + round, 100);
+    }
+    applyUnconfirmed(rig, leader, gone);
+
+    rig.runUntil(() -> taker.status().appliedIndex() >= leader.status().appliedIndex());
+    assertThat(leader.warnings).anyMatch(text -> text.contains("though its own disk does"));
   }
 
   @Test
@@ -208,7 +240,6 @@ class ConfirmationTest {
   }
 
   @Test
-  @ExpectedToFail(value = "unconfirmed-copy", withExceptions = AssertionError.class)
   void wrongBooksAreNotCopiedThoughTheOnlyPeerThatCouldDisputeThemIsGone() {
     Rig rig = Rig.alone(3);
     Machine odd = rig.leader(Rig.CSD);
@@ -220,6 +251,14 @@ class ConfirmationTest {
 
     assertThat(taker.replica().inspect().accounts(null, null, 9))
         .noneMatch(path -> path.value().equals("unlogged"));
+    assertThat(odd.warnings).anyMatch(text -> text.contains("differs from its own log's"));
+
+    odd.kill();
+    odd.restartWith(odd.disk);
+    gone.paused = false;
+    rig.run(10_000);
+    rig.commit(taker, Orders.open("later"));
+    rig.assertAgreed(Rig.CSD);
   }
 
   /** It stays cut off, and will need a copy. */

@@ -74,17 +74,6 @@ class KnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "diverged-answers-first", withExceptions = AssertionError.class)
-  void damageThatNoEntryHasMetIsNotRead() {
-    Rig rig = Rig.alone(3);
-    Machine odd = rig.leader(Rig.CSD);
-    odd.replica().inspect().limitMemory(12_345);
-
-    assertThat(rig.<Integer>read(odd, books -> books.limits().memoryMib()))
-        .isNotEqualTo(new Answer.Ok<>(12_345));
-  }
-
-  @Test
   @ExpectedToFail(value = "restart-needs-parents", withExceptions = AssertionError.class)
   void aGroupThatRestartsWholeServesWhileAParentIsDown() {
     Rig rig = Orders.funded(Rig.network(1));

@@ -18,6 +18,8 @@ import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.Damage;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /** The credentials issued here. Those in a server's own file are not among them. */
 public final class Credentials {
@@ -35,15 +37,29 @@ public final class Credentials {
       return revokedMillis != 0;
     }
 
+    private int checksum() {
+      ByteWriter out = new ByteWriter().writeLong(issuedMillis).writeLong(revokedMillis);
+      grant.write(out);
+      return Damage.checksum(out.view().array(), 0, out.size());
+    }
+
     private Issued revokedAt(long millis) {
       return new Issued(grant, issuedMillis, Math.max(1, millis));
+    }
+  }
+
+  /** Peers dispute a damaged credential only once an entry uses it, and a read logs none. */
+  private record Checked(Issued issued, int checksum) {
+    Issued verified() {
+      Damage.check(issued.checksum() == checksum, "a credential");
+      return issued;
     }
   }
 
   private final Context context;
   private final Predicate<ClientId> hasInstructed;
   private final Map<CredentialName, Issued> byName = new TreeMap<>();
-  private final Map<String, CredentialName> byToken = new TreeMap<>();
+  private final Map<String, Checked> byToken = new TreeMap<>();
   private final SpentTokens spent = new SpentTokens();
 
   /** For each client that has not traded again since a restore, the trader that it revoked. */
@@ -201,7 +217,7 @@ public final class Credentials {
 
   private void put(Issued issued) {
     byName.put(issued.grant().name(), issued);
-    byToken.put(issued.grant().tokenSha256(), issued.grant().name());
+    byToken.put(issued.grant().tokenSha256(), new Checked(issued, issued.checksum()));
   }
 
   public @Nullable Issued find(CredentialName name) {
@@ -209,12 +225,13 @@ public final class Credentials {
   }
 
   public @Nullable Issued findByToken(String tokenSha256) {
-    CredentialName name = byToken.get(tokenSha256);
-    return name == null ? null : byName.get(name);
+    Checked found = byToken.get(tokenSha256);
+    return found == null ? null : found.verified();
   }
 
   /** In order of name. */
   public List<Issued> all() {
+    byToken.values().forEach(Checked::verified);
     return List.copyOf(byName.values());
   }
 
@@ -255,11 +272,7 @@ public final class Credentials {
 
   private Stored stored() {
     return new Stored(
-        new TreeMap<>(subtrees),
-        List.copyOf(byName.values()),
-        List.copyOf(unreplaced.values()),
-        restoredMillis,
-        resuming);
+        new TreeMap<>(subtrees), all(), List.copyOf(unreplaced.values()), restoredMillis, resuming);
   }
 
   private void restore(Stored stored) {

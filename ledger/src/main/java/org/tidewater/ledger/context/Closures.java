@@ -12,6 +12,10 @@ public final class Closures {
   /** One child's suspension, or the drain. */
   public record Closure(boolean closed, Revision revision) {
     private static final Closure NEVER_CLOSED = new Closure(false, Revision.FIRST);
+
+    private void addTo(RunningDigest digest) {
+      digest.mix(2 * revision.number() + (closed ? 1 : 0));
+    }
   }
 
   /** A child that is resumed stays here, for its revision. */
@@ -43,6 +47,11 @@ public final class Closures {
     } else {
       suspensions.put(child, next);
     }
+  }
+
+  void addTo(RunningDigest digest) {
+    drain.addTo(digest);
+    suspensions.values().forEach(suspension -> suspension.addTo(digest));
   }
 
   private record Stored(Closure drain, Map<LedgerName, Closure> suspensions) {}

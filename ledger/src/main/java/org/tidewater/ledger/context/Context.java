@@ -188,6 +188,17 @@ public final class Context {
     return awaitingParent || alarms.containsKey(Alarm.OMNIBUS_MISMATCH);
   }
 
+  /** Worked out anew each time: these have no checksum, and no entry need have used them. */
+  public long settingsDigest() {
+    RunningDigest digest = new RunningDigest();
+    digest.mix(nowMillis);
+    limits.addTo(digest);
+    closures.addTo(digest);
+    digest.mix(alarmRevision.number());
+    alarms.values().forEach(digest::mix);
+    return digest.value();
+  }
+
   private record Stored(
       long nowMillis,
       Map<Limit, Integer> raisedLimits,

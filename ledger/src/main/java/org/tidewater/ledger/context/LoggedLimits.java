@@ -13,6 +13,8 @@ import org.tidewater.ledger.config.Limits;
  * None is ever lowered, so no table is found over its limit, and a late copy undoes nothing.
  */
 final class LoggedLimits {
+  private static final Limit[] LIMITS = Limit.values();
+
   private final Map<Limit, Integer> raised = new EnumMap<>(Limit.class);
   private Limits current;
 
@@ -31,6 +33,14 @@ final class LoggedLimits {
     raised.put(limit, value);
     current = current.atLeast(raised);
     return Result.DONE;
+  }
+
+  void addTo(RunningDigest digest) {
+    for (Limit limit : LIMITS) {
+      digest.mix(current.of(limit));
+    }
+    digest.mix(current.keepMillis());
+    digest.mix(current.postingsMillis());
   }
 
   Map<Limit, Integer> raised() {

@@ -82,7 +82,7 @@ public final class RunningDigest {
     return terms.leg().asset().packed() + (terms.leg().amount().units() << 5);
   }
 
-  private void mix(long word) {
+  void mix(long word) {
     value = Long.rotateLeft((value ^ word) * ODD, 29);
   }
 }

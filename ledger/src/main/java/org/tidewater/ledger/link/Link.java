@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.context.RunningDigest;
+import org.tidewater.ledger.table.Damage;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageCodec;
@@ -25,6 +26,9 @@ public final class Link {
   private long received;
   private boolean stalled;
 
+  /** Of those two positions, which reads state and neighbours are told. */
+  private long checksum;
+
   Link(LedgerName neighbour, int number, RunningDigest digest, IntConsumer onBacklog) {
     this.outbox = new Outbox(onBacklog);
     this.number = number;
@@ -43,17 +47,23 @@ public final class Link {
 
   /** The position of the last message put in the outbox. */
   public long sent() {
-    return acknowledged + backlog();
+    return acknowledged() + backlog();
   }
 
   /** How many messages the log says that the neighbour has applied. */
   public long acknowledged() {
+    verify();
     return acknowledged;
   }
 
   /** How many of the neighbour's messages this ledger has applied. */
   public long received() {
+    verify();
     return received;
+  }
+
+  private void verify() {
+    Damage.check(acknowledged + received == checksum, "a link's positions");
   }
 
   public int backlog() {
@@ -99,6 +109,7 @@ public final class Link {
     }
     int fresh = (int) (first + count - 1 - received);
     received += fresh;
+    checksum += fresh;
     return fresh;
   }
 
@@ -112,6 +123,7 @@ public final class Link {
       return;
     }
     outbox.drop((int) (position - acknowledged));
+    checksum += position - acknowledged;
     acknowledged = position;
   }
 
@@ -120,7 +132,7 @@ public final class Link {
     return Frozen.inOrder(
         Frozen.copyOf(out -> {
           neighbour.write(out);
-          out.writeLong(acknowledged).writeLong(received).writeBoolean(stalled);
+          out.writeLong(acknowledged()).writeLong(received()).writeBoolean(stalled);
         }),
         outbox.copy(0, backlog())::write);
   }
@@ -128,6 +140,7 @@ public final class Link {
   void restore(ByteReader in) {
     acknowledged = in.readLong();
     received = in.readLong();
+    checksum = acknowledged + received;
     stalled = in.readBoolean();
     in.readList(MessageCodec::read).forEach(outbox::add);
   }

@@ -132,17 +132,41 @@ final class Copies {
     public void clear(Consumer<Boolean> done) {
       long deadlineMillis = now() + CONFIRM_MILLIS;
       confirmation.await(
-          deadlineMillis, confirmed -> done.accept(confirmed || areTheOnlyOnes(deadlineMillis)));
+          deadlineMillis,
+          confirmed -> {
+            if (!confirmed
+                && now() >= deadlineMillis
+                && !crossCheck.isDisputed()
+                && log.isUntouched()) {
+              confirmByDisk(done);
+            } else {
+              done.accept(confirmed);
+            }
+          });
     }
 
-    /** Without such a copy, two sound replicas of three would wait for the third for ever. */
-    private boolean areTheOnlyOnes(long deadlineMillis) {
-      boolean only = now() >= deadlineMillis && !crossCheck.isDisputed() && log.isUntouched();
-      if (only) {
-        observer.warn(
-            context.ledger() + ": gives a copy whose newest entries no peer is there to confirm");
-      }
-      return only;
+    /** Two sound replicas of three must not wait for the third, so the disk stands in for it. */
+    private void confirmByDisk(Consumer<Boolean> done) {
+      Position applied = log.applied();
+      long digest = log.ledger().digest();
+      context
+          .store()
+          .replayTo(
+              applied,
+              replayed -> {
+                boolean differs = replayed.isPresent() && replayed.getAsLong() != digest;
+                if (differs) {
+                  crossCheck.contradictedByDisk(applied);
+                } else {
+                  observer.warn(
+                      context.ledger()
+                          + ": gives a copy whose newest entries no peer is there to confirm, "
+                          + (replayed.isPresent()
+                              ? "though its own disk does"
+                              : "nor can its damaged disk"));
+                }
+                done.accept(!differs && !crossCheck.isDisputed());
+              });
     }
   }
 }

@@ -98,6 +98,11 @@ public final class CrossCheck {
     return new PeerMessage.Check(kind, term, new Position(terms[slot], index), digests[slot]);
   }
 
+  /** No peer is needed to show that books are wrong if their own log makes others. */
+  void contradictedByDisk(Position at) {
+    outvoted.accept("its running digest differs from its own log's by index " + at.index());
+  }
+
   void reportSoon() {
     asked = true;
   }

@@ -93,24 +93,25 @@ public final class CopySource {
       return offer;
     }
     offers.put(peer, offer);
-    store.inBackground(
-        copy::toParts,
-        parts -> {
-          Consumer<Boolean> give =
-              cleared -> {
-                if (cleared) {
+    // Cleared first, so that a check which needs memory does not find the parts in it.
+    Consumer<Boolean> give =
+        cleared -> {
+          if (cleared) {
+            store.inBackground(
+                copy::toParts,
+                parts -> {
                   offer.parts = Slice.of(parts);
                   send(peer, offer, 0);
-                } else {
-                  offers.remove(peer);
-                }
-              };
-          if (copy.image().state().equals(Snapshot.NONE)) {
-            give.accept(true);
+                });
           } else {
-            books.clear(give);
+            offers.remove(peer);
           }
-        });
+        };
+    if (copy.image().state().equals(Snapshot.NONE)) {
+      give.accept(true);
+    } else {
+      books.clear(give);
+    }
     return offer;
   }
 

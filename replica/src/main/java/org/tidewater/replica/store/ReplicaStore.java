@@ -1,6 +1,9 @@
 package org.tidewater.replica.store;
 
+import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,11 @@ public final class ReplicaStore {
   private final BackgroundDiskWork diskWork;
   private final DiskShelf shelf;
   private final Salt salt;
+  private final DiskReplay diskReplay;
+
+  /** The first segment that each replay reads, oldest first. None may go meanwhile. */
+  private final Queue<Long> beingReplayed = new ArrayDeque<>();
+
   private @Nullable LogReplay replay;
   private @Nullable Supplier<LedgerImage> source;
   private Vote vote = Vote.NONE;
@@ -53,6 +61,7 @@ public final class ReplicaStore {
     this.snapshots = snapshots;
     this.diskWork = diskWork;
     this.shelf = new DiskShelf(disk, config);
+    this.diskReplay = new DiskReplay(disk, config, shelf, salt);
     replay = new LogReplay(new Ledger(config, shelf, salt), Position.START, Lineage.NONE);
   }
 
@@ -180,6 +189,18 @@ public final class ReplicaStore {
         });
   }
 
+  /** Gives the digest that a start would have at an applied entry, if the disk reaches it. */
+  public void replayTo(Position applied, Consumer<OptionalLong> digest) {
+    long firstSegment = oldestNeeded;
+    beingReplayed.add(firstSegment);
+    snapshots.meanwhile(
+        () -> diskReplay.digestAt(applied, firstSegment),
+        found -> {
+          beingReplayed.remove();
+          digest.accept(found);
+        });
+  }
+
   /** Does work that is too long for the loop. {@code done} runs as a later turn opens. */
   public <T> void inBackground(Supplier<T> work, Consumer<T> done) {
     diskWork.run(work::get, done);
@@ -236,7 +257,7 @@ public final class ReplicaStore {
   }
 
   long oldestNeededSegment() {
-    return oldestNeeded;
+    return beingReplayed.stream().reduce(oldestNeeded, Math::min);
   }
 
   public long snapshotBytes() {

@@ -3,6 +3,7 @@ package org.tidewater.replica.store;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.protocol.value.LedgerName;
@@ -68,6 +69,17 @@ final class Snapshots {
               return shelves;
             },
             _ -> startNext()));
+  }
+
+  /** For work that reads the snapshots, of which none is replaced until it has ended. */
+  <T> void meanwhile(BackgroundDiskWork.Work<T> work, Consumer<T> done) {
+    enqueue(() ->
+        diskWork.run(
+            work,
+            result -> {
+              startNext();
+              done.accept(result);
+            }));
   }
 
   /** None runs ahead of the log, or a restart could find entries that it does not continue. */
