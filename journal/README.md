@@ -63,6 +63,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Whole pages](whole-pages.md) | How does a torn write spare what was synced, and how is rot told from a write that never ended? |
 | [History on disk](history-on-disk.md) | Where do outcomes and postings live, and how is a reference found without reading the disk? |
 | [Liens and passes](liens-and-passes.md) | How long may a higher priority keep funds from others, and who may pass it? |
+| [Tagged sections](tagged-sections.md) | How does a feature store its state without touching the rest, and how do old books still open? |
 | [Forgetting](forgetting.md) | By which clock is a reference forgotten? |
 | [Abridged blocks](abridged-blocks.md) | How does a small request that names a large block stay cheap? |
 | [Cheap history](cheap-history.md) | How few bytes can an order, an outcome and a posting take, and where does their time go? |

@@ -57,7 +57,7 @@ Each was compared with what it replaced, by somebody who did not write it. Those
 | `UnknownVersionTest.aPageOfHistory` | It sealed the page anew before it judged it | It had ceased to check the stored checksum. It now reads the page through the shelf, which must also refuse a later version |
 | `ShortOfMemoryTest` at 5 MiB | A node may start and halt, where it had to refuse to start | **It allows a halt,** as 0.2.0's manual does. The halt must lose nothing, which is now asked of every acknowledged instruction, and not of one in a thousand |
 | `ShortOfMemoryTest`'s index | 48 MiB of direct memory, not 10 | **No test forbids a halt below 48 MiB,** where [load can cause one](bugs/little-direct-memory-halts.md). At 48 it also demands that another ledger takes work. A run at 10 MiB passed, but earlier ones halted |
-| `SurveyTest`'s group with one leader | A foreign disk must be seen to be out of reach, not to be foreign | `GatheredUpgradeTest` demands that `upgrade` refuses one such disk. **With two of the three foreign, it does not refuse,** and the original would have had it do so. That is [a known issue](bugs/foreign-disk.md#still-open) |
+| `SurveyTest`'s group with one leader | A foreign disk must be seen to be out of reach, not to be foreign | `GatheredUpgradeTest` demands that `upgrade` refuses one such disk. With two of the three foreign, it refuses until the operator [adopts the data](bugs/foreign-disk.md#data-that-names-no-owner) |
 
 ## A cold release
 

@@ -30,10 +30,14 @@ Comparing the books' histories would have needed a replay of each replica, for t
 
 With one machine gone and another far behind, or two that damage has left far behind, `upgrade` refuses until the old release has let them catch up.
 
-## Still open
+## Data that names no owner
 
 A backup of 0.1.0 or 0.2.0 names no owner, and neither does anything else in it. Two networks that were set up alike could write the same bytes, so `restore` cannot refuse one and take the other.
-The neighbours refuse it unless its links are at their positions. `UpgradeTest.anotherNetworksBackupOfAnEarlierReleaseIsRefused` is expected to fail.
+Likewise, two folders of another network that are far ahead of the one real folder look like a group with one replica far behind. Both now need the operator's word, `--adopt LEDGER`.
 
-Likewise, `upgrade` takes two folders of another network that are far ahead of the one real folder. They look like a group with one replica far behind, which must upgrade, and the neighbours refuse the result on the same terms.
-`GatheredUpgradeTest.andSoAreTwoSuchStrangers` is expected to fail.
+`upgrade` does not ask for it when every log can be compared with the others. Nothing is then replaced that the old release would have kept, and a word that every upgrade needed would be typed without thought.
+
+Adding this showed that `upgrade` also dropped the owner of data that had one: it read no manifest, and its drafts named nobody. It now refuses replicas that name different owners, and a draft keeps the name for the start to check.
+
+The tests are `UpgradeTest.anotherNetworksBackupOfAnEarlierReleaseIsRefused`, `GatheredUpgradeTest.andSoAreTwoSuchStrangers` and `dataThatNamesItsOwnerKeepsItAndNeedsNoAdoption`, and `.ci/check-upgrade`.
+What is left is among the [assumptions](../../docs/assumptions.md#whose-data-it-is).

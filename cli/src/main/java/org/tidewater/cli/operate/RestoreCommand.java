@@ -15,6 +15,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.backup.BackupFile;
 import org.tidewater.server.node.Restore;
+import org.tidewater.server.translate.Fields;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -51,13 +52,20 @@ public final class RestoreCommand extends Subcommand {
       description = "Your word that changes after the backup that no neighbour saw may be lost.")
   private boolean accepted;
 
+  @Option(
+      names = "--adopt",
+      paramLabel = "LEDGER",
+      description =
+          "Your word that a backup of 0.1.0 or 0.2.0, which names no owner, is this ledger's.")
+  private @Nullable String adopted;
+
   @Override
   public Integer call() throws IOException {
 
     require(check || config != null, "give --config, --check or both");
     require(export == null || !check, "--export needs --config, and does not go with --check");
     if (check || export != null) {
-      refuseIdle("when nothing is restored", "--accept-local-loss");
+      refuseIdle("when nothing is restored", "--accept-local-loss", "--adopt");
     }
     try (InputStream in = Files.newInputStream(file)) {
       BackupFile backup = new BackupFile(in);
@@ -74,7 +82,8 @@ public final class RestoreCommand extends Subcommand {
         export(config, backup, export);
         out().println("wrote " + export + ", an audit export of " + what);
       } else if (accepted) {
-        for (LedgerName child : Restore.into(config, backup)) {
+        LedgerName own = Fields.optional("--adopt", adopted, LedgerName::new);
+        for (LedgerName child : Restore.into(config, backup, own)) {
           out().println(child + " was admitted after the backup, and must confirm its link too");
         }
         out()

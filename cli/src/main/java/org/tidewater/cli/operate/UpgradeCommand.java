@@ -1,14 +1,19 @@
 package org.tidewater.cli.operate;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Plan;
 import org.tidewater.cli.layout.ProcessPlan;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.LedgerKeys;
+import org.tidewater.server.translate.Fields;
 import org.tidewater.server.upgrade.EarlierRelease;
 import org.tidewater.server.upgrade.Upgrade;
 import picocli.CommandLine.Command;
@@ -42,6 +47,13 @@ public final class UpgradeCommand extends Subcommand {
       description = "In place of --dir: a node.json. Repeat it for every replica of its ledgers.")
   private List<Path> configs = new ArrayList<>();
 
+  @Option(
+      names = "--adopt",
+      paramLabel = "LEDGER",
+      description =
+          "Your word that this ledger's data is its own, if that cannot be checked. Repeat it for others.")
+  private List<String> adopted = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     require(configs.isEmpty() || !isGiven("--dir"), "give either --dir or --config");
@@ -66,9 +78,13 @@ public final class UpgradeCommand extends Subcommand {
   }
 
   private void upgrade(List<Path> files) throws IOException, InterruptedException {
+    Set<LedgerName> own =
+        adopted.stream()
+            .map(name -> Fields.required("--adopt", name, LedgerName::new))
+            .collect(toSet());
     out()
         .println(
-            Upgrade.run(files, new EarlierRelease(release, this::note))
+            Upgrade.run(files, new EarlierRelease(release, this::note), own)
                 ? "upgraded the data of %d processes; the old data is beside it, as *%s, for you to delete once they serve"
                     .formatted(files.size(), Upgrade.KEPT)
                 : "nothing to upgrade: no other release wrote this data");

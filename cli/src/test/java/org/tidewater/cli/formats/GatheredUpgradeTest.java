@@ -1,5 +1,6 @@
 package org.tidewater.cli.formats;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tidewater.cli.formats.BusyNetwork.FIRST_RELEASE;
@@ -21,10 +22,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.disk.DataDirectory;
@@ -34,6 +35,8 @@ import org.tidewater.server.upgrade.Upgrade;
 
 /** The runbook's steps for separate machines, with each slip that an operator can make in them. */
 class GatheredUpgradeTest {
+  private static final Set<LedgerName> ALL =
+      BusyNetwork.LEDGERS.stream().map(LedgerName::new).collect(toSet());
   private static final AccountPath LAST = new AccountPath("the/last");
 
   @TempDir private Path scratch;
@@ -272,13 +275,36 @@ class GatheredUpgradeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "foreign-disk", withExceptions = AssertionError.class)
   void andSoAreTwoSuchStrangers() throws Exception {
     List<Path> others = gatherWithAStrangerFarAhead();
     Folders.deleteIfExists(data(gathered, holder, ""));
     Files.move(data(others, holder, ""), data(gathered, holder, ""));
 
-    assertThatThrownBy(() -> Upgrade.run(gathered, THIS_RELEASE)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> Upgrade.run(gathered, THIS_RELEASE))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("add --adopt");
+  }
+
+  @Test
+  void dataThatNamesItsOwnerKeepsItAndNeedsNoAdoption() throws Exception {
+    Upgrade.run(machines, THIS_RELEASE);
+    BusyNetwork.age(machines);
+    gather(leader, holder);
+    claim(leader, "ours");
+    claim(holder, "ours");
+    claim(behind, "theirs");
+    assertThatThrownBy(() -> Upgrade.run(gathered, THIS_RELEASE))
+        .hasMessageContaining("another network's")
+        .hasMessageContaining("theirs=[all-" + behind);
+
+    gather(behind);
+    assertThat(Upgrade.run(gathered, THIS_RELEASE)).isTrue();
+    assertThatThrownBy(() -> claim(behind, "theirs")).hasMessageContaining("another network's");
+  }
+
+  /** Starts a gathered replica as that owner's, which stamps its disk, and stops it at once. */
+  private void claim(int replica, String owner) throws IOException {
+    Samples.recover(gathered.get(replica).getParent(), owner);
   }
 
   /** Returns the other network's machines. */
@@ -292,7 +318,7 @@ class GatheredUpgradeTest {
         network.submit("alder", new Command.Open(new AccountPath("test/" + account)));
       }
     }
-    Upgrade.run(others, THIS_RELEASE);
+    Upgrade.run(others, THIS_RELEASE, ALL);
     BusyNetwork.age(others);
     gather(0, 1, 2);
     Folders.deleteIfExists(data(gathered, behind, ""));
@@ -301,12 +327,14 @@ class GatheredUpgradeTest {
   }
 
   @Test
-  void butOneReplicaMayBeFarBehind() throws Exception {
+  void butOneReplicaMayBeFarBehindOnAnOperatorsWord() throws Exception {
     Upgrade.run(machines, THIS_RELEASE);
     BusyNetwork.age(machines);
     gather(leader, holder);
 
-    assertThat(Upgrade.run(gathered, THIS_RELEASE)).isTrue();
+    assertThatThrownBy(() -> Upgrade.run(gathered, THIS_RELEASE, Set.of(new LedgerName("oak"))))
+        .hasMessageContaining("none of these replicas is of oak");
+    assertThat(Upgrade.run(gathered, THIS_RELEASE, ALL)).isTrue();
   }
 
   private void assertAllStartWithTheLastWrite() throws IOException {

@@ -84,14 +84,19 @@ final class Samples {
               config.replicas().getFirst().ledger(),
               data.disk(config.id()),
               Limits.NO_MEMORY_LIMIT,
-              false);
+              false,
+              HostConfig.NO_OWNER);
     }
     return node;
   }
 
   /** Recovers as a starting process does. That writes to the folder, so it must be a copy. */
   static Ledger recover(Path node) throws IOException {
-    HostConfig config = config(node);
+    return recover(node, HostConfig.NO_OWNER);
+  }
+
+  static Ledger recover(Path node, String owner) throws IOException {
+    HostConfig config = config(node).ownedBy(owner);
     try (DataDirectory data = DataDirectory.lock(node.resolve("data"))) {
       Ports ports =
           new Ports(

@@ -16,12 +16,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.live.CommandRun;
 import org.tidewater.ledger.Ledger;
@@ -113,7 +113,12 @@ class UpgradeTest {
         DataDirectory data = DataDirectory.lock(scratch.resolve("unlimited"))) {
       BackupReader backup = new BackupReader(in);
       Ledger ledger =
-          backup.carryOver(config.replicas().getFirst().ledger(), data.disk(config.id()), 0, false);
+          backup.carryOver(
+              config.replicas().getFirst().ledger(),
+              data.disk(config.id()),
+              0,
+              false,
+              HostConfig.NO_OWNER);
       Backup.of(ledger, backup.heading().position()).writeTo(out);
     }
 
@@ -132,19 +137,25 @@ class UpgradeTest {
 
   @Test
   void norDoesARestoreOfTheFirstReleasesBackup() throws Exception {
-    Ledger ledger = restoreUnderANewAuthority();
+    Ledger ledger = restoreUnderANewAuthority("alder");
 
     assertThat(ledger.limits().memoryMib()).isEqualTo(132);
     assertThat(ledger.recovery().stage()).isEqualTo(Recovery.Stage.FROM_BACKUP);
   }
 
   @Test
-  @ExpectedToFail(value = "foreign-disk", withExceptions = AssertionError.class)
   void anotherNetworksBackupOfAnEarlierReleaseIsRefused() {
-    assertThatThrownBy(this::restoreUnderANewAuthority).hasMessageContaining("another network's");
+    assertThatThrownBy(() -> restoreUnderANewAuthority(null))
+        .hasMessageContainingAll("another network's", "--adopt alder");
   }
 
-  private Ledger restoreUnderANewAuthority() throws Exception {
+  @Test
+  void andSoIsOneThatIsAdoptedUnderAnotherName() {
+    assertThatThrownBy(() -> restoreUnderANewAuthority("birch"))
+        .hasMessageContaining("the backup is of alder, not of birch");
+  }
+
+  private Ledger restoreUnderANewAuthority(@Nullable String adopted) throws Exception {
     Path config = layOutAlder().get(1);
     NetworkFolder.deleteTree(config.resolveSibling("data"));
     NodeConfig node = ConfigFiles.readNode(config);
@@ -156,7 +167,7 @@ class UpgradeTest {
         .issue(List.of("127.0.0.1"))
         .write(config.resolveSibling(node.certificate()), config.resolveSibling(node.privateKey()));
     try (InputStream in = Files.newInputStream(Samples.file("alder/backup.twb"))) {
-      Restore.into(config, new BackupFile(in));
+      Restore.into(config, new BackupFile(in), adopted == null ? null : new LedgerName(adopted));
     }
     return Samples.recover(config.getParent());
   }

@@ -78,7 +78,12 @@ public final class BackupReader {
   /** The same, and it waits for each of these children too, though they joined after the backup. */
   public Ledger restore(LedgerConfig config, Disk disk, List<Newcomer> admitted)
       throws IOException {
-    return seed(config, disk, false, ledger -> ledger.recovery().markFromBackup(admitted));
+    return seed(
+        config,
+        disk,
+        false,
+        enclosures.owner(),
+        ledger -> ledger.recovery().markFromBackup(admitted));
   }
 
   /**
@@ -87,11 +92,13 @@ public final class BackupReader {
    *
    * @param memoryMib its memory limit, if release 0.1.0 made this backup
    * @param doubted whether this replica's own log was missing or damaged
+   * @param owner whose the group's disks said they were, which a start then checks
    */
-  public Ledger carryOver(LedgerConfig config, Disk disk, int memoryMib, boolean doubted)
+  public Ledger carryOver(
+      LedgerConfig config, Disk disk, int memoryMib, boolean doubted, String owner)
       throws IOException {
     limitFirstReleaseTo(memoryMib);
-    return seed(config, disk, doubted, _ -> {});
+    return seed(config, disk, doubted, owner, _ -> {});
   }
 
   private static void limit(Ledger ledger, int memoryMib) {
@@ -100,7 +107,8 @@ public final class BackupReader {
     }
   }
 
-  private Ledger seed(LedgerConfig config, Disk disk, boolean doubted, Consumer<Ledger> mark)
+  private Ledger seed(
+      LedgerConfig config, Disk disk, boolean doubted, String owner, Consumer<Ledger> mark)
       throws IOException {
     if (!Store.isUnused(disk, config.name())) {
       throw new IOException(
@@ -128,7 +136,7 @@ public final class BackupReader {
         disk,
         config.name(),
         new LedgerImage(ledger.freeze(), Lineage.NONE, EntryRun.emptyAfter(heading.position())),
-        enclosures.owner(),
+        owner,
         doubted);
     return ledger;
   }

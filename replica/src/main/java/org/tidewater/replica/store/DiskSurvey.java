@@ -1,5 +1,7 @@
 package org.tidewater.replica.store;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +13,7 @@ import java.util.function.Consumer;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.MalformedException;
+import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.port.Disk;
@@ -21,6 +24,7 @@ public final class DiskSurvey {
   private final Set<LedgerName> doubted = new HashSet<>();
   private final Map<LedgerName, Pedigree> pedigrees = new HashMap<>();
   private final Set<Long> salts = new HashSet<>();
+  private String owner = HostConfig.NO_OWNER;
   private boolean used;
   private boolean damaged;
 
@@ -40,6 +44,8 @@ public final class DiskSurvey {
   public static DiskSurvey of(Disk disk, List<LedgerName> ledgers) throws IOException {
     DiskSurvey survey = new DiskSurvey();
     try {
+      survey.owner =
+          requireNonNullElse(Manifest.read(disk, HostConfig.NO_OWNER), Manifest.BLANK).owner();
       for (LedgerName ledger : ledgers) {
         if (disk.list().contains(SnapshotFile.name(ledger))) {
           survey.used = true;
@@ -99,6 +105,11 @@ public final class DiskSurvey {
    */
   public boolean endsBeforeSnapshotOf(DiskSurvey other, LedgerName ledger) {
     return furthest(ledger).index() < other.pedigree(ledger).snapshot().index();
+  }
+
+  /** {@link HostConfig#NO_OWNER} if it does not say, as before release 0.3.0. */
+  public String owner() {
+    return owner;
   }
 
   /** Whether it has a log or a snapshot. */

@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Cards;
 import org.tidewater.api.operator.Certificates;
@@ -42,10 +44,16 @@ public final class Restore {
 
   private Restore() {}
 
-  /** Returns the children that joined after the backup, which the ledger will wait for too. */
-  public static List<LedgerName> into(Path configFile, BackupFile file) throws IOException {
+  /**
+   * Returns the children that joined after the backup, which the ledger will wait for too.
+   *
+   * @param adopted the ledger that an operator says it is a backup of, in case it names no owner
+   */
+  public static List<LedgerName> into(
+      Path configFile, BackupFile file, @Nullable LedgerName adopted) throws IOException {
     Place place = find(configFile, file.heading().ledger());
     checkOwner(place, file.owner());
+    checkAdopted(file, adopted);
     BackupReader backup = open(configFile, file);
     backup.limitFirstReleaseTo(
         Heap.limitFitting(
@@ -78,6 +86,19 @@ public final class Restore {
         .anyMatch(move -> move.shutsOut(own))) {
       throw new IOException(
           "another machine has replaced " + place.host() + "; restore into its successor's folder");
+    }
+  }
+
+  private static void checkAdopted(BackupFile file, @Nullable LedgerName adopted)
+      throws IOException {
+    LedgerName ledger = file.heading().ledger();
+    if (adopted != null && !adopted.equals(ledger)) {
+      throw new IOException("--adopt: the backup is of %s, not of %s".formatted(ledger, adopted));
+    }
+    if (adopted == null && file.owner().isEmpty()) {
+      throw new IOException(
+          "this backup of %s at %s does not say whose it is, so it may be another network's; if it is your own, add --adopt %1$s"
+              .formatted(ledger, Instant.ofEpochMilli(file.heading().booksMillis())));
     }
   }
 

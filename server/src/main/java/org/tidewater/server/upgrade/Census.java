@@ -8,7 +8,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.port.HostId;
@@ -49,8 +53,34 @@ final class Census {
     return requireNonNull(surveys.get(host)).furthest(replica.name()).isAfter(Position.START);
   }
 
-  /** Earlier releases' data names no owner, and the longest log would replace the others. */
-  void requireOneHistory() throws IOException {
+  /** Whose the data of a host and its peers says it is. Throws if they do not agree. */
+  String ownerOf(StoppedHost host) throws IOException {
+    Map<String, Set<String>> named = new TreeMap<>();
+    for (ReplicaConfig replica : host.config().replicas()) {
+      for (HostId member : replica.members()) {
+        named
+            .computeIfAbsent(requireNonNull(surveys.get(member)).owner(), _ -> new TreeSet<>())
+            .add(member.value());
+      }
+    }
+    named.remove(HostConfig.NO_OWNER);
+    if (named.size() > 1) {
+      throw new IOException(
+          "some of this data is another network's, since it names different founding authorities: %s; gather the right data, or leave the wrong data out"
+              .formatted(named));
+    }
+    return named.keySet().stream().findAny().orElse(HostConfig.NO_OWNER);
+  }
+
+  /**
+   * The longest log would replace the others, and it may name no owner.
+   *
+   * @param adopted the ledgers whose data an operator has said is their own
+   */
+  void requireOneHistory(Set<LedgerName> adopted) throws IOException {
+    for (StoppedHost host : hosts) {
+      var _ = ownerOf(host);
+    }
     for (StoppedHost host : hosts) {
       DiskSurvey survey = requireNonNull(surveys.get(host.config().id()));
       for (ReplicaConfig replica : host.config().replicas()) {
@@ -68,6 +98,30 @@ final class Census {
         requireBacking(host.config().id(), replica);
       }
     }
+    for (StoppedHost host : hosts) {
+      for (ReplicaConfig replica : host.config().replicas()) {
+        if (!adopted.contains(replica.name())) {
+          requireOwnerOrOverlap(host.config().id(), replica);
+        }
+      }
+    }
+  }
+
+  /** Two strangers far ahead of one real replica look like a group with one far behind. */
+  private void requireOwnerOrOverlap(HostId host, ReplicaConfig replica) throws IOException {
+    List<HostId> behind = farBehind(host, replica).filter(id -> hasEntries(id, replica)).toList();
+    if (!behind.isEmpty()
+        && requireNonNull(surveys.get(host)).owner().equals(HostConfig.NO_OWNER)) {
+      throw new IOException(
+          "the data of %s does not say whose it is, and would replace that of %s, which is too far behind to be compared with it; if it is not another network's, add --adopt %s"
+              .formatted(host, behind, replica.name()));
+    }
+  }
+
+  private Stream<HostId> farBehind(HostId host, ReplicaConfig replica) {
+    DiskSurvey survey = requireNonNull(surveys.get(host));
+    return replica.members().stream()
+        .filter(id -> requireNonNull(surveys.get(id)).endsBeforeSnapshotOf(survey, replica.name()));
   }
 
   /**
@@ -75,12 +129,8 @@ final class Census {
    * damaged log has its say too, since a power cut can tear the end of every one.
    */
   private void requireBacking(HostId host, ReplicaConfig replica) throws IOException {
-    DiskSurvey survey = requireNonNull(surveys.get(host));
-    Predicate<HostId> fallsShort =
-        id -> requireNonNull(surveys.get(id)).endsBeforeSnapshotOf(survey, replica.name());
-    List<HostId> against =
-        replica.members().stream().filter(fallsShort.and(id -> hasEntries(id, replica))).toList();
-    if (against.size() >= replica.members().stream().filter(fallsShort.negate()).count()) {
+    List<HostId> against = farBehind(host, replica).filter(id -> hasEntries(id, replica)).toList();
+    if (against.size() >= replica.members().size() - farBehind(host, replica).count()) {
       throw new IOException(
           "the data of %s is too far ahead of that of %s to be compared, so it may be another network's; see \"too far ahead\" in docs/runbooks/upgrade.md"
               .formatted(host, against));

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.tidewater.ledger.Ledger;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.backup.BackupReader;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.config.ReplicaConfig;
@@ -59,9 +60,15 @@ public final class Upgrade implements Closeable {
   /** Returns false if there was nothing to do. If it is cut short, it can be run again. */
   public static boolean run(List<Path> configFiles, Replayer earlier)
       throws IOException, InterruptedException {
+    return run(configFiles, earlier, Set.of());
+  }
+
+  /** The same, with an operator's word that these ledgers' data is their own. */
+  public static boolean run(List<Path> configFiles, Replayer earlier, Set<LedgerName> adopted)
+      throws IOException, InterruptedException {
     try (Upgrade upgrade = new Upgrade()) {
       upgrade.lockAll(configFiles.stream().map(Path::toAbsolutePath).toList());
-      return upgrade.carryOver(earlier);
+      return upgrade.carryOver(earlier, adopted);
     }
   }
 
@@ -131,8 +138,14 @@ public final class Upgrade implements Closeable {
     return requireNonNull(homes.get(host));
   }
 
-  private boolean carryOver(Replayer earlier) throws IOException, InterruptedException {
+  private boolean carryOver(Replayer earlier, Set<LedgerName> adopted)
+      throws IOException, InterruptedException {
     requireWholeGroups();
+    for (LedgerName ledger : adopted) {
+      if (replicas().stream().noneMatch(replica -> replica.name().equals(ledger))) {
+        throw new IOException("--adopt: none of these replicas is of " + ledger);
+      }
+    }
 
     if (!isAnyOld()) {
       requireSomeData();
@@ -147,7 +160,7 @@ public final class Upgrade implements Closeable {
     }
     Census census = new Census(hosts);
     census.requireMajorities();
-    census.requireOneHistory();
+    census.requireOneHistory(adopted);
     // Whatever an earlier run drafted, it may have been from other data.
     for (StoppedHost host : hosts) {
       Files.deleteIfExists(host.draftFile());
@@ -271,7 +284,8 @@ public final class Upgrade implements Closeable {
                 replica.ledger(),
                 DataDirectory.diskAt(folder),
                 memoryMib(replica, census),
-                !counted);
+                !counted,
+                census.ownerOf(host));
         if (id.equals(replica.members().getFirst())) {
           Heap.warnIfFull(books);
         }
