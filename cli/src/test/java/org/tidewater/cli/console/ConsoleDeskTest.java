@@ -91,7 +91,7 @@ class ConsoleDeskTest extends ConsoleFixture {
     browser.click("#filters", "Short 1");
     browser.eventually(() -> assertThat(browser.count("#instructions tbody tr")).isOne());
     browser.click("#instructions", "z-too-large");
-    cancel();
+    cancelAndSee();
     browser.sees("#instructions", "Nothing is short.");
     browser.sees("#finished", "Cancelled", "z-too-large");
   }
@@ -268,9 +268,8 @@ class ConsoleDeskTest extends ConsoleFixture {
     browser.fill("#upload", "file", Files.writeString(folder.resolve(name), rows).toString());
   }
 
-  private static void cancel() {
-    browser.click("#detail", "Cancel");
-    browser.driver.switchTo().alert().accept();
+  private static void cancelAndSee() {
+ cancel();
     browser.sees("#detail", "Cancelled");
   }
 

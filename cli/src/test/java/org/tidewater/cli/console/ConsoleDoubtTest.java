@@ -16,7 +16,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.Keys;
 import org.tidewater.api.client.DeskClient;
-import org.tidewater.api.json.CredentialRole;
 import org.tidewater.cli.local.NodeProcess;
 
 /**
@@ -68,6 +67,18 @@ class ConsoleDoubtTest extends ConsoleFixture {
     browser.click("#upload", "Send");
     browser.sees("#upload-report", "renamed.csv: 0 accepted, 1 sent before");
     assertThat(browser.text("#upload")).doesNotContain("may still take effect");
+  }
+
+  @Test
+  void aFileIsHeldToTheTotalsInItsForm() throws IOException {
+    desk("totals");
+    choose("totals.csv", "totals/main");
+    browser.fill("#upload", "count", "2");
+    browser.click("#upload", "Send");
+    browser.sees("#upload", "Nothing in the file", "gives 2, but the rows number 1");
+    browser.fill("#upload", "count", "1", "control_total", "250.00");
+    browser.click("#upload", "Send");
+    browser.sees("#upload-report", "1 accepted");
   }
 
   @Test
@@ -367,25 +378,6 @@ class ConsoleDoubtTest extends ConsoleFixture {
         assertThat(browser.find("[data-key=priority]").getDomProperty("value")).isEqualTo("0"));
   }
 
-  private static void desk(String group) {
-    fund(ALDER, group + "/main");
-    signIn(ALDER, token(ALDER, CredentialRole.TRADER, group));
-  }
-
-  /** Shows a new sale, and gives another client's controls of it. */
-  private static DeskClient open(String group, String reference) {
-    desk(group);
-    sell(reference, group + "/main", 1);
-    browser.click("#instructions", reference);
-    browser.sees("#detail", reference, "Cancel");
-    return live.client(ALDER).desk().of(group);
-  }
-
-  private static void cancel() {
-    browser.click("#detail", "Cancel");
-    browser.driver.switchTo().alert().accept();
-  }
-
   private void choose(String name, String... accounts) throws IOException {
     browser.click("header", "Upload a file");
     browser.fill(
@@ -403,37 +395,5 @@ class ConsoleDoubtTest extends ConsoleFixture {
                 "",
                 "reference,side,isin,quantity,amount,currency,deadline,securities_account\n",
                 ""));
-  }
-
-  private static void holdBack(String pattern) {
-    intercept(pattern, "send().then((response) => gate.then(() => response))");
-  }
-
-  private static void intercept(String pattern, String answer) {
-    intercept(pattern, answer, 1);
-  }
-
-  /**
-   * Answers the next calls that match with an expression, in which {@code send()} makes the real
-   * call, and {@code gate} resolves at {@link #letGo}.
-   */
-  private static void intercept(String pattern, String answer, int calls) {
-    browser.driver.executeScript(
-        """
-        const [pattern, real] = [new RegExp(arguments[0]), window.fetch];
-        const gate = new Promise((resolve) => (window.letGo = resolve));
-        let left = arguments[1];
-        window.fetch = async (url, options) => {
-          const send = () => real(url, options);
-          return pattern.test(url) && left-- > 0 ? %s : send();
-        };
-        """
-            .formatted(answer),
-        pattern,
-        calls);
-  }
-
-  private static void letGo() {
-    browser.driver.executeScript("window.letGo()");
   }
 }

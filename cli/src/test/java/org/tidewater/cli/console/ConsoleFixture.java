@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
+import org.tidewater.api.client.DeskClient;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.CredentialRole;
 import org.tidewater.api.json.InstructionRequest;
@@ -125,5 +126,56 @@ abstract class ConsoleFixture {
     ClientProfile alder = live.network().profile(ALDER);
     return connector.client(
         new ClientProfile(alder.ledger(), alder.addresses(), alder.caFile(), token));
+  }
+
+  static void desk(String group) {
+    fund(ALDER, group + "/main");
+    signIn(ALDER, token(ALDER, CredentialRole.TRADER, group));
+  }
+
+  /** Shows a new sale, and gives another client's controls of it. */
+  static DeskClient open(String group, String reference) {
+    desk(group);
+    sell(reference, group + "/main", 1);
+    browser.click("#instructions", reference);
+    browser.sees("#detail", reference, "Cancel");
+    return live.client(ALDER).desk().of(group);
+  }
+
+  static void cancel() {
+    browser.click("#detail", "Cancel");
+    browser.driver.switchTo().alert().accept();
+  }
+
+  static void holdBack(String pattern) {
+    intercept(pattern, "send().then((response) => gate.then(() => response))");
+  }
+
+  static void intercept(String pattern, String answer) {
+    intercept(pattern, answer, 1);
+  }
+
+  /**
+   * Answers the next calls that match with an expression, in which {@code send()} makes the real
+   * call, and {@code gate} resolves at {@link #letGo}.
+   */
+  static void intercept(String pattern, String answer, int calls) {
+    browser.driver.executeScript(
+        """
+        const [pattern, real] = [new RegExp(arguments[0]), window.fetch];
+        const gate = new Promise((resolve) => (window.letGo = resolve));
+        let left = arguments[1];
+        window.fetch = async (url, options) => {
+          const send = () => real(url, options);
+          return pattern.test(url) && left-- > 0 ? %s : send();
+        };
+        """
+            .formatted(answer),
+        pattern,
+        calls);
+  }
+
+  static void letGo() {
+    browser.driver.executeScript("window.letGo()");
   }
 }

@@ -1,13 +1,17 @@
-// What became of the controls that were sent for one instruction.
+// Follows the controls that were sent for one instruction to their end, whether or not it is still shown.
 
-import { UNSETTLED } from './format.js';
+import { instructionPath } from './api.js';
+import { byId, el, link, quoted, redraw } from './dom.js';
+import { clockTime, UNSETTLED } from './format.js';
+
+const PAUSE_MILLIS = 2_000;
 
 /** Its outcome is fixed, so that no control can change it. */
 export const isDecided = (state) => Boolean(state.finished_at || state.waiting?.leg_to_come);
 
 /**
- * `done` says that a control has had its effect. `taken` says that the ledger has it, though an attempt
- * that holds a lock may yet settle. Of two controls of one `kind`, only the later is followed.
+ * `done` says that things stand as a control asks. `taken` says that the ledger has it, though an attempt
+ * that holds a lock may yet settle. Once its `revision` has moved, no copy of it can act any more.
  */
 export const CANCEL = {
   name: 'Cancel',
@@ -16,65 +20,141 @@ export const CANCEL = {
   done: ({ status }) => status === 'cancelled' || status === 'expired',
   taken: (state) => state.cancel_requested,
 };
-export const HOLD = { name: 'Hold', kind: 'hold', path: 'hold', done: ({ status }) => status === 'held', taken: ({ held }) => held };
+const HOLDING = { kind: 'hold', revision: 'hold_revision', stands: ({ held }) => (held ? 'it is on hold' : 'it is not on hold') };
+export const HOLD = { ...HOLDING, name: 'Hold', path: 'hold', done: ({ status }) => status === 'held', taken: ({ held }) => held };
 export const RELEASE = {
+  ...HOLDING,
   name: 'Release',
-  kind: 'hold',
   path: 'release',
   done: ({ status, held }) => status === 'settled' || !(held || UNSETTLED.includes(status)),
 };
 export const priorityOf = (level) => ({
   name: `Priority ${level}`,
   kind: 'priority',
+  revision: 'priority_revision',
   path: 'priority',
   document: { priority: level },
   done: (state) => state.priority === level && !isDecided(state),
+  stands: ({ priority }) => `its priority is ${priority}`,
 });
 
 const bySession = new WeakMap();
 
 export class Controls {
-  /** A doubt outlasts the view in which it arose. */
-  static of(session, client, reference) {
+  /** `isShown` says whether the view that asks is still on the page. */
+  static of(session, client, reference, isShown) {
     if (!bySession.has(session)) bySession.set(session, new Map());
     const all = bySession.get(session);
     const key = JSON.stringify([client, reference]);
-    const controls = all.get(key) ?? new Controls();
-    for (const [kind, { inDoubt }] of controls.#open) {
-      if (!inDoubt) controls.#open.delete(kind);
-    }
+    const controls = all.get(key) ?? new Controls(session, client, reference);
     all.set(key, controls);
+    controls.#isShown = isShown;
+    controls.#sent = controls.#sent.filter(({ verdict }) => !verdict.ended);
     return controls;
   }
 
-  /** By kind: those that have not had their effect. */
-  #open = new Map();
+  #session;
+  #client;
+  #reference;
+  #isShown;
+  #sent = [];
+  #timer;
+  #notice = el('p', { class: 'problem' });
 
-  isInDoubt({ kind, name }) {
-    const last = this.#open.get(kind);
-    return last?.control.name === name && last.inDoubt;
+  constructor(session, client, reference) {
+    this.#session = session;
+    this.#client = client;
+    this.#reference = reference;
   }
 
-  /** `error` is absent if the ledger took it. */
-  note(control, error) {
-    this.#open.set(control.kind, { control, error, inDoubt: error && (error.inDoubt || this.isInDoubt(control)) });
+  /** `seen` is the revision that it named. It got either an `answer` or an `error`. */
+  note(control, seen, answer, error) {
+    const isAlike = (earlier) => earlier.control.name === control.name;
+    const wasInDoubt = this.isInDoubt(control);
+    // One that the ledger has taken shuts out all of its kind. One that failed leaves their doubt.
+    this.#sent = this.#sent.filter((earlier) =>
+      earlier.control.kind !== control.kind || (error && !isAlike(earlier) && !earlier.verdict.ended));
+    this.#sent.push({
+      control,
+      seen,
+      error,
+      inDoubt: Boolean(error && (error.inDoubt || wasInDoubt)),
+      cameTooLate: Boolean(answer && !wasInDoubt && isDecided(answer)),
+      wasInDoubt,
+      verdict: {},
+    });
   }
 
-  /** What is to be said of them, now that the instruction stands so. */
+  isInDoubt({ name }) {
+    return this.#sent.some(({ control, verdict }) => control.name === name && verdict.inDoubt);
+  }
+
+  /** What is to be said under the buttons, now that the instruction stands so. */
   report(state) {
-    for (const [kind, { control }] of this.#open) {
-      if (control.done(state)) this.#open.delete(kind);
+    let hasNews = false;
+    for (const sent of this.#sent.filter(({ verdict }) => !verdict.ended)) {
+      const verdict = judge(sent, state);
+      sent.wasInDoubt ||= verdict.inDoubt;
+      hasNews ||= verdict.text !== sent.verdict.text;
+      sent.verdict = verdict;
     }
-    return [...this.#open.values()].map((sent) => describe(sent, state)).filter(Boolean).join(' ') || null;
+    if (hasNews && (this.#notice.isConnected || !this.#isShown())) this.#announce();
+    this.#followUp();
+    return words(this.#sent.filter(({ verdict }) => !verdict.done));
+  }
+
+  /** Something else has been opened meanwhile, so it goes at the top of the page until it is dismissed. */
+  #announce() {
+    const text = words(this.#sent);
+    if (!text) return this.#notice.remove();
+    const show = () => this.#session.showInstruction(this.#client, this.#reference);
+    redraw(this.#notice, link('notice', show, quoted(this.#reference)), ` at ${clockTime(Date.now())}: ${text} `,
+      link('dismiss', () => this.#notice.remove(), 'Dismiss'));
+    if (!this.#notice.isConnected) byId('notices').append(this.#notice);
+  }
+
+  /** A view that is shown reads for itself. */
+  #followUp() {
+    if (this.#timer || this.#sent.every(({ verdict }) => verdict.ended)) return;
+    this.#timer = setTimeout(async () => {
+      const query = { client: this.#client, consistency: 'as_it_stands' };
+      const state = !this.#isShown() && await this.#session.ledger.get(instructionPath(this.#reference), query).catch(() => null);
+      this.#timer = undefined;
+      if (state && !this.#isShown()) this.report(state);
+      else this.#followUp();
+    }, PAUSE_MILLIS);
   }
 }
 
-function describe({ control, error, inDoubt }, state) {
-  if (isDecided(state)) {
-    // A new priority may be the very thing that let it settle, and the answer does not show.
-    const verdict = control.kind === 'priority' ? 'no longer matters' : 'had no effect';
-    return `${control.name} ${verdict}: ${state.finished_at ? `the instruction is ${state.status}` : 'the trade is decided, and will settle'}.`;
+const words = (sent) => sent.map(({ verdict }) => verdict.text).filter(Boolean).join(' ') || null;
+
+/** Says only what the state proves: between two reads, a control may have acted and been undone. */
+function judge({ control, seen, error, inDoubt, wasInDoubt, cameTooLate }, state) {
+  const { name } = control;
+  const hasMoved = control.revision && state[control.revision] > seen;
+  // A read that is older than the control can show things as it asks, too.
+  const isAfter = !control.revision || hasMoved || state[control.revision] === undefined;
+  if (error && !inDoubt) {
+    return { ended: true, done: control.done(state), text: control.done(state) ? undefined : `${name} was not carried out (${error.reason}).` };
   }
-  if (!error || control.taken?.(state)) return null;
-  return `${control.name} ${inDoubt ? 'is in doubt, and may still take effect' : 'was not carried out'} (${error.reason}).`;
+  if (isAfter && control.done(state)) {
+    return { ended: true, done: true, text: wasInDoubt || inDoubt ? `${name} has taken effect.` : undefined };
+  }
+  if (isDecided(state)) {
+    const outcome = state.finished_at ? `the instruction is ${state.status}` : 'the trade is decided, and will settle';
+    return { ended: true, text: `${name} ${lateness(control, cameTooLate, state)}: ${outcome}.` };
+  }
+  if (isAfter && control.taken?.(state)) {
+    return { text: wasInDoubt || inDoubt ? `${name} was taken, but an attempt that is under way may still settle.` : undefined };
+  }
+  if (hasMoved) {
+    return { ended: true, text: inDoubt ? `${name} is no longer in doubt: the instruction was changed since, and ${control.stands(state)}.` : undefined };
+  }
+  return inDoubt ? { inDoubt, text: `${name} is in doubt, and may still take effect (${error.reason}).` } : {};
+}
+
+function lateness(control, cameTooLate, { status }) {
+  // A new priority may be the very thing that let it settle, and the answer does not show.
+  if (control === CANCEL || (cameTooLate && control.kind === 'hold')) return 'had no effect';
+  return control === HOLD && !UNSETTLED.includes(status) ? 'did not stop it' : 'no longer matters';
 }

@@ -2,8 +2,8 @@
 
 import { instructionPath } from './api.js';
 import { CANCEL, Controls, HOLD, isDecided, priorityOf, RELEASE } from './controls.js';
-import { byId, download, el, link, quoted, redraw, say } from './dom.js';
-import { badge, clockTime, grouped, leg, shownStatus, summary } from './format.js';
+import { download, el, link, quoted, redraw, say } from './dom.js';
+import { badge, grouped, leg, shownStatus, summary } from './format.js';
 import { doubt, freshIfPossible } from './freshness.js';
 import { timeline } from './timeline.js';
 
@@ -36,7 +36,7 @@ export class InstructionView {
     this.#session = session;
     this.#client = client;
     this.#reference = reference;
-    this.#controls = Controls.of(session, client, reference);
+    this.#controls = Controls.of(session, client, reference, () => this.#verdict.isConnected);
   }
 
   load = freshIfPossible((consistency) =>
@@ -86,7 +86,7 @@ export class InstructionView {
     if (this.#holdRests) return;
     this.#holdRests = true;
     this.#drawActions();
-    await this.#act(control, { hold_revision: revision });
+    await this.#act(control, revision);
     setTimeout(() => {
       this.#holdRests = false;
       this.#drawActions();
@@ -97,7 +97,7 @@ export class InstructionView {
   #prioritise(priority) {
     this.#prioritiesOnTheirWay++;
     this.#prioritising = this.#prioritising.then(async () => {
-      await this.#act(priorityOf(priority), { priority_revision: this.#priorityRevision });
+      await this.#act(priorityOf(priority), this.#priorityRevision);
       this.#prioritiesOnTheirWay--;
       this.#drawActions();
     });
@@ -107,7 +107,8 @@ export class InstructionView {
     this.#priorityRevision = Math.max(this.#priorityRevision, revision);
   }
 
-  async #act(control, revision) {
+  async #act(control, seen) {
+    const revision = control.revision && { [control.revision]: seen };
     const path = `${instructionPath(this.#reference)}/${control.path}`;
     const sent = this.#session.ledger.post(path, { client: this.#client, ...revision }, control.document, this.#controls.isInDoubt(control));
     const [{ value: answer, reason: error }] = await Promise.allSettled([sent]);
@@ -115,19 +116,9 @@ export class InstructionView {
       this.#state = answer;
       this.#notePriority(answer);
     }
-    this.#controls.note(control, error);
-    const verdict = this.#controls.report(this.#state);
-    say(this.#verdict, verdict);
-    if (verdict && !this.#verdict.isConnected) this.#announce(verdict);
+    this.#controls.note(control, seen, answer, error);
+    say(this.#verdict, this.#controls.report(this.#state));
     this.#session.changed();
-  }
-
-  /** Something else has been opened here meanwhile, so it goes at the top of the page until it is dismissed. */
-  #announce(verdict) {
-    const show = () => this.#session.showInstruction(this.#client, this.#reference);
-    const notice = el('p', { class: 'problem' },
-      link('notice', show, quoted(this.#reference)), ` at ${clockTime(Date.now())}: ${verdict} `, link('dismiss', () => notice.remove(), 'Dismiss'));
-    byId('notices').append(notice);
   }
 
   #ticketToCopy(ticket) {
