@@ -16,6 +16,9 @@ Meanwhile a file's own `NbOfTxs`, `Record count` and encoding were passed over.
 
 Amounts are added across currencies, as ISO 20022's `CtrlSum` does. `Tally` keeps running sums, so each batch of an XML file is checked by one subtraction.
 
+The rule that a ledger requires totals is logged. In `node.json` it would have needed a restart, and one replica with another file would have let files past. An upload reads it from its replica's books,
+and pays for a fresh read only if that replica has not caught up.
+
 ## The last cell
 
 | Option | Verdict |

@@ -45,6 +45,7 @@ import org.tidewater.cli.operate.DrainCommand;
 import org.tidewater.cli.operate.ExcuseCommand;
 import org.tidewater.cli.operate.HandOverCommand;
 import org.tidewater.cli.operate.LimitsCommand;
+import org.tidewater.cli.operate.RequireTotalsCommand;
 import org.tidewater.cli.operate.RestartCommand;
 import org.tidewater.cli.operate.RestoreCommand;
 import org.tidewater.cli.operate.ResumeCommand;
@@ -111,6 +112,7 @@ final class Commands {
                   RestoreCommand.class,
                   AuditCommand.class,
                   ClearAlarmsCommand.class,
+                  RequireTotalsCommand.class,
                   ExcuseCommand.class,
                   VouchCommand.class)),
           new Group(

@@ -25,6 +25,7 @@ import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Closures;
+import org.tidewater.ledger.context.TotalsRule;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.operate.Recovery;
@@ -174,6 +175,10 @@ public final class Ledger {
   }
 
   /** Rises when alarms are cleared, and when one is raised that was not. */
+  public TotalsRule totalsRule() {
+    return parts.context.totalsRule();
+  }
+
   public Revision alarmRevision() {
     return parts.context.alarmRevision();
   }

@@ -84,6 +84,15 @@ public final class OperatorClient {
     return ledger.post("excuse", new Procedure.Child(child), DONE);
   }
 
+  /** Has the ledger refuse a file of instructions that has no control total, or take it again. */
+  public CompletableFuture<Done> requireTotals(boolean required) {
+    Query query = new Query(required ? "totals/require" : "totals/waive");
+    return freshCondition()
+        .thenCompose(found ->
+            ledger.post(
+                query.with("totals_revision", found.totalsRevision()).toString(), Map.of(), DONE));
+  }
+
   /** {@link #condition} has the limits' names and values. None can be lowered. */
   public CompletableFuture<Done> raiseLimit(String limit, int value) {
     return ledger.post("limits/raise", new Procedure.RaiseLimit(limit, value), DONE);

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param drainRevision rises with each drain, and each resumption of the whole ledger
  * @param alarms how often each has been raised since they were last cleared
  * @param alarmRevision rises when they are cleared, and when one is raised that was not
+ * @param totalsRequired whether a file of instructions needs a control total
+ * @param totalsRevision rises each time that this is set
  * @param openRecords EXPECTs and locks, its own and its children's
  * @param limits those that an operator can raise, as they are now
  */
@@ -29,6 +31,8 @@ public record Condition(
     @Nullable Long drainRevision,
     Map<String, Long> alarms,
     @Nullable Long alarmRevision,
+    @Nullable Boolean totalsRequired,
+    @Nullable Long totalsRevision,
     int openInstructions,
     int openRecords,
     Map<String, Integer> limits,

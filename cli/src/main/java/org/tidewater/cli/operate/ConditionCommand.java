@@ -70,7 +70,15 @@ public final class ConditionCommand extends LedgerCommand {
               Long.toString(link.acknowledged()),
               Long.toString(link.received())));
     }
-    print(now, DocumentText.table(rows, 2) + "\n" + verdict + alarms(now));
+    print(
+        now,
+        DocumentText.table(rows, 2)
+            + (Boolean.TRUE.equals(now.totalsRequired())
+                ? "\nevery file needs a control total"
+                : "")
+            + "\n"
+            + verdict
+            + alarms(now));
     return unproved == null && now.stage() == Condition.Stage.SERVING && !isMismatched(now);
   }
 

@@ -269,7 +269,7 @@ class ConsoleDeskTest extends ConsoleFixture {
   }
 
   private static void cancelAndSee() {
- cancel();
+    cancel();
     browser.sees("#detail", "Cancelled");
   }
 

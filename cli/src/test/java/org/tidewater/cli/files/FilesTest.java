@@ -38,7 +38,9 @@ import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.text.SettlementDay;
 import org.tidewater.api.text.Tokens;
+import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.live.LiveNetwork;
+import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.files.iso.Aliases;
 
 /** Files through the CLI and the API of a running network, with its answers read by Prowide. */
@@ -68,6 +70,29 @@ class FilesTest {
   @AfterAll
   static void stop() throws IOException {
     live.close();
+  }
+
+  @Test
+  void everyReplicaDemandsATotalOnceItsOperatorHasSaidSo() throws Exception {
+    String bare = write("bare.csv", HEADER);
+    String trial = "instruct --ledger alder --dry-run --replica ";
+    live.succeed("require-totals --ledger alder");
+    try {
+      NodeProcess wiped = live.network().processesOf(LiveNetwork.ALDER).getLast();
+      wiped.kill();
+      NetworkFolder.deleteTree(wiped.dataDirectory());
+      wiped.start();
+      for (int replica : List.of(2, 1, 0)) {
+        assertThat(live.fail(trial + replica + " --timeout 60", bare))
+            .contains("takes a file only with");
+        live.succeed(trial + replica + " --control-total 0", bare);
+      }
+      assertThat(live.succeed("condition --ledger alder")).contains("needs a control total");
+    } finally {
+      live.awaitWhole();
+      live.succeed("require-totals --off --ledger alder");
+    }
+    live.succeed("instruct --ledger alder", bare);
   }
 
   @Test

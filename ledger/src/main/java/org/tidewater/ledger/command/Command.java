@@ -23,6 +23,7 @@ public sealed interface Command {
           Command.Resent,
           Command.Admit,
           Command.RaiseLimit,
+          Command.RequireTotals,
           Command.Squeeze,
           Command.ClearAlarms {}
 
@@ -83,6 +84,9 @@ public sealed interface Command {
    * the ledger refuses some new work. It is logged so that every replica refuses the same.
    */
   record Squeeze(Shortage shortage) implements Request {}
+
+  /** An operator says whether a file of instructions must state its totals. */
+  record RequireTotals(boolean required, Revision revision) implements Request {}
 
   /** An operator clears the ledger's alarms, which also ends a freeze. */
   record ClearAlarms(Revision revision) implements Request {}

@@ -56,6 +56,8 @@ public final class CommandCodec {
         out.writeByte(30).writeNullable(restrict.child(), LedgerName::write);
         restrict.revision().write(out.writeBoolean(restrict.closed()));
       }
+      case Command.RequireTotals rule ->
+          rule.revision().write(out.writeByte(45).writeBoolean(rule.required()));
       case Command.Widen widen ->
           out.writeByte(40).writeLong(widen.extraMillis()).writeLong(widen.leadMillis());
       case Protecting change -> change.write(out.writeByte(36));
@@ -108,6 +110,7 @@ public final class CommandCodec {
       case 31 -> new Command.Restored(in.readList(Newcomer::read));
       case 40 -> new Command.Widen(in.readLong(), in.readLong());
       case 36 -> Protecting.read(in);
+      case 45 -> new Command.RequireTotals(in.readBoolean(), Revision.read(in));
       case 35 -> new Command.Unwitnessed(LedgerName.read(in));
       case 32 -> Command.Compared.read(in);
       case 34 -> new Command.Excused(LedgerName.read(in));

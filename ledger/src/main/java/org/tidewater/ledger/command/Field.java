@@ -30,5 +30,6 @@ public enum Field {
   DRAIN_REVISION,
   ALARM_REVISION,
   ISSUED_AT,
-  VALUE
+  VALUE,
+  TOTALS_REVISION
 }

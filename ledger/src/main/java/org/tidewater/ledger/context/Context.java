@@ -33,6 +33,7 @@ public final class Context {
   private final RecentCredits recentCredits;
   private Queue<Runnable> errands = new ArrayDeque<>();
   private Revision alarmRevision = Revision.FIRST;
+  private TotalsRule totalsRule = TotalsRule.NEVER_SET;
   private Runnable onRaise = () -> {};
   private long nowMillis;
   private long upgradedMillis;
@@ -179,6 +180,19 @@ public final class Context {
         });
   }
 
+  public TotalsRule totalsRule() {
+    return totalsRule;
+  }
+
+  public Result requireTotals(boolean required, Revision seen) {
+    Revision now = totalsRule.revision();
+    return now.guard(
+        seen,
+        totalsRule.required() == required,
+        Field.TOTALS_REVISION,
+        () -> totalsRule = new TotalsRule(required, now.next()));
+  }
+
   public void setAwaitingParent(boolean awaitingParent) {
     this.awaitingParent = awaitingParent;
   }
@@ -210,6 +224,8 @@ public final class Context {
     return List.of(
         Section.ofRecord("context", Stored.class, this::stored, this::restore),
         closures.section(),
+        Section.ofRecord(
+            "totals-rule", TotalsRule.class, () -> totalsRule, rule -> totalsRule = rule),
         Section.flat("recent-credits", recentCredits::write, recentCredits::restore),
         Section.flat("shortages", memory::write, memory::restore));
   }

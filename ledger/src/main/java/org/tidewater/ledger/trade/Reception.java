@@ -91,6 +91,7 @@ public final class Reception {
       case Command.Restrict restrict -> restrictions.change(restrict);
       case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
       case Command.Squeeze squeeze -> squeeze(squeeze.shortage());
+      case Command.RequireTotals rule -> context.requireTotals(rule.required(), rule.revision());
       case Command.ClearAlarms clear -> context.clearAlarms(clear.revision());
     };
   }

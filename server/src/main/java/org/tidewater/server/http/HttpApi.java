@@ -164,6 +164,8 @@ public final class HttpApi {
       case SUSPEND -> ProcedureEndpoints.suspend(request, body, reply);
       case DRAIN -> ProcedureEndpoints.drain(request, reply);
       case RESUME -> ProcedureEndpoints.resume(request, body, reply);
+      case REQUIRE_TOTALS -> ProcedureEndpoints.requireTotals(request, true, reply);
+      case WAIVE_TOTALS -> ProcedureEndpoints.requireTotals(request, false, reply);
       case CLEAR_ALARMS -> ProcedureEndpoints.clearAlarms(request, reply);
       case UPLOAD, OPEN_BATCH, INSTRUCT_BATCH, MOVE_BATCH, ISSUE_BATCH, REDEEM_BATCH ->
           throw new IllegalStateException("a file or a batch has a reader of its own");

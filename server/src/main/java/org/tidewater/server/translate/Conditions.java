@@ -47,6 +47,8 @@ public final class Conditions {
         fresh ? ledger.closures().of(null).revision().number() : null,
         LedgerViews.alarms(health, replica.clockAlarms()),
         fresh ? ledger.alarmRevision().number() : null,
+        ledger.totalsRule().required(),
+        fresh ? ledger.totalsRule().revision().number() : null,
         health.openInstructions(),
         health.expects() + health.locks(),
         limits(ledger.limits()),

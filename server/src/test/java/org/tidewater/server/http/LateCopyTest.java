@@ -53,6 +53,14 @@ class LateCopyTest extends WithClient {
   }
 
   @Test
+  void aLateWaiverDoesNotEndALaterRuleOnTotals() throws Exception {
+    client.operator().requireTotals(true).join();
+
+    assertThat(post("totals/waive?totals_revision=0", "")).contains("revision_conflict");
+    assertThat(client.operator().freshCondition().join().totalsRequired()).isTrue();
+  }
+
+  @Test
   void aHoldThatChangesNothingStillShutsOutAnEarlierRelease() {
     Instant deadline = Instant.now().plusSeconds(600);
     client
@@ -93,6 +101,7 @@ class LateCopyTest extends WithClient {
           resume                   | {"child": "child"} | suspension_revision | GET condition
           drain                    | {}                 | drain_revision      | GET condition
           resume                   | {}                 | drain_revision      | GET condition
+          totals/waive             | {}                 | totals_revision     | GET condition
           alarms/clear             | {}                 | alarm_revision      | GET condition
           """)
   void aControlThatNamesNoRevisionIsRefused(String path, String body, String field, String source)

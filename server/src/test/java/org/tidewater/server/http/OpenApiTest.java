@@ -217,6 +217,8 @@ class OpenApiTest {
     call(Endpoint.RAISE_LIMIT, "limits/raise", new Procedure.RaiseLimit("accounts", 3_000_000));
     call(Endpoint.HAND_OVER, "hand-over", new Procedure.HandOver(0));
     call(Endpoint.STATUS, "status?hash=true", null);
+    call(Endpoint.REQUIRE_TOTALS, "totals/require?totals_revision=0", null);
+    call(Endpoint.WAIVE_TOTALS, "totals/waive?totals_revision=1", null);
     call(Endpoint.CLEAR_ALARMS, "alarms/clear?alarm_revision=0", null);
     for (Endpoint endpoint :
         List.of(Endpoint.EVENTS, Endpoint.HEALTH, Endpoint.VOUCH, Endpoint.VOUCH_FOR_CLOCKS)) {

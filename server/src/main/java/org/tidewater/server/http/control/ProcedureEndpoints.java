@@ -118,6 +118,13 @@ public final class ProcedureEndpoints {
         request.caller(), new Command.ClearAlarms(request.revision(Field.ALARM_REVISION)), reply);
   }
 
+  public static void requireTotals(Request request, boolean required, Reply reply) {
+    Write.submit(
+        request.caller(),
+        new Command.RequireTotals(required, request.revision(Field.TOTALS_REVISION)),
+        reply);
+  }
+
   private static void restrict(
       Request request, @Nullable LedgerName child, boolean closed, Reply reply) {
     Field own = child == null ? Field.DRAIN_REVISION : Field.SUSPENSION_REVISION;

@@ -59,6 +59,8 @@ public enum Endpoint {
   RAISE_LIMIT("POST", "limits/raise"),
   PREPARE_RAISE("POST", "limits/prepare"),
   CLEAR_ALARMS("POST", "alarms/clear"),
+  REQUIRE_TOTALS("POST", "totals/require"),
+  WAIVE_TOTALS("POST", "totals/waive"),
   EXCUSE("POST", "excuse"),
   VOUCH("POST", "vouch"),
   VOUCH_FOR_CLOCKS("POST", "clocks/vouch");
@@ -129,6 +131,7 @@ public enum Endpoint {
       case CREDENTIALS, ISSUE_CREDENTIAL, REVOKE_CREDENTIAL -> true;
       case CONDITION, BACKUP, HAND_OVER, SUSPEND, DRAIN, RESUME, EXCUSE -> true;
       case ISSUE, ISSUE_BATCH, REDEEM, REDEEM_BATCH, METRICS, CLEAR_ALARMS -> true;
+      case REQUIRE_TOTALS, WAIVE_TOTALS -> true;
       case VOUCH, VOUCH_FOR_CLOCKS -> true;
       default -> false;
     };
@@ -152,6 +155,7 @@ public enum Endpoint {
   /** Whether it is a POST whose path and query say everything. */
   public boolean takesNoFields() {
     return switch (this) {
+      case REQUIRE_TOTALS, WAIVE_TOTALS -> true;
       case CANCEL, HOLD, RELEASE, DRAIN, CLEAR_ALARMS, VOUCH, VOUCH_FOR_CLOCKS -> true;
       default -> false;
     };
@@ -182,6 +186,7 @@ public enum Endpoint {
       case DRAIN -> List.of("drain_revision");
       case RESUME -> List.of("suspension_revision", "drain_revision");
       case CLEAR_ALARMS -> List.of("alarm_revision");
+      case REQUIRE_TOTALS, WAIVE_TOTALS -> List.of("totals_revision");
       case HOLD, RELEASE -> List.of("client", "hold_revision");
       case OPEN_INSTRUCTIONS ->
           List.of(

@@ -42,7 +42,9 @@ import org.tidewater.files.instruct.Declared;
 import org.tidewater.files.instruct.FileAnswers;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.InstructionRow;
+import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.context.TotalsRule;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Body;
 import org.tidewater.server.http.connection.Reply;
@@ -68,13 +70,17 @@ public final class Upload implements Body {
   private final boolean dryRun;
   private final Format format;
   private final Conventions conventions;
-  private final Declared declared;
+  private final Map<Total, BigDecimal> totals;
+  private final @Nullable Charset encoding;
   private final UploadRoom room = UploadRoom.SHARED;
   private final long roomTaken;
   private final ScheduledFuture<?> timer;
   private final ScheduledFuture<?> watch;
   private final ByteChunks file = new ByteChunks();
   private boolean started;
+
+  /** Null if this replica's books may be too old to say. */
+  private @Nullable TotalsRule rule;
 
   /** {@code commands} is called off the loop. */
   public Upload(
@@ -91,7 +97,8 @@ public final class Upload implements Body {
             Objects.requireNonNullElse(request.parameter("zone", Upload::zone), ZoneOffset.UTC),
             names(request, "ignore_columns"),
             names(request, "ignore_elements"));
-    declared = new Declared(totals(request), encoding(request), false);
+    totals = totals(request);
+    encoding = encoding(request);
     roomTaken =
         room.take(request.headers().getInt(HttpHeaderNames.CONTENT_LENGTH, room.maxBytes()));
     reply.noteOwnRoom();
@@ -127,6 +134,7 @@ public final class Upload implements Body {
 
   private void start() {
     started = true;
+    rule = caller.replica().status().isCaughtUp() ? caller.replica().inspect().totalsRule() : null;
     SideJob sideJob = new SideJob(caller, reply);
     var _ = sideJob.start(() -> answerOrRefuse(sideJob)).thenRunAsync(this::leave, reply.loop());
   }
@@ -189,6 +197,9 @@ public final class Upload implements Body {
   }
 
   private HttpHeaders answer(SideJob sideJob, ByteChunks out) {
+    Declared declared =
+        new Declared(
+            totals, encoding, (rule != null ? rule : sideJob.read(Ledger::totalsRule)).required());
     List<InstructionRow> rows =
         AliasSearch.resolve(
             InstructionFile.read(
