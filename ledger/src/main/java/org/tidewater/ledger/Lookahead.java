@@ -124,7 +124,10 @@ final class Lookahead {
       case Message.Wanted m -> receiver(Tree.CASH, m.hash(), READ);
       case Message.Gone m -> receiver(m.tree(), m.hash(), READ);
       case Message.Withdraw m -> receiver(m.tree(), m.hash(), READ);
-      case null, default -> {}
+      case Message.Refunded _, Message.Decline _, Message.Unwanted _ -> {} // Too rare to pay.
+      case Message.Allowance _, Message.Probe _, Message.Watermark _ -> {} // They name no record.
+      case Message.Decided _, Message.Matched _ -> {} // Only a root is sent them.
+      case null -> {}
     }
   }
 

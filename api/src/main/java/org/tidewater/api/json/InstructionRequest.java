@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.api.text.Times;
@@ -12,14 +13,8 @@ import org.tidewater.protocol.value.Tree;
 
 /**
  * A trade if it has both legs, and a one-leg transfer otherwise. A leg has one account or a list of
- * allocations. A trade's cash account, if left out, is its securities account.
- *
- * @param priority from 0, the default, to 9; when funds are short, higher goes first
- * @param internal for a trade inside one institution: how many ledgers up the one that decides is
- * @param ticket sent by a trade's buyer and a transfer's payer; the other party is given it
- * @param settlementDate a date, or a date and time, before which it does not settle; on the wire,
- *     the deadline may then be left out for that day's cut-off
- * @param hold whether it starts on hold
+ * allocations. A trade's cash account, if left out, is its securities account. {@link
+ * InstructionField} describes each field.
  */
 public record InstructionRequest(
     String reference,
@@ -37,7 +32,9 @@ public record InstructionRequest(
     @Nullable Integer internal,
     @Nullable String ticket,
     @Nullable String settlementDate,
-    @Nullable Boolean hold) {
+    @Nullable Boolean hold,
+    @Nullable String party,
+    @Nullable String counterparty) {
 
   /** Which way the securities go, or a cash payment's cash. */
   public enum Side {
@@ -47,6 +44,34 @@ public record InstructionRequest(
 
   /** One account's allocation in a block. */
   public record Share(String account, String amount) {}
+
+  /** Asks for each field's value, which has the type of the component of that name. */
+  @SuppressWarnings({"unchecked", "NullAway"}) // As in JSON, a required field may be missing.
+  public static InstructionRequest of(Function<InstructionField, @Nullable Object> values) {
+    return new InstructionRequest(
+        (String) values.apply(InstructionField.REFERENCE),
+        (Side) values.apply(InstructionField.SIDE),
+        (String) values.apply(InstructionField.ISIN),
+        (String) values.apply(InstructionField.QUANTITY),
+        (String) values.apply(InstructionField.AMOUNT),
+        (String) values.apply(InstructionField.CURRENCY),
+        (String) values.apply(InstructionField.DEADLINE),
+        (String) values.apply(InstructionField.SECURITIES_ACCOUNT),
+        (String) values.apply(InstructionField.CASH_ACCOUNT),
+        (List<Share>) values.apply(InstructionField.SECURITIES_ALLOCATIONS),
+        (List<Share>) values.apply(InstructionField.CASH_ALLOCATIONS),
+        (Integer) values.apply(InstructionField.PRIORITY),
+        (Integer) values.apply(InstructionField.INTERNAL),
+        (String) values.apply(InstructionField.TICKET),
+        (String) values.apply(InstructionField.SETTLEMENT_DATE),
+        (Boolean) values.apply(InstructionField.HOLD),
+        (String) values.apply(InstructionField.PARTY),
+        (String) values.apply(InstructionField.COUNTERPARTY));
+  }
+
+  public InstructionRequest with(InstructionField changed, @Nullable Object value) {
+    return of(field -> field == changed ? value : field.of(this));
+  }
 
   public static Builder deliver(String reference, Instant deadline) {
     return new Builder(reference, Side.DELIVER, deadline);
@@ -76,6 +101,8 @@ public record InstructionRequest(
     private @Nullable String ticket;
     private @Nullable String settlementDate;
     private boolean hold;
+    private @Nullable String party;
+    private @Nullable String counterparty;
 
     private Builder(String reference, Side side, Instant deadline) {
       this.reference = reference;
@@ -128,6 +155,16 @@ public record InstructionRequest(
       return this;
     }
 
+    public Builder party(@Nullable String name) {
+      this.party = name;
+      return this;
+    }
+
+    public Builder counterparty(@Nullable String name) {
+      this.counterparty = name;
+      return this;
+    }
+
     public InstructionRequest build() {
       return new InstructionRequest(
           reference,
@@ -145,7 +182,9 @@ public record InstructionRequest(
           internal,
           ticket,
           settlementDate,
-          hold ? true : null);
+          hold ? true : null,
+          party,
+          counterparty);
     }
 
     private Builder set(Asset asset, Part part) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param priority as it is now; absent, as is {@code waiting}, once it has its outcome
  * @param priorityRevision while it is open: rises with each change of priority
  * @param ticket for a trade's seller and a transfer's receiver
+ * @param settlesFrom the later of its own settlement date and its ticket's, if either has one
  * @param dueAt while it holds a lock or has a leg to come, when it becomes overdue
  * @param event the number of its outcome, once it has one, if the caller may read that client's
  *     events
@@ -29,6 +30,7 @@ public record InstructionState(
     @Nullable Waiting waiting,
     @Nullable Timeline timeline,
     @Nullable String ticket,
+    @Nullable String settlesFrom,
     @Nullable Instant dueAt,
     @Nullable Long event,
     @Nullable Instant finishedAt,

@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -17,17 +15,13 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.FileReport;
-import org.tidewater.api.json.InstructionRequest;
-import org.tidewater.api.json.InstructionRequest.Share;
+import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.Json;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.InstructionRow;
-import org.tidewater.files.instruct.Words;
-import org.tidewater.server.translate.Fields;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -48,48 +42,6 @@ public final class InstructCommand extends SettlingCommand {
       paramLabel = "FILE",
       description = "CSV or sese.023. Nothing is sent unless every row is well formed.")
   private @Nullable Path file;
-
-  @Option(
-      names = "--side",
-      paramLabel = "SIDE",
-      description = "deliver (or sell), or receive (or buy).")
-  private @Nullable String side;
-
-  @Option(names = "--isin", paramLabel = "ISIN", description = "The security.")
-  private @Nullable String isin;
-
-  @Option(names = "--quantity", paramLabel = "SHARES", description = "How many.")
-  private @Nullable String quantity;
-
-  @Option(names = "--amount", paramLabel = "DECIMAL", description = "The price of them all.")
-  private @Nullable String amount;
-
-  @Option(names = "--currency", paramLabel = "CODE", description = "Such as USD.")
-  private @Nullable String currency;
-
-  @Option(
-      names = {"--account", "--securities-account"},
-      paramLabel = "ACCOUNT",
-      description = "The securities account.")
-  private @Nullable String account;
-
-  @Option(
-      names = "--cash-account",
-      paramLabel = "ACCOUNT",
-      description = "If it is not the securities account.")
-  private @Nullable String cashAccount;
-
-  @Option(
-      names = "--allocate",
-      paramLabel = "ACCOUNT=SHARES",
-      description = "For a block, once for each account, instead of --account.")
-  private List<String> allocations = new ArrayList<>();
-
-  @Option(
-      names = "--allocate-cash",
-      paramLabel = "ACCOUNT=DECIMAL",
-      description = "Likewise, instead of --cash-account.")
-  private List<String> cashAllocations = new ArrayList<>();
 
   @Mixin private FileOptions options = new FileOptions();
 
@@ -144,30 +96,15 @@ public final class InstructCommand extends SettlingCommand {
     if (file != null) {
       return upload(client, file);
     }
-    if (side == null) {
+    if (terms.text(InstructionField.SIDE) == null) {
       throw misuse("give a FILE, or --side and the terms");
     }
-    InstructionRequest.Side way = Fields.required("side", side, Words::side);
-    return settle(
-        client,
-        deadline ->
-            new InstructionRequest(
-                reference(),
-                way,
-                isin,
-                quantity,
-                amount,
-                currency,
-                deadline,
-                account,
-                cashAccount,
-                shares(allocations),
-                shares(cashAllocations),
-                priority,
-                internal,
-                ticket,
-                settlementDate,
-                hold ? true : null));
+    return settle(client, _ -> null);
+  }
+
+  @Override
+  Set<InstructionField> ownFields() {
+    return Set.of();
   }
 
   private byte[] load(Path path) throws IOException {
@@ -240,17 +177,5 @@ public final class InstructCommand extends SettlingCommand {
       }
       throw e;
     }
-  }
-
-  private @Nullable List<Share> shares(List<String> pairs) {
-    return pairs.isEmpty() ? null : pairs.stream().map(this::share).toList();
-  }
-
-  private Share share(String pair) {
-    int equals = pair.indexOf('=');
-    if (equals < 0) {
-      throw misuse("an allocation is ACCOUNT=AMOUNT, not " + pair);
-    }
-    return new Share(pair.substring(0, equals), pair.substring(equals + 1));
   }
 }

@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Instant;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -15,6 +17,7 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
@@ -24,50 +27,13 @@ import org.tidewater.api.text.Times;
 import org.tidewater.cli.local.Polling;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.server.translate.Fields;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** A command that starts one side of a trade or a transfer. */
 abstract class SettlingCommand extends InstructingCommand {
-  @Option(
-      names = "--deadline",
-      order = AFTER_TERMS,
-      paramLabel = "TIME",
-      description =
-          "Such as 2030-01-31T17:00:00Z, or from now: 30s, 10m, 2h, 1d (default: the ticket's, the settlement date's cut-off, or 1h).")
-  private @Nullable String deadline;
-
-  @Option(
-      names = "--ticket",
-      order = AFTER_TERMS,
-      paramLabel = "TICKET",
-      description = "The other party's ticket, which a buyer or a payer needs.")
-  @Nullable String ticket;
-
-  @Option(
-      names = "--priority",
-      order = AFTER_TERMS,
-      paramLabel = "0-9",
-      description = "When funds are short, higher goes first.")
-  @Nullable Integer priority;
-
-  @Option(
-      names = "--internal",
-      order = AFTER_TERMS,
-      paramLabel = "STEPS",
-      description =
-          "Inside one institution: how many ledgers up the lowest one over both parties is.")
-  @Nullable Integer internal;
-
-  @Option(
-      names = "--settlement-date",
-      order = AFTER_TERMS,
-      paramLabel = "DATE",
-      description =
-          "It does not settle before this UTC day, such as 2030-01-31, or this date and time.")
-  @Nullable String settlementDate;
-
-  @Option(names = "--hold", order = AFTER_TERMS, description = "Starts it on hold.")
-  boolean hold;
+  final TermOptions terms = new TermOptions();
 
   @Option(
       names = "--wait",
@@ -77,9 +43,23 @@ abstract class SettlingCommand extends InstructingCommand {
 
   private boolean countsFromNow;
 
-  /** Sends the instruction that has the given deadline. */
-  final boolean settle(LedgerClient client, Function<String, InstructionRequest> withDeadline) {
-    Receipt receipt = send(client, withDeadline);
+  /** The fields that the command has no option for, because it spells them in its own way. */
+  abstract Set<InstructionField> ownFields();
+
+  @Spec
+  final void addTerms(CommandSpec command) {
+    Set<InstructionField> fields = EnumSet.complementOf(EnumSet.of(InstructionField.REFERENCE));
+    fields.removeAll(ownFields());
+    terms.addTo(command, fields);
+  }
+
+  /** Sends the instruction that the options give. {@code own} has its {@link #ownFields}. */
+  final boolean settle(LedgerClient client, Function<InstructionField, @Nullable Object> own) {
+    InstructionRequest request =
+        InstructionRequest.of(
+                field -> ownFields().contains(field) ? own.apply(field) : terms.value(field))
+            .with(InstructionField.REFERENCE, reference());
+    Receipt receipt = send(client, deadline -> request.with(InstructionField.DEADLINE, deadline));
     if (!waits || receipt.status().isFinal()) {
       return !receipt.status().isFinal() || receipt.status() == InstructionStatus.SETTLED;
     }
@@ -139,6 +119,9 @@ abstract class SettlingCommand extends InstructingCommand {
   }
 
   private Supplier<String> deadline(LedgerClient client) {
+    String deadline = terms.text(InstructionField.DEADLINE);
+    String ticket = terms.text(InstructionField.TICKET);
+    String settlementDate = terms.text(InstructionField.SETTLEMENT_DATE);
     if (deadline == null && ticket == null && settlementDate != null) {
       return Fields.required("settlement_date", settlementDate, SettlementDay::cutOffOf)::toString;
     }

@@ -1,12 +1,14 @@
 package org.tidewater.cli.client;
 
 import java.time.Instant;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.api.text.Decimals;
-import org.tidewater.api.text.Times;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.server.translate.Fields;
 import picocli.CommandLine.Command;
@@ -41,22 +43,21 @@ public final class TransferCommand extends SettlingCommand {
     Asset asset = Fields.required("asset", quantity.asset, AssetCodes::parse);
     long units =
         Fields.required("amount", quantity.amount, text -> Decimals.parse(asset, text)).units();
-    return settle(
-        client,
-        deadline -> {
-          Instant by =
-              Instant.ofEpochMilli(
-                  Fields.required("deadline", deadline, Times::parse).epochMillis());
-          return (to == null
-                  ? InstructionRequest.deliver(reference(), by)
-                  : InstructionRequest.receive(reference(), by))
-              .leg(asset, units, account)
-              .priority(priority)
-              .internal(internal)
-              .ticket(ticket)
-              .settlementDate(settlementDate)
-              .hold(hold)
-              .build();
-        });
+    // Only its side and its leg are used.
+    InstructionRequest leg =
+        (to == null
+                ? InstructionRequest.deliver(reference(), Instant.EPOCH)
+                : InstructionRequest.receive(reference(), Instant.EPOCH))
+            .leg(asset, units, account)
+            .build();
+    return settle(client, field -> field.of(leg));
+  }
+
+  @Override
+  Set<InstructionField> ownFields() {
+    Set<InstructionField> sideAndLegs =
+        EnumSet.range(InstructionField.SIDE, InstructionField.CASH_ALLOCATIONS);
+    sideAndLegs.remove(InstructionField.DEADLINE);
+    return sideAndLegs;
   }
 }

@@ -26,6 +26,7 @@ class ConsoleDeskTest extends ConsoleFixture {
     live.client(BIRCH).open(List.of("purchases/a", "purchases/b")).join();
     signIn(ALDER, token(ALDER, CredentialRole.TRADER, "sales"));
     startInstruction("Sell", "sale-1", "sales/main");
+    browser.fill("#instruct", "counterparty", "Birch");
     browser.click("#instruct", "Instruct");
     browser.sees("#detail", "sale-1", "Pending", "Sell", "100", "2,500.00", "Expiry", "Deadline");
     browser.click("#detail", "Copy");
@@ -38,8 +39,11 @@ class ConsoleDeskTest extends ConsoleFixture {
     browser.sees("#instruct .problem", "Amount: this term differs from the ticket's");
     assertThat(browser.focus().getDomAttribute("name")).isEqualTo("amount");
     browser.photograph("form");
-    browser.fill("#instruct", "amount", "2500" + Keys.ENTER);
+    browser.fill("#instruct", "counterparty", "Cedar", "amount", "2500" + Keys.ENTER);
+    browser.sees("#instruct .problem", "Counterparty: the ticket is from a party of another name");
+    browser.fill("#instruct", "counterparty", "Alder" + Keys.ENTER);
 
+    browser.sees("#detail", "Party", "birch", "Counterparty", "Alder");
     browser.sees("#detail", "buy-1", "Settled", "purchases/a", "60", "purchases/b", "40");
     browser.sees("#detail", "Instructed", "Locked", "Settled", "Rung", "Was locked for");
     browser.sees("#finished", "Settled", "buy-1");

@@ -128,7 +128,7 @@ class UnknownVersionTest {
   @Test
   void aTicket() throws IOException {
     String ticket = Files.readString(copy.resolve("ticket.txt")).replace("tw1.", "tw99.");
-    assertThatThrownBy(() -> Ticket.parse(ticket)).hasMessageContaining("starts with tw1.");
+    assertThatThrownBy(() -> Ticket.parse(ticket)).hasMessageContaining("starts with tw1. or tw2.");
   }
 
   @Test

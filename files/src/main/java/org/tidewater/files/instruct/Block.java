@@ -58,8 +58,7 @@ final class Block {
   /** The whole instruction, or null if it has a problem. */
   @Nullable InstructionRow finish(ApiRules rules, Problems problems) {
     try {
-      return new InstructionRow(
-          first.number(),
+      return first.with(
           rules.plainest(
               NamedAccounts.with(
                   first.instruction(), null, null, shares(securities), shares(cash))));

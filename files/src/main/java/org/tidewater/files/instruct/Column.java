@@ -1,8 +1,12 @@
 package org.tidewater.files.instruct;
 
+import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.Json;
 
-/** What a file can say of an instruction. A sese.023's errors use these names too. */
+/**
+ * What a file can say of an instruction. Each but BLOCK is the {@link InstructionField} of its
+ * name, and a block's rows give the allocations. A sese.023's errors use these names too.
+ */
 enum Column {
   REFERENCE,
   SIDE,
@@ -18,9 +22,15 @@ enum Column {
   INTERNAL,
   SETTLEMENT_DATE,
   HOLD,
+  PARTY,
+  COUNTERPARTY,
   BLOCK;
 
   private final String title = Json.name(this);
+
+  static Column of(InstructionField field) {
+    return valueOf(field.name());
+  }
 
   String title() {
     return title;

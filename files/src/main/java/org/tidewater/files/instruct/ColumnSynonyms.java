@@ -25,7 +25,7 @@ final class ColumnSynonyms {
           """
           note, notes, comment, comments, remark, remarks, memo, description, narrative, free text,
           trader, trader name, dealer, entered by, created by, security name, security description,
-          instrument name, issuer, name, counterparty, counterparty name, broker, desk,
+          instrument name, issuer, name, broker, desk,
           trade date, trade time, trade date time, td, execution time, created, created at, trader id,
           trade id, trade ref, trade reference, order id, deal id, execution id, internal id, id,
           client ref, client reference, our ref, our reference, ticker, symbol, cusip, sedol, security,
@@ -89,6 +89,8 @@ final class ColumnSynonyms {
           """;
       case HOLD -> "hold?, on hold, on hold?, held, hold indicator, hold ind, hold flag, HldInd";
       case PRIORITY -> "settlement priority";
+      case COUNTERPARTY -> "counterparty name, counterparty bic, counterparty lei, cpty";
+      case PARTY -> "own party, our name, our bic, our lei";
       case TICKET, INTERNAL, BLOCK -> "";
     };
   }

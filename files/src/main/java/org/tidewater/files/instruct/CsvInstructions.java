@@ -219,6 +219,7 @@ final class CsvInstructions {
           text -> reader.plain(text, scale(layout.text(row, Column.CURRENCY)), separator);
       case DEADLINE -> this::deadline;
       case SETTLEMENT_DATE -> text -> times.parseDayOrMoment(text, draft.get(Column.DEADLINE));
+      case PARTY, COUNTERPARTY -> Words::name;
       case PRIORITY, INTERNAL -> Words::digit;
       case HOLD, BLOCK -> Words::flag;
     };

@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.api.text.Decimals;
@@ -145,28 +146,24 @@ final class InstructionDraft {
   }
 
   private InstructionRequest request() {
-    return new InstructionRequest(
-        requireNonNull(get(Column.REFERENCE)),
-        InstructionRequest.Side.valueOf(requireNonNull(get(Column.SIDE))),
-        get(Column.ISIN),
-        get(Column.QUANTITY),
-        get(Column.AMOUNT),
-        get(Column.CURRENCY),
-        deadline(),
-        get(Column.SECURITIES_ACCOUNT),
-        get(Column.CASH_ACCOUNT),
-        null,
-        null,
-        digit(Column.PRIORITY),
-        digit(Column.INTERNAL),
-        get(Column.TICKET),
-        get(Column.SETTLEMENT_DATE),
-        Boolean.parseBoolean(get(Column.HOLD)));
+    return InstructionRequest.of(
+        field -> field == InstructionField.DEADLINE ? deadline() : value(field));
   }
 
-  /**
-   * The ticket's only within the date, so that a buyer whose date is not the seller's is refused.
-   */
+  private @Nullable Object value(InstructionField field) {
+    String text = field.form() == InstructionField.Form.ALLOCATIONS ? null : get(Column.of(field));
+    if (text == null) {
+      return null;
+    }
+    return switch (field.form()) {
+      case SIDE -> InstructionRequest.Side.valueOf(text);
+      case PRIORITY, STEPS -> Integer.valueOf(text);
+      case FLAG -> Boolean.valueOf(text);
+      case REFERENCE, ISIN, CODE, DECIMAL, TIME, DATE, ACCOUNT, ALLOCATIONS, TICKET, NAME -> text;
+    };
+  }
+
+  /** The ticket's only within the date, since a file that states no deadline means that day's. */
   private String deadline() {
     String stated = get(Column.DEADLINE);
     if (stated != null) {
@@ -181,10 +178,5 @@ final class InstructionDraft {
             : Instant.ofEpochMilli(Ticket.parse(ticket).deadline().epochMillis());
     return (due.isAfter(SettlementDay.parse(date)) && due.isBefore(cutOff) ? due : cutOff)
         .toString();
-  }
-
-  private @Nullable Integer digit(Column column) {
-    String text = get(column);
-    return text == null ? null : Integer.valueOf(text);
   }
 }

@@ -159,7 +159,8 @@ public final class InstructionFile {
       return;
     }
     tally.add(instruction);
-    InstructionRow row = new InstructionRow(draft.number(), instruction);
+    InstructionRow row =
+        new InstructionRow(draft.number(), instruction, draft.get(Column.DEADLINE) != null);
     Block block = blocks.get(instruction.reference());
     if (!inBlock) {
       rows.add(row);

@@ -1,82 +1,62 @@
 package org.tidewater.files.instruct;
 
-import static java.util.stream.Collectors.joining;
-
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
-import org.tidewater.api.json.InstructionRequest.Share;
-import org.tidewater.api.json.Json;
 
 /**
  * An instruction in its plainest spelling.
  *
  * @param number its first line in a CSV file, or its place among a file's messages, from 1
+ * @param statesDeadline false if its deadline follows from its settlement date
  */
-public record InstructionRow(long number, InstructionRequest instruction) {
+public record InstructionRow(long number, InstructionRequest instruction, boolean statesDeadline) {
+  private static final Set<InstructionField> USUAL = usual();
+
+  public InstructionRow with(InstructionRequest terms) {
+    return new InstructionRow(number, terms, statesDeadline);
+  }
+
   /** The same terms under another reference. */
   public InstructionRow under(String reference) {
-    return new InstructionRow(
-        number,
-        new InstructionRequest(
-            reference,
-            instruction.side(),
-            instruction.isin(),
-            instruction.quantity(),
-            instruction.amount(),
-            instruction.currency(),
-            instruction.deadline(),
-            instruction.securitiesAccount(),
-            instruction.cashAccount(),
-            instruction.securitiesAllocations(),
-            instruction.cashAllocations(),
-            instruction.priority(),
-            instruction.internal(),
-            instruction.ticket(),
-            instruction.settlementDate(),
-            instruction.hold()));
+    return with(instruction.with(InstructionField.REFERENCE, reference));
+  }
+
+  /** A ledger's refusal of it, under the name of the field that the file has. */
+  public ApiError explain(ApiError error) {
+    if (statesDeadline || !InstructionField.DEADLINE.title().equals(error.field())) {
+      return error;
+    }
+    return ApiError.of(
+        error.code(),
+        InstructionField.SETTLEMENT_DATE.title(),
+        error.code() == ErrorCode.TICKET_MISMATCH
+            ? "the ticket's deadline does not fall on this day"
+            : error.message());
   }
 
   /** The ten usual columns, and any other term that is set. */
   public Map<String, String> columns() {
     Map<String, String> columns = new LinkedHashMap<>();
-    always(columns, Column.REFERENCE, instruction.reference());
-    always(columns, Column.SIDE, Json.name(instruction.side()));
-    always(columns, Column.ISIN, instruction.isin());
-    always(columns, Column.QUANTITY, instruction.quantity());
-    always(columns, Column.AMOUNT, instruction.amount());
-    always(columns, Column.CURRENCY, instruction.currency());
-    always(columns, Column.DEADLINE, instruction.deadline());
-    always(columns, Column.SECURITIES_ACCOUNT, instruction.securitiesAccount());
-    always(columns, Column.CASH_ACCOUNT, instruction.cashAccount());
-    always(columns, Column.TICKET, instruction.ticket());
-    ifSet(columns, Column.PRIORITY.title(), instruction.priority());
-    ifSet(columns, Column.INTERNAL.title(), instruction.internal());
-    ifSet(columns, Column.SETTLEMENT_DATE.title(), instruction.settlementDate());
-    ifSet(columns, Column.HOLD.title(), instruction.hold());
-    ifSet(columns, "securities_allocations", text(instruction.securitiesAllocations()));
-    ifSet(columns, "cash_allocations", text(instruction.cashAllocations()));
+    for (InstructionField field : InstructionField.values()) {
+      String text = field.textOf(instruction);
+      if (text != null || USUAL.contains(field)) {
+        columns.put(field.title(), Objects.requireNonNullElse(text, ""));
+      }
+    }
     return columns;
   }
 
-  private static void always(Map<String, String> columns, Column column, @Nullable String value) {
-    columns.put(column.title(), Objects.requireNonNullElse(value, ""));
-  }
-
-  private static void ifSet(Map<String, String> columns, String name, @Nullable Object value) {
-    if (value != null) {
-      columns.put(name, value.toString());
-    }
-  }
-
-  private static @Nullable String text(@Nullable List<Share> shares) {
-    return shares == null
-        ? null
-        : shares.stream()
-            .map(share -> share.account() + "=" + share.amount())
-            .collect(joining(" "));
+  private static Set<InstructionField> usual() {
+    Set<InstructionField> fields =
+        EnumSet.range(InstructionField.REFERENCE, InstructionField.CASH_ACCOUNT);
+    fields.add(InstructionField.TICKET);
+    return fields;
   }
 }

@@ -39,23 +39,16 @@ public final class NamedAccounts {
       @Nullable String cashAccount,
       @Nullable List<Share> securitiesShares,
       @Nullable List<Share> cashShares) {
-    return new InstructionRequest(
-        terms.reference(),
-        terms.side(),
-        terms.isin(),
-        securitiesShares == null ? terms.quantity() : null,
-        cashShares == null ? terms.amount() : null,
-        terms.currency(),
-        terms.deadline(),
-        securitiesAccount,
-        cashAccount,
-        securitiesShares,
-        cashShares,
-        terms.priority(),
-        terms.internal(),
-        terms.ticket(),
-        terms.settlementDate(),
-        terms.hold());
+    return InstructionRequest.of(field ->
+        switch (field) {
+          case QUANTITY -> securitiesShares == null ? terms.quantity() : null;
+          case AMOUNT -> cashShares == null ? terms.amount() : null;
+          case SECURITIES_ACCOUNT -> securitiesAccount;
+          case CASH_ACCOUNT -> cashAccount;
+          case SECURITIES_ALLOCATIONS -> securitiesShares;
+          case CASH_ALLOCATIONS -> cashShares;
+          default -> field.of(terms);
+        });
   }
 
   private static @Nullable List<Share> renamed(

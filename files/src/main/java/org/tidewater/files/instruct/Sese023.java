@@ -118,6 +118,7 @@ final class Sese023 {
     }
     draft.require(Column.ISIN, Column.QUANTITY, Column.SETTLEMENT_DATE);
     readPayment();
+    new Sese023Parties(message, draft).read(delivers());
     readNotes();
     refuseLinks();
     checkValueDate();

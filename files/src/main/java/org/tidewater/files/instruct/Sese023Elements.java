@@ -44,8 +44,9 @@ final class Sese023Elements {
               FinInstrmId/OthrId,Desc FinInstrmId/Id/OthrId FinInstrmAttrbts
               QtyAndAcctDtls/AcctOwnr,SfkpgPlc QtyAndAcctDtls/SfkpgAcct/Tp,Nm
               """)
-          // The ticket says who the other side is, and the trees say through whom it is reached.
-          .passOver("DlvrgSttlmPties RcvgSttlmPties OthrBizPties")
+          // Sese023Parties reads who trades. The trees say through which agents and accounts.
+          .passOver("DlvrgSttlmPties,RcvgSttlmPties/Dpstry,Pty,Pty1,Pty2,Pty3,Pty4,Pty5,Acct")
+          .passOver("OthrBizPties")
           .passOver(CASH_PARTIES + "/Id,LEI,AltrnId,AddtlInf")
           .only(
               """

@@ -3,6 +3,7 @@ package org.tidewater.files.instruct;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.tidewater.api.json.InstructionRequest.Side;
+import org.tidewater.protocol.value.PartyName;
 
 /** The short words of a file or a command line. */
 public final class Words {
@@ -44,5 +45,10 @@ public final class Words {
       throw new IllegalArgumentException("expected one digit");
     }
     return text.substring(0, 1);
+  }
+
+  /** A party's name, which may have been wrapped over lines. */
+  static String name(String text) {
+    return new PartyName(text.replaceAll("\\s+", " ")).value();
   }
 }

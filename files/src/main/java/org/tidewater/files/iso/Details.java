@@ -7,13 +7,14 @@ import java.time.Instant;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Side;
 import org.tidewater.api.json.InstructionState;
+import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.text.SettlementDay;
 
 /** An instruction's terms as both a status advice and a confirmation spell them. */
-record Details(InstructionRequest instruction, Instant instructedAt) {
+record Details(InstructionRequest instruction, String settlementDate) {
   /** Only for a trade or a transfer. */
   Details(InstructionState state) {
-    this(requireNonNull(state.instruction()), requireNonNull(state.timeline()).instructedAt());
+    this(requireNonNull(state.instruction()), settlementDate(state));
   }
 
   String reference() {
@@ -34,19 +35,29 @@ record Details(InstructionRequest instruction, Instant instructedAt) {
   }
 
   void writeSettlementDate(Writer out, String path) {
-    String date = settlementDate();
-    out.put(path + (date.contains(":") ? "/Dt/DtTm" : "/Dt/Dt"), date);
+    out.put(path + (settlementDate.contains(":") ? "/Dt/DtTm" : "/Dt/Dt"), settlementDate);
   }
 
   /** A settlement time is stored without its zone, so its day is taken to start with it. */
   boolean isPastItsDate(Instant now) {
-    return !now.isBefore(SettlementDay.parse(settlementDate()).plus(Duration.ofDays(1)));
+    return !now.isBefore(SettlementDay.parse(settlementDate).plus(Duration.ofDays(1)));
   }
 
-  /** With none stated, it was due from the day on which it was instructed. */
-  private String settlementDate() {
-    String stated = instruction.settlementDate();
-    return stated == null ? SettlementDay.of(instructedAt).toString() : stated;
+  boolean isBeforeItsDate(Instant now) {
+    return now.isBefore(SettlementDay.parse(settlementDate));
+  }
+
+  /**
+   * With no date known here, it is due from the day on which it was instructed. But a ticket's
+   * issuer never learns the other side's date, so once it has settled it gives that day.
+   */
+  private static String settlementDate(InstructionState state) {
+    if (state.settlesFrom() != null) {
+      return state.settlesFrom();
+    }
+    boolean settled = state.status() == InstructionStatus.SETTLED;
+    Instant due = settled ? state.finishedAt() : requireNonNull(state.timeline()).instructedAt();
+    return SettlementDay.of(requireNonNull(due)).toString();
   }
 
   void writeCash(Writer out, String path) {

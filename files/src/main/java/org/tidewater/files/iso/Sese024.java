@@ -106,17 +106,18 @@ public final class Sese024 {
       out.proprietary("SttlmSts/Prtry/PrtrySts", "SETT");
       out.put("SttlmSts/Prtry/PrtryRsn/AddtlRsnInf", waiting == null ? null : waiting.text());
     } else if (waiting != null) {
+      Details details = new Details(state);
       String code =
           switch (waiting.cause()) {
             case OWN_SECURITIES -> "LACK";
             case OWN_CASH -> "MONY";
             case HOLD -> "PREA";
             case SETTLEMENT_DATE -> "FUTU";
-            case OTHER_SIDE, NETWORK -> OTHER;
+            case OTHER_SIDE, NETWORK -> details.isBeforeItsDate(now) ? "FUTU" : OTHER;
           };
       String mark = state.consistency() == Consistency.AS_IT_STANDS ? "As it stands: " : "";
       boolean failing =
-          waiting.cause() != Waiting.Cause.SETTLEMENT_DATE && new Details(state).isPastItsDate(now);
+          waiting.cause() != Waiting.Cause.SETTLEMENT_DATE && details.isPastItsDate(now);
       status(out, failing ? "SttlmSts/Flng" : "SttlmSts/Pdg", code, mark + waiting.text());
     }
   }
@@ -151,6 +152,7 @@ public final class Sese024 {
       case "cash_account" -> "CASH";
       case "deadline", "settlement_date" ->
           error.code() == ErrorCode.DEADLINE_TOO_NEAR ? "LATE" : "DDAT";
+      case "party", "counterparty" -> "IEXE";
       default -> OTHER;
     };
   }

@@ -204,6 +204,7 @@ final class Story {
             null,
             "t3",
             null,
+            null,
             event,
             null,
             request,

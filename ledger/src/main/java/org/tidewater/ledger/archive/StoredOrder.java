@@ -16,12 +16,12 @@ import org.tidewater.protocol.wire.ByteWriter;
 public final class StoredOrder {
   private StoredOrder() {}
 
-  /** A ticket that was accepted only repeats the order's terms and the hash, so it is left out. */
+  /** A ticket that only repeats the order's terms and the hash is left out. */
   public static byte[] encode(Reference reference, Order order, ByteWriter scratch) {
     scratch.clear();
     Compact.writeText(reference.value(), scratch);
     if (order instanceof Order.Settle settle) {
-      OrderCodec.write(settle, null, scratch);
+      OrderCodec.writeBesideItsHash(settle, scratch);
     } else {
       OrderCodec.write(order, scratch);
     }
@@ -32,6 +32,8 @@ public final class StoredOrder {
     ByteReader in = new ByteReader(stored);
     var _ = Compact.readText(in);
     Order.Settle order = (Order.Settle) OrderCodec.read(in, abridgement);
-    return order.holdsSecret() ? order : order.withTicket(order.ticketFor(hash));
+    return order.holdsSecret() || order.ticket() != null
+        ? order
+        : order.withTicket(order.ticketFor(hash));
   }
 }

@@ -31,9 +31,12 @@ public record Instruction(
   /** The two legs leave the cash root together, so the second is due this long after the first. */
   public static final long OTHER_LEG_MILLIS = 1_000;
 
-  /** The ticket, if this is a trade or a transfer. */
+  /** The ticket that it was given or that it sent, if this is a trade or a transfer. */
   public @Nullable Ticket ticket() {
-    return hash != null && order instanceof Order.Settle settle ? settle.ticketFor(hash) : null;
+    if (hash == null || !(order instanceof Order.Settle settle)) {
+      return null;
+    }
+    return settle.ticket() != null ? settle.ticket() : settle.ticketFor(hash);
   }
 
   public Instruction withOrder(Order whole) {

@@ -18,6 +18,11 @@ public sealed interface Order {
     return 1;
   }
 
+  /** Whether a later order under the same reference asks for what this one did. */
+  default boolean isRepeatedBy(Order later) {
+    return equals(later);
+  }
+
   /**
    * A trade if it has both legs, and a one-leg transfer otherwise.
    *
@@ -25,6 +30,8 @@ public sealed interface Order {
    * @param ticket the other party's, needed exactly when this one does not {@link #holdsSecret}
    * @param notBeforeMillis the start of its settlement date, or 0
    * @param held whether it starts on hold
+   * @param level the {@link Ticket#level} at which it was instructed, so that its ticket never
+   *     changes
    */
   record Settle(
       Side side,
@@ -35,7 +42,9 @@ public sealed interface Order {
       int priority,
       @Nullable Ticket ticket,
       long notBeforeMillis,
-      boolean held)
+      boolean held,
+      PartyNames names,
+      int level)
       implements Order {
     public static final int MAX_PRIORITY = 9;
     static final int ALLOCATIONS_PER_WEIGHT = 10;
@@ -49,6 +58,10 @@ public sealed interface Order {
             "an instruction has a securities leg, a cash leg or both");
       }
       checkPriority(priority);
+      boolean isBare = names.equals(PartyNames.NONE) && (ticket == null || ticket.level() == 0);
+      if (level < 0 || level > Ticket.LEVEL || (level == 0 && !isBare)) {
+        throw new IllegalArgumentException("no instruction of level " + level + " has these terms");
+      }
     }
 
     /** One that is to settle as soon as it can. */
@@ -60,17 +73,92 @@ public sealed interface Order {
         Scope scope,
         int priority,
         @Nullable Ticket ticket) {
-      this(side, securities, cash, deadline, scope, priority, ticket, 0, false);
+      this(
+          side,
+          securities,
+          cash,
+          deadline,
+          scope,
+          priority,
+          ticket,
+          0,
+          false,
+          PartyNames.NONE,
+          Ticket.LEVEL);
     }
 
     public Settle deferred(long untilMillis, boolean onHold) {
       return new Settle(
-          side, securities, cash, deadline, scope, priority, ticket, untilMillis, onHold);
+          side,
+          securities,
+          cash,
+          deadline,
+          scope,
+          priority,
+          ticket,
+          untilMillis,
+          onHold,
+          names,
+          level);
+    }
+
+    public Settle named(PartyNames parties) {
+      return new Settle(
+          side,
+          securities,
+          cash,
+          deadline,
+          scope,
+          priority,
+          ticket,
+          notBeforeMillis,
+          held,
+          parties,
+          level);
     }
 
     public Settle withTicket(@Nullable Ticket other) {
       return new Settle(
-          side, securities, cash, deadline, scope, priority, other, notBeforeMillis, held);
+          side,
+          securities,
+          cash,
+          deadline,
+          scope,
+          priority,
+          other,
+          notBeforeMillis,
+          held,
+          names,
+          level);
+    }
+
+    /** The names in a file were passed over at level 0, so the same file has more terms now. */
+    @Override
+    public boolean isRepeatedBy(Order later) {
+      if (level > 0 || !(later instanceof Settle again)) {
+        return equals(later);
+      }
+      return again.named(PartyNames.NONE).atLevel(Ticket.LEVEL).equals(atLevel(Ticket.LEVEL));
+    }
+
+    Settle atLevel(int other) {
+      return new Settle(
+          side,
+          securities,
+          cash,
+          deadline,
+          scope,
+          priority,
+          ticket,
+          notBeforeMillis,
+          held,
+          names,
+          other);
+    }
+
+    /** The later of its own settlement date and its ticket's, or 0 if neither has one. */
+    public long settlesFromMillis() {
+      return Math.max(notBeforeMillis, ticket == null ? 0 : ticket.notBeforeMillis());
     }
 
     static void checkPriority(int priority) {
@@ -114,12 +202,18 @@ public sealed interface Order {
 
     /** The ticket that stands for this order under the given hash. */
     public Ticket ticketFor(HashLock hash) {
+      int own = names.partyDigest(hash);
+      int other = names.counterpartyDigest(hash);
       return new Ticket(
+          level,
           hash,
           scope.isInternal(),
           securities == null ? null : securities.leg(),
           cash == null ? null : cash.leg(),
-          deadline);
+          deadline,
+          level == 0 ? 0 : notBeforeMillis,
+          holdsSecret() ? own : other,
+          holdsSecret() ? other : own);
     }
 
     private @Nullable Split mainLeg() {

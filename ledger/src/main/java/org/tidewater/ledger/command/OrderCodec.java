@@ -33,14 +33,41 @@ public final class OrderCodec {
 
   private static final int OTHER_TICKET = 0x10;
 
-  /** It has a scope, a priority, a settlement date or a hold. */
+  /** Its {@link Options} are not the usual ones. */
   private static final int OPTIONS = 0x20;
+
+  /** Without it, the order is of level 0, which has no names. */
+  private static final int LEVEL_ONE = 0x40;
+
+  /** The terms that most orders leave out. */
+  private record Options(
+      Scope scope, int priority, boolean held, long notBeforeMillis, PartyNames names) {
+    static final Options USUAL = new Options(Scope.NETWORK, 0, false, 0, PartyNames.NONE);
+
+    void write(int level, ByteWriter out) {
+      scope.write(out);
+      out.writeByte(priority).writeBoolean(held);
+      Compact.writeNumber(notBeforeMillis, out);
+      if (level > 0) {
+        names.write(out);
+      }
+    }
+
+    static Options read(int level, ByteReader in) {
+      return new Options(
+          Scope.read(in),
+          in.readByte(),
+          in.readBoolean(),
+          Compact.readNumber(in),
+          level > 0 ? PartyNames.read(in) : PartyNames.NONE);
+    }
+  }
 
   private OrderCodec() {}
 
   public static void write(Order order, ByteWriter out) {
     switch (order) {
-      case Order.Settle settle -> write(settle, settle.ticket(), out);
+      case Order.Settle settle -> write(settle, true, out);
       case Order.Move move -> {
         Compact.writeText(move.from().value(), out.writeByte(MOVE));
         write(move.to(), move.leg(), out);
@@ -50,39 +77,67 @@ public final class OrderCodec {
     }
   }
 
-  /** Writes it with this ticket in place of its own. */
-  public static void write(Order.Settle order, @Nullable Ticket ticket, ByteWriter out) {
-    int flags = flags(order, ticket);
-    out.writeByte(flags);
-    write(order.securities(), null, out);
-    write(order.cash(), order.securities(), out);
-    Compact.writeNumber(order.deadline().epochMillis(), out);
-    if (has(flags, OPTIONS)) {
-      order.scope().write(out);
-      out.writeByte(order.priority()).writeBoolean(order.held());
-      Compact.writeNumber(order.notBeforeMillis(), out);
-    }
-    if (ticket != null && has(flags, MATCHING_TICKET)) {
-      ticket.hash().write(out);
-    } else if (ticket != null) {
-      ticket.write(out);
+  /** For a record that has the hash, from which a ticket that only repeats the terms follows. */
+  public static void writeBesideItsHash(Order.Settle order, ByteWriter out) {
+    write(order, false, out);
+  }
+
+  private static void write(Order.Settle order, boolean withHash, ByteWriter out) {
+    // Taken apart, so that this does not compile until a new term has its place.
+    switch (order) {
+      case Order.Settle(
+              var side,
+              var securities,
+              var cash,
+              var deadline,
+              var scope,
+              var priority,
+              var ticket,
+              var notBeforeMillis,
+              var held,
+              var names,
+              var level) -> {
+        Options options = new Options(scope, priority, held, notBeforeMillis, names);
+        int flags =
+            SETTLE
+                | (side == Side.RECEIVE ? RECEIVES : 0)
+                | (securities == null ? 0 : SECURITIES)
+                | (cash == null ? 0 : CASH)
+                | (options.equals(Options.USUAL) ? 0 : OPTIONS)
+                | (level == 0 ? 0 : LEVEL_ONE)
+                | ticketFlag(order, withHash);
+        out.writeByte(flags);
+        write(securities, null, out);
+        write(cash, securities, out);
+        Compact.writeNumber(deadline.epochMillis(), out);
+        if (has(flags, OPTIONS)) {
+          options.write(level, out);
+        }
+        if (ticket != null) {
+          write(ticket, flags, out);
+        }
+      }
     }
   }
 
-  private static int flags(Order.Settle order, @Nullable Ticket ticket) {
-    boolean plain =
-        !order.scope().isInternal()
-            && order.priority() == 0
-            && order.notBeforeMillis() == 0
-            && !order.held();
-    return SETTLE
-        | (order.side() == Side.RECEIVE ? RECEIVES : 0)
-        | (order.securities() == null ? 0 : SECURITIES)
-        | (order.cash() == null ? 0 : CASH)
-        | (plain ? 0 : OPTIONS)
-        | (ticket == null
-            ? 0
-            : ticket.equals(order.ticketFor(ticket.hash())) ? MATCHING_TICKET : OTHER_TICKET);
+  private static int ticketFlag(Order.Settle order, boolean withHash) {
+    Ticket ticket = order.ticket();
+    if (ticket == null) {
+      return 0;
+    } else if (!ticket.equals(order.ticketFor(ticket.hash()))) {
+      return OTHER_TICKET;
+    }
+    return withHash ? MATCHING_TICKET : 0;
+  }
+
+  private static void write(Ticket ticket, int flags, ByteWriter out) {
+    if (has(flags, MATCHING_TICKET)) {
+      ticket.hash().write(out);
+    } else if (has(flags, OTHER_TICKET) && has(flags, LEVEL_ONE)) {
+      ticket.write(out);
+    } else if (has(flags, OTHER_TICKET)) {
+      ticket.writeLevelZero(out);
+    }
   }
 
   /** An account that has the same place in the {@code earlier} leg is written as no text. */
@@ -129,15 +184,23 @@ public final class OrderCodec {
     Split securities = first == null ? null : first.split(abridgement, null);
     Split cash = has(flags, CASH) ? readShares(first, in).split(abridgement, securities) : null;
     Deadline deadline = new Deadline(Compact.readNumber(in));
-    boolean options = has(flags, OPTIONS);
-    Scope scope = options ? Scope.read(in) : Scope.NETWORK;
-    int priority = options ? in.readByte() : 0;
-    boolean held = options && in.readBoolean();
-    long notBeforeMillis = options ? Compact.readNumber(in) : 0;
-    Ticket other = has(flags, OTHER_TICKET) ? Ticket.read(in) : null;
+    int level = has(flags, LEVEL_ONE) ? 1 : 0;
+    Options options = has(flags, OPTIONS) ? Options.read(level, in) : Options.USUAL;
+    Ticket other =
+        !has(flags, OTHER_TICKET) ? null : level == 0 ? Ticket.readLevelZero(in) : Ticket.read(in);
     Order.Settle order =
         new Order.Settle(
-            side, securities, cash, deadline, scope, priority, other, notBeforeMillis, held);
+            side,
+            securities,
+            cash,
+            deadline,
+            options.scope,
+            options.priority,
+            other,
+            options.notBeforeMillis,
+            options.held,
+            options.names,
+            level);
     return has(flags, MATCHING_TICKET)
         ? order.withTicket(order.ticketFor(HashLock.read(in)))
         : order;

@@ -59,6 +59,11 @@ public enum Refusal {
       "this reference is in use with its accents composed the other way; to repeat that instruction, spell it as it was first sent"),
   LIMIT_LOWERED(
       "the limit is higher than that already, or the ledger has none and that is too near what it uses; a limit is never lowered"),
+  OTHER_DAY("the ticket states another settlement day"),
+  OTHER_ISSUER(
+      "the ticket is from a party of another name; one that gives no party goes by its ledger's name"),
+  OTHER_TAKER(
+      "the ticket names another counterparty than this side, which goes by its party, or else by its ledger's name"),
   /** Worth retrying. */
   MEMORY_FULL(
       "this ledger is at its memory limit, until open work ends or an operator raises memory_mib, or the heap of a process that is short");

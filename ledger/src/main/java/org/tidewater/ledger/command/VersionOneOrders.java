@@ -25,9 +25,11 @@ final class VersionOneOrders {
               Deadline.read(in),
               Scope.read(in),
               in.readByte(),
-              in.readNullable(Ticket::read),
+              in.readNullable(Ticket::readLevelZero),
               in.readLong(),
-              in.readBoolean());
+              in.readBoolean(),
+              PartyNames.NONE,
+              0);
       case 2 -> new Order.Move(AccountPath.read(in), AccountPath.read(in), Leg.read(in));
       case 3 -> new Order.Issue(AccountPath.read(in), Leg.read(in));
       case 4 -> new Order.Redeem(AccountPath.read(in), Leg.read(in));

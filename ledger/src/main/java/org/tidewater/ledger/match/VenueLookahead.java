@@ -35,7 +35,16 @@ public final class VenueLookahead {
       case Message.Lock m -> lock(m.attempt());
       case Message.Claim m -> bid(m.attempt().hash());
       case Message.Matched m -> bid(m.attempt().hash());
-      case null, default -> {}
+      case Message.Down _,
+          Message.Probe _,
+          Message.Allowance _,
+          Message.Watermark _,
+          Message.Wanted _,
+          Message.Unwanted _,
+          Message.Decided _,
+          Message.Withdraw _,
+          Message.Decline _ -> {}
+      case null -> {}
     }
   }
 

@@ -201,7 +201,7 @@ public final class Reception {
             ? parties.views().of(open, enough)
             : archive.find(request.client(), request.reference(), enough);
     if (earlier != null) {
-      return earlier.order().equals(request.order())
+      return earlier.order().isRepeatedBy(request.order())
           ? new Result.Accepted(earlier, false)
           : CONFLICT;
     }

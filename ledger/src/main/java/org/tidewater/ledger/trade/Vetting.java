@@ -20,6 +20,7 @@ import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Ticket;
 
 /** Checks a new order in full before anything changes. Each check gives a refusal or nothing. */
@@ -144,6 +145,22 @@ final class Vetting {
     Ticket ours = order.ticketFor(theirs.hash());
     return compare(ours.securities(), theirs.securities(), Field.ISIN, Field.QUANTITY)
         .or(() -> compare(ours.cash(), theirs.cash(), Field.CURRENCY, Field.AMOUNT))
+        // Before the deadline, which a client that states a date may have left to follow from it.
+        .or(() ->
+            unless(
+                theirs.allowsDate(order.notBeforeMillis()),
+                Refusal.OTHER_DAY,
+                Field.SETTLEMENT_DATE))
+        .or(() ->
+            unless(
+                Ticket.mayBeSame(ours.issuer(), theirs.issuer()),
+                Refusal.OTHER_ISSUER,
+                Field.COUNTERPARTY))
+        .or(() ->
+            unless(
+                Ticket.mayBeSame(ours.taker(), theirs.taker()),
+                Refusal.OTHER_TAKER,
+                ownNameField(order)))
         .or(() ->
             unless(
                 ours.deadline().equals(theirs.deadline()), Refusal.TICKET_MISMATCH, Field.DEADLINE))
@@ -157,6 +174,14 @@ final class Vetting {
                 Field.TICKET))
         .or(() ->
             unless(!knowsIsTaken(client, theirs.hash()), Refusal.TICKET_IN_USE, Field.TICKET));
+  }
+
+  /** A client that goes by its ledger's name need not have sent it. */
+  private Field ownNameField(Order.Settle order) {
+    PartyName own = order.names().party();
+    return own != null && own.value().equals(context.config().name().value())
+        ? Field.TICKET
+        : Field.PARTY;
   }
 
   private static Optional<Refused> compare(

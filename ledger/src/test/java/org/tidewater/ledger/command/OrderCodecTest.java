@@ -7,12 +7,15 @@ import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.tidewater.ledger.archive.StoredOrder;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -30,7 +33,7 @@ class OrderCodecTest {
           case 0 -> new Order.Move(new AccountPath("a"), new AccountPath("b/c"), leg);
           case 1 -> new Order.Issue(new AccountPath("a"), leg);
           case 2 -> new Order.Redeem(new AccountPath("a"), leg);
-          case 3, 4 -> settle(random).withTicket(settle(random).ticketFor(HASH));
+          case 3, 4 -> withAnotherTicket(random);
           case 5, 6, 7 -> matched(settle(random));
           default -> settle(random);
         };
@@ -54,11 +57,42 @@ class OrderCodecTest {
     assertThat(encode(matched(order))).hasSize(29 + account.value().length() + 32);
   }
 
-  private static Order matched(Order.Settle order) {
+  @Property(tries = 1_000)
+  void aStoredOrderKeepsItsTicketAsItWasSent(@ForAll long seed) {
+    Random random = new Random(seed);
+    Order.Settle order = random.nextBoolean() ? withAnotherTicket(random) : matched(settle(random));
+    Order.Settle sent = order.holdsSecret() ? order.withTicket(null) : order;
+    byte[] stored = StoredOrder.encode(new Reference("r"), sent, new ByteWriter());
+    assertThat(StoredOrder.order(stored, HASH, Abridgement.NONE)).isEqualTo(sent);
+  }
+
+  @Property(tries = 200)
+  void anOrderOfLevelZeroKeepsItsTicketAndIsRepeatedWithOrWithoutNames(@ForAll long seed) {
+    Order.Settle today = settle(new Random(seed), Ticket.LEVEL).named(PartyNames.NONE);
+    Order.Settle named = today.named(new PartyNames(null, new PartyName("birch")));
+    Order.Settle old = today.atLevel(0);
+
+    assertThat(old.ticketFor(HASH).text()).startsWith("tw1.");
+    assertThat(today.ticketFor(HASH).text()).startsWith("tw2.");
+    assertThat(old.isRepeatedBy(today) && old.isRepeatedBy(named)).isTrue();
+    assertThat(old.isRepeatedBy(today.deferred(today.notBeforeMillis(), !today.held()))).isFalse();
+    assertThat(today.isRepeatedBy(named)).isFalse();
+  }
+
+  private static Order.Settle withAnotherTicket(Random random) {
+    Order.Settle order = settle(random);
+    return order.withTicket(settle(random, random.nextInt(order.level() + 1)).ticketFor(HASH));
+  }
+
+  private static Order.Settle matched(Order.Settle order) {
     return order.withTicket(order.ticketFor(HASH));
   }
 
   private static Order.Settle settle(Random random) {
+    return settle(random, random.nextInt(Ticket.LEVEL + 1));
+  }
+
+  private static Order.Settle settle(Random random, int level) {
     int legs = random.nextInt(4);
     return new Order.Settle(
         random.nextBoolean() ? Side.DELIVER : Side.RECEIVE,
@@ -69,7 +103,13 @@ class OrderCodecTest {
         random.nextInt(3) == 0 ? random.nextInt(10) : 0,
         null,
         random.nextInt(3) == 0 ? random.nextLong() : 0,
-        random.nextInt(3) == 0);
+        random.nextInt(3) == 0,
+        level == 0 ? PartyNames.NONE : new PartyNames(name(random), name(random)),
+        level);
+  }
+
+  private static PartyName name(Random random) {
+    return random.nextInt(3) == 0 ? new PartyName("Société " + random.nextInt(9)) : null;
   }
 
   private static Split split(Asset asset, Random random) {

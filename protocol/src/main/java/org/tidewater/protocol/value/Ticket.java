@@ -8,20 +8,37 @@ import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
 
 /**
- * What the party with the secret hands to the other, outside the network. It names no account,
- * ledger or route.
+ * What the party with the secret hands to the other, outside the network. It has no account or
+ * route, and only a digest of each party that its issuer named.
  *
+ * @param level which rules its issuer follows. One of level 0 has no date and no parties
  * @param securities absent in a cash payment
  * @param cash absent in a free-of-payment transfer
+ * @param notBeforeMillis the start of its issuer's settlement date, or 0
+ * @param issuer the {@link PartyName#digest} of its issuer's name; likewise {@code taker}
  */
 public record Ticket(
+    int level,
     HashLock hash,
     boolean internal,
     @Nullable Leg securities,
     @Nullable Leg cash,
-    Deadline deadline) {
-  private static final String PREFIX = "tw1.";
+    Deadline deadline,
+    long notBeforeMillis,
+    int issuer,
+    int taker) {
+  /** The level of new tickets. */
+  public static final int LEVEL = 1;
+
+  public static final int UNNAMED = 0;
+
+  private static final String LEVEL_ZERO_PREFIX = "tw1.";
+  private static final String PREFIX = "tw2.";
   private static final int MAX_LENGTH = 200;
+  private static final long DAY_MILLIS = 86_400_000;
+
+  /** How long before its UTC day a day opens in the easternmost zone. */
+  private static final long EVE_MILLIS = 14 * 3_600_000;
 
   public Ticket {
     if ((securities == null && cash == null)
@@ -29,38 +46,103 @@ public record Ticket(
         || (cash != null && cash.tree() != Tree.CASH)) {
       throw new IllegalArgumentException("a ticket has a securities leg, a cash leg or both");
     }
+    boolean isBare = notBeforeMillis == 0 && issuer == UNNAMED && taker == UNNAMED;
+    if (level < 0 || level > LEVEL || (level == 0 && !isBare)) {
+      throw new IllegalArgumentException("no ticket of level " + level + " has these terms");
+    }
+  }
+
+  /** One with no settlement date that names nobody. */
+  public Ticket(
+      HashLock hash,
+      boolean internal,
+      @Nullable Leg securities,
+      @Nullable Leg cash,
+      Deadline deadline) {
+    this(LEVEL, hash, internal, securities, cash, deadline, 0, UNNAMED, UNNAMED);
+  }
+
+  /**
+   * False if this and the other side's settlement date are both stated, and on different days. A
+   * time is kept without its zone, so a late one may be the next day's morning in the east.
+   */
+  public boolean allowsDate(long otherMillis) {
+    long earlier = Math.min(notBeforeMillis, otherMillis);
+    long later = Math.max(notBeforeMillis, otherMillis);
+    return earlier == 0 || earlier >= later - later % DAY_MILLIS - EVE_MILLIS;
+  }
+
+  /** False if both digests are of names, and those differ. */
+  public static boolean mayBeSame(int digest, int other) {
+    return digest == UNNAMED || other == UNNAMED || digest == other;
   }
 
   /** Reads {@link #text}, ignoring the white space that mail and forms add. */
   public static Ticket parse(String text) {
     String line = text.strip().replace("\r", "").replace("\n", "").replace(" ", "");
-    if (!line.startsWith(PREFIX) || line.length() > MAX_LENGTH) {
+    boolean hasLevel = line.startsWith(PREFIX);
+    if (!(hasLevel || line.startsWith(LEVEL_ZERO_PREFIX)) || line.length() > MAX_LENGTH) {
       throw new IllegalArgumentException(
-          "a ticket starts with " + PREFIX + " and has at most " + MAX_LENGTH + " characters");
+          "a ticket starts with "
+              + LEVEL_ZERO_PREFIX
+              + " or "
+              + PREFIX
+              + " and has at most "
+              + MAX_LENGTH
+              + " characters");
     }
     try {
-      Ticket ticket =
-          read(new ByteReader(Base64.getUrlDecoder().decode(line.substring(PREFIX.length()))));
+      ByteReader in =
+          new ByteReader(Base64.getUrlDecoder().decode(line.substring(PREFIX.length())));
+      Ticket ticket = hasLevel ? read(in) : readLevelZero(in);
       if (ticket.text().equals(line)) {
         return ticket;
       }
     } catch (IllegalArgumentException | MalformedException e) {
-      throw new IllegalArgumentException("the ticket is damaged or cut short", e);
+      throw new IllegalArgumentException(
+          "the ticket is damaged or cut short, or is of a later release", e);
     }
     throw new IllegalArgumentException("the ticket is damaged: its checksum does not match");
   }
 
   /** One line, with a checksum. */
   public String text() {
-    ByteWriter out = new ByteWriter(96);
-    write(out);
+    ByteWriter out = new ByteWriter(112);
+    if (level == 0) {
+      writeLevelZero(out);
+    } else {
+      write(out);
+    }
     CRC32C checksum = new CRC32C();
     checksum.update(out.view());
     out.writeInt((int) checksum.getValue());
-    return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(out.toArray());
+    return (level == 0 ? LEVEL_ZERO_PREFIX : PREFIX)
+        + Base64.getUrlEncoder().withoutPadding().encodeToString(out.toArray());
   }
 
   public void write(ByteWriter out) {
+    writeLevelZero(out.writeByte(level));
+    out.writeVarint(notBeforeMillis);
+    out.writeInt(issuer).writeInt(taker);
+  }
+
+  public static Ticket read(ByteReader in) {
+    int level = in.readByte();
+    Ticket terms = readLevelZero(in);
+    return new Ticket(
+        level,
+        terms.hash,
+        terms.internal,
+        terms.securities,
+        terms.cash,
+        terms.deadline,
+        in.readVarint(),
+        in.readInt(),
+        in.readInt());
+  }
+
+  /** Writes only what a ticket of level 0 has. */
+  public void writeLevelZero(ByteWriter out) {
     hash.write(out);
     out.writeBoolean(internal)
         .writeNullable(securities, Leg::write)
@@ -68,13 +150,17 @@ public record Ticket(
     deadline.write(out);
   }
 
-  public static Ticket read(ByteReader in) {
+  public static Ticket readLevelZero(ByteReader in) {
     return new Ticket(
+        0,
         HashLock.read(in),
         in.readBoolean(),
         in.readNullable(Leg::read),
         in.readNullable(Leg::read),
-        Deadline.read(in));
+        Deadline.read(in),
+        0,
+        UNNAMED,
+        UNNAMED);
   }
 
   @Override

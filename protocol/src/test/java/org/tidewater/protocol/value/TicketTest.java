@@ -3,16 +3,74 @@ package org.tidewater.protocol.value;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.OffsetDateTime;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TicketTest {
   private static final Ticket LARGEST =
       new Ticket(
+          Ticket.LEVEL,
           new Secret(1, 2, 3, 4).hash(),
           false,
           new Leg(Asset.of("ZZZZZZZZZZZ9"), new Amount(Long.MAX_VALUE)),
           new Leg(Asset.of("EUR"), new Amount(Long.MAX_VALUE)),
-          new Deadline(1_800_000_000_000L));
+          new Deadline(1_800_000_000_000L),
+          1_799_000_000_000L,
+          -1,
+          -3);
+
+  @ParameterizedTest
+  @CsvSource({
+    "2031-03-18T00:00:00Z, 2031-03-18T00:00:00Z, true",
+    "2031-03-18T00:00:00Z, 2031-03-18T23:59:59Z, true",
+    "2031-03-18T00:00:00Z, 2031-03-18T00:00:00+09:00, true",
+    "2031-03-18T00:00:00Z, 1970-01-01T00:00:00Z, true",
+    "2031-03-18T00:00:00Z, 2031-03-17T00:00:00Z, false",
+    "2031-03-18T00:00:00Z, 2031-03-17T09:59:59Z, false",
+    "2031-03-18T09:00:00Z, 2031-03-20T09:00:00Z, false"
+  })
+  void twoDatesMustBeOnOneDay(OffsetDateTime one, OffsetDateTime other, boolean agree) {
+    long first = one.toInstant().toEpochMilli();
+    long second = other.toInstant().toEpochMilli();
+    assertThat(dated(first).allowsDate(second)).isEqualTo(agree);
+    assertThat(dated(second).allowsDate(first)).isEqualTo(agree);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "alder-capital, Alder Capital, true",
+    "Société Générale S.A., SOCIETE GENERALE SA, true",
+    "ALDRGB2L, ALDRGB2LXXX, true",
+    "ALDRGB2L, ALDRGB2L001, false",
+    "alder, alder-capital, false",
+    "野村, 大和, false"
+  })
+  void onlyTheLettersAndDigitsOfANameCount(String one, String other, boolean same) {
+    HashLock hash = LARGEST.hash();
+    assertThat(new PartyName(one).digest(hash) == new PartyName(other).digest(hash))
+        .isEqualTo(same);
+  }
+
+  @Test
+  void twoTicketsOfOnePartyHaveNothingInCommon() {
+    PartyName alder = new PartyName("alder");
+    assertThat(alder.digest(LARGEST.hash())).isNotEqualTo(alder.digest(new HashLock(1, 2, 3, 4)));
+  }
+
+  private static Ticket dated(long millis) {
+    return new Ticket(
+        Ticket.LEVEL,
+        LARGEST.hash(),
+        false,
+        null,
+        LARGEST.cash(),
+        LARGEST.deadline(),
+        millis,
+        0,
+        0);
+  }
 
   @Test
   void aTicketIsOneShortLineThatSurvivesWrapping() {

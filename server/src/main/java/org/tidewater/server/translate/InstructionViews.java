@@ -3,6 +3,7 @@ package org.tidewater.server.translate;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionRequest;
@@ -81,6 +82,7 @@ public final class InstructionViews {
         WaitingViews.of(instruction, nowMillis),
         timeline(instruction),
         issuedTicket(instruction),
+        order instanceof Order.Settle settle ? date(settle.settlesFromMillis()) : null,
         moment(instruction.dueMillis()),
         numbered ? event(instruction) : null,
         moment(instruction.finishedMillis()),
@@ -108,12 +110,15 @@ public final class InstructionViews {
         .priority(order.priority() == 0 ? null : order.priority())
         .internal(order.scope().isInternal() ? order.scope().stepsUp() : null)
         .ticket(order.ticket() == null ? null : order.ticket().text())
-        .settlementDate(
-            order.notBeforeMillis() == 0
-                ? null
-                : SettlementDay.format(Instant.ofEpochMilli(order.notBeforeMillis())))
+        .settlementDate(date(order.notBeforeMillis()))
         .hold(order.held())
+        .party(Objects.toString(order.names().party(), null))
+        .counterparty(Objects.toString(order.names().counterparty(), null))
         .build();
+  }
+
+  private static @Nullable String date(long epochMillis) {
+    return epochMillis == 0 ? null : SettlementDay.format(Instant.ofEpochMilli(epochMillis));
   }
 
   private static void addLeg(InstructionRequest.Builder request, @Nullable Split split) {

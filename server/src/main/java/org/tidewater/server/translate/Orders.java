@@ -5,8 +5,12 @@ import static java.util.Objects.requireNonNull;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
@@ -21,13 +25,16 @@ import org.tidewater.api.text.Times;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Ticket;
 
@@ -46,6 +53,11 @@ public final class Orders {
           "isin", "quantity", "securities_account", "securities_allocations", AssetCodes::isin);
   private static final LegFields CASH =
       new LegFields("currency", "amount", "cash_account", "cash_allocations", AssetCodes::currency);
+
+  private static final Pattern BIC =
+      Pattern.compile("[A-Z0-9]{4}([A-Z]{2})[A-Z0-9]{2}([A-Z0-9]{3})?");
+  private static final Pattern LEI = Pattern.compile("[A-Z0-9]{18}[0-9]{2}");
+  private static final Set<String> COUNTRIES = Set.of(Locale.getISOCountries());
 
   private Orders() {}
 
@@ -86,13 +98,35 @@ public final class Orders {
     Scope scope =
         Objects.requireNonNullElse(
             Fields.optional("internal", request.internal(), Scope::internal), Scope.NETWORK);
+    PartyNames names =
+        new PartyNames(
+            Fields.optional("party", request.party(), PartyName::new),
+            Fields.optional("counterparty", request.counterparty(), PartyName::new));
     return Fields.required(
             "priority",
             Objects.requireNonNullElse(request.priority(), 0),
             priority -> new Order.Settle(side, securities, cash, deadline, scope, priority, ticket))
         .deferred(
             notBefore == null ? 0 : notBefore.toEpochMilli(),
-            Objects.requireNonNullElse(request.hold(), false));
+            Objects.requireNonNullElse(request.hold(), false))
+        .named(names);
+  }
+
+  /**
+   * The same, at a ledger. A file's row names only the other side, so the ledger's name stands for
+   * this one. Beside a BIC or an LEI it does not, as the other side would give a code for it too.
+   */
+  public static Order.Settle settle(InstructionRequest request, LedgerName ledger) {
+    Order.Settle order = settle(request);
+    PartyName other = order.names().counterparty();
+    return order.names().party() == null && other != null && !isCode(other.value())
+        ? order.named(new PartyNames(new PartyName(ledger.value()), other))
+        : order;
+  }
+
+  private static boolean isCode(String name) {
+    Matcher bic = BIC.matcher(name);
+    return LEI.matcher(name).matches() || (bic.matches() && COUNTRIES.contains(bic.group(1)));
   }
 
   /** Left out, it is the ticket's, or else the settlement date's cut-off. */

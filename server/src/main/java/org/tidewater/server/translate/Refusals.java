@@ -79,7 +79,7 @@ public final class Refusals {
       case DEADLINE_TOO_FAR -> ErrorCode.DEADLINE_TOO_FAR;
       case TICKET_REQUIRED -> ErrorCode.TICKET_REQUIRED;
       case TICKET_UNEXPECTED -> ErrorCode.TICKET_UNEXPECTED;
-      case TICKET_MISMATCH -> ErrorCode.TICKET_MISMATCH;
+      case TICKET_MISMATCH, OTHER_DAY, OTHER_ISSUER, OTHER_TAKER -> ErrorCode.TICKET_MISMATCH;
       case TICKET_IN_USE -> ErrorCode.TICKET_IN_USE;
       case OWN_TICKET -> ErrorCode.OWN_TICKET;
       case NAME_TAKEN -> ErrorCode.NAME_TAKEN;

@@ -37,7 +37,7 @@ final class WaitingViews {
             : instruction.status() == Status.LOCKED
                 ? attempt(instruction, order, standing, nowMillis)
                 : "Waiting for "
-                    + need(standing, order)
+                    + need(standing, order, nowMillis)
                     + ". "
                     + (leftMillis == 0 ? "No time is" : span(leftMillis))
                     + " left.";
@@ -84,21 +84,26 @@ final class WaitingViews {
     return "Waiting for the network: " + outcome + otherwise;
   }
 
-  private static String need(Standing standing, Order.Settle order) {
+  private static String need(Standing standing, Order.Settle order, long nowMillis) {
     return switch (standing.cause()) {
       case OWN_SECURITIES -> "your own shares: it needs " + needed(order) + " available";
       case OWN_CASH -> "your own cash: it needs " + needed(order) + " available";
       case HOLD -> "you to release it from hold";
-      case SETTLEMENT_DATE ->
-          "its settlement date, "
-              + SettlementDay.format(Instant.ofEpochMilli(order.notBeforeMillis()));
+      case SETTLEMENT_DATE -> "its settlement date, " + date(order.settlesFromMillis());
       case PAUSE ->
           "its pause to end, at "
               + pausedUntil(standing)
               + ": it is funded, and must not show by which credit";
-      case OTHER_SIDE -> "the other side";
+      case OTHER_SIDE ->
+          order.settlesFromMillis() > Math.max(nowMillis, order.notBeforeMillis())
+              ? "the other side, whose settlement date is " + date(order.settlesFromMillis())
+              : "the other side";
       case NETWORK -> "the network: its turn behind other work, or a parent that is taking none";
     };
+  }
+
+  private static String date(long epochMillis) {
+    return SettlementDay.format(Instant.ofEpochMilli(epochMillis));
   }
 
   private static String needed(Order.Settle order) {

@@ -89,6 +89,8 @@ function request(typed) {
     priority: number('priority'),
     internal: number('internal'),
     hold: typed.hold ? true : undefined,
+    party: text('party'),
+    counterparty: text('counterparty'),
     ticket: text('ticket')?.replace(/\s/g, ''),
   };
 }

@@ -144,7 +144,9 @@ function terms(state) {
     [action, [leg(securities), securities && cash && ' for ', leg(cash)]],
     ['Account', allocations(given.securities_allocations ?? (given.isin ? undefined : given.cash_allocations)) ?? account],
     ['Cash account', paysApart && (allocations(given.cash_allocations) ?? given.cash_account)],
-    ['Settles from', given.settlement_date],
+    ['Party', given.party],
+    ['Counterparty', given.counterparty],
+    ['Settles from', state.settles_from],
     ['Sent by', state.client],
   ];
   return el('dl', {}, rows.filter(([, value]) => value).map(([name, value]) => [el('dt', {}, name), el('dd', {}, value)]));

@@ -21,7 +21,7 @@ const CAUSES = {
 
 function awaited({ cause, leg_to_come: legToCome, paused_until: pausedUntil }) {
   if (pausedUntil) return `Its pause, until ${clockTime(pausedUntil)}`;
-  return legToCome ? `Its ${legToCome} leg` : CAUSES[cause];
+  return legToCome ? `Its ${legToCome} leg; it has settled` : CAUSES[cause];
 }
 
 export class Instructions {

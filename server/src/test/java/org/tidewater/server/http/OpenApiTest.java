@@ -24,6 +24,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Batch;
@@ -31,6 +33,7 @@ import org.tidewater.api.json.Condition;
 import org.tidewater.api.json.CredentialRequest;
 import org.tidewater.api.json.CredentialRole;
 import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionPage;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
@@ -50,8 +53,12 @@ import org.tidewater.api.json.Timeline;
 import org.tidewater.api.json.Waiting;
 import org.tidewater.api.json.WhoAmI;
 import org.tidewater.api.operator.Card;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.server.http.route.Endpoint;
 import org.tidewater.server.http.route.Router;
 import tools.jackson.databind.JsonNode;
@@ -154,6 +161,39 @@ class OpenApiTest {
         .isEqualTo(Json.MAPPER.valueToTree(InstructionStatus.values()));
     assertThat(schemas.at("/LedgerStatus/properties/role/x-extensible-enum"))
         .isEqualTo(Json.MAPPER.valueToTree(LedgerStatus.Phase.values()));
+  }
+
+  /** Its failure prints the line that the document needs. */
+  @ParameterizedTest
+  @EnumSource
+  void anInstructionsFieldFollowsFromItsDescription(InstructionField field) {
+    String text =
+        "\"type\": \"%s\", \"description\": " + Json.MAPPER.writeValueAsString(field.description());
+    String shared = "\"$ref\": \"#/components/schemas/%s\"";
+    String schema =
+        switch (field.form()) {
+          case REFERENCE -> shared.formatted("Reference");
+          case DECIMAL -> shared.formatted("Decimal");
+          case ACCOUNT -> shared.formatted("Account");
+          case ISIN, CODE, DATE, TICKET -> text.formatted("string");
+          case SIDE -> text.formatted("string") + ", \"enum\": [\"deliver\", \"receive\"]";
+          case TIME -> text.formatted("string") + ", \"format\": \"date-time\"";
+          case NAME -> text.formatted("string") + ", \"maxLength\": " + PartyName.MAX_LENGTH;
+          case FLAG -> text.formatted("boolean");
+          case STEPS ->
+              text.formatted("integer") + ", \"minimum\": 0, \"maximum\": " + Scope.MAX_STEPS;
+          case PRIORITY ->
+              text.formatted("integer")
+                  + ", \"minimum\": 0, \"default\": 0, \"maximum\": "
+                  + Order.Settle.MAX_PRIORITY;
+          case ALLOCATIONS ->
+              text.formatted("array")
+                  + ", \"items\": {%s}, \"maxItems\": %d"
+                      .formatted(shared.formatted("Share"), Split.MAX_ALLOCATIONS);
+        };
+    assertThat(document.at("/components/schemas/InstructionRequest/properties/" + field.title()))
+        .as("\"%s\": {%s}", field.title(), schema)
+        .isEqualTo(Json.MAPPER.readTree("{" + schema + "}"));
   }
 
   @Test

@@ -190,7 +190,6 @@ class Sese023Test {
         "TradDtls/MtchgSts/Cd=MACH",
         "FinInstrmId/Desc=Shares",
         "FinInstrmAttrbts/DnmtnCcy=USD",
-        "QtyAndAcctDtls/AcctOwnr/Id/AnyBIC=ALDRGB2L",
         "SttlmParams/PrtlSttlmInd=NPAR",
         "SttlmParams/PrtlSttlmInd=PART",
         "SttlmParams/SttlmTxCond/Cd=NOMC",
@@ -198,7 +197,7 @@ class Sese023Test {
         "SttlmParams/SctiesRTGS/Ind=true",
         "DlvrgSttlmPties/Pty1/SfkpgAcct/Id=omnibus",
         "DlvrgSttlmPties/Dpstry/Id/AnyBIC=MERIGB2L",
-        "CshPties/Dbtr/Id/AnyBIC=BIRCGB2L",
+        "CshPties/DbtrAgt/Id/AnyBIC=BIRCGB2L",
         "SttlmAmt/ValDt/Dt=2030-01-31",
         "SttlmAmt/ValDt/DtTm=2030-01-31T00:00:00Z",
         "OthrAmts/ChrgsFees/Amt=2",
@@ -207,6 +206,40 @@ class Sese023Test {
       })
   void passesOverWhatOnlyDescribes(String element) {
     assertThat(instruction(with(SALE, element))).isEqualTo(instruction(SALE));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "RcvgSttlmPties/Pty2/Id/AnyBIC=BIRCGB2L, , BIRCGB2L",
+    "RcvgSttlmPties/Pty/Id/AnyBIC=BIRCGB2L, , BIRCGB2L",
+    "RcvgSttlmPties/Pty2/Id/NmAndAdr/Nm=Birch Asset, , Birch Asset",
+    "RcvgSttlmPties/Pty3/Id/PrtryId/Id=birch, , birch",
+    "RcvgSttlmPties/Pty2/LEI=5299000J2N45DDNE4Y28, , 5299000J2N45DDNE4Y28",
+    "CshPties/Dbtr/Id/BICFI=BIRCGB2L, , BIRCGB2L",
+    "DlvrgSttlmPties/Pty1/Id/AnyBIC=ALDRGB2L, ALDRGB2L, ",
+    "QtyAndAcctDtls/AcctOwnr/Id/AnyBIC=ALDRGB2L, ALDRGB2L, "
+  })
+  void readsWhoTrades(String element, String party, String counterparty) {
+    InstructionRequest sale = instruction(with(SALE, element));
+    assertThat(sale.party()).isEqualTo(party);
+    assertThat(sale.counterparty()).isEqualTo(counterparty);
+  }
+
+  @Test
+  void thePartyThatTradesIsTheLastOfItsChainAndIsAlsoTheOneThatPays() {
+    String chain =
+        with(
+            with(SALE, "RcvgSttlmPties/Pty3/Id/AnyBIC=BIRCGB2L"),
+            "RcvgSttlmPties/Pty2/Id/AnyBIC=HARBGB2L");
+    assertThat(instruction(chain).counterparty()).isEqualTo("BIRCGB2L");
+    assertThat(instruction(with(chain, "CshPties/Dbtr/Id/BICFI=BIRCGB2LXXX")))
+        .isEqualTo(instruction(chain));
+    assertThatThrownBy(() -> read(with(chain, "CshPties/Dbtr/Id/BICFI=CEDRGB2L")))
+        .hasMessageContainingAll("CshPties/Dbtr", "CEDRGB2L", "BIRCGB2L");
+    assertThatThrownBy(() -> read(with(SALE, "RcvgSttlmPties/Pty2/Id/Other=birch")))
+        .hasMessageContainingAll("counterparty", "RcvgSttlmPties/Pty2");
+    assertThatThrownBy(() -> read(with(SALE, "RcvgSttlmPties/Buyer/Id/AnyBIC=BIRCGB2L")))
+        .hasMessageContaining("RcvgSttlmPties/Buyer");
   }
 
   /** What follows a colon is the part of the path that the refusal need not name. */

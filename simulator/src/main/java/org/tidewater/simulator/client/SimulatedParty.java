@@ -7,6 +7,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Status;
@@ -119,6 +120,11 @@ public final class SimulatedParty {
   /** Gives it a settlement date, or has it start on hold. Call it before it is instructed. */
   public void defer(long notBeforeMillis, boolean held) {
     order = ((Order.Settle) order).deferred(notBeforeMillis, held);
+  }
+
+  /** Call it before it is instructed. */
+  public void name(PartyNames names) {
+    order = ((Order.Settle) order).named(names);
   }
 
   /** Whether its client has ever asked to release it. */

@@ -47,6 +47,7 @@ public final class Oracle {
     history.listen(outcomes);
     history.listen(new LookUpJudge(trust));
     history.listen(new ControlJudge(trust));
+    history.listen(new TermsJudge());
     history.listen(new ConservationJudge(topology, trust, omnibuses));
   }
 

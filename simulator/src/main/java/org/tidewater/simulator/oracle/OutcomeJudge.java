@@ -39,6 +39,9 @@ final class OutcomeJudge implements ClientHistory.Listener {
   /** For when neither party is waiting for anything. */
   void judge(SimulatedParty party) {
     SimulatedParty other = party.counterparty().orElse(party);
+    if (!party.isAccepted() && !other.counterparty().orElse(party).equals(party)) {
+      return; // A second taker that was turned away is no side of the deal.
+    }
     boolean irregular = party.outcome().equals(Optional.of(Status.IRREGULAR));
     boolean differ = party.isSettled() != other.isSettled();
     if ((irregular && !trust.mayGetGift(party)) || (differ && trust.isBeyondCheaters(party))) {

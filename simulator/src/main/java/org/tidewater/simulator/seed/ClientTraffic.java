@@ -42,6 +42,7 @@ final class ClientTraffic {
   private final FundedAccounts holders;
   private final Dice dice;
   private final RandomControls randomControls;
+  private final RandomTerms randomTerms;
   private final List<LedgerName> institutions;
   private final List<Integer> rushes;
   private final int fundedPercent;
@@ -55,6 +56,7 @@ final class ClientTraffic {
     this.holders = holders;
     this.dice = dice;
     this.randomControls = new RandomControls(simulation, dice.fork("meddling"));
+    this.randomTerms = new RandomTerms(clients, dice.fork("terms"));
     this.institutions = topology.names(LedgerKind.INSTITUTION);
     this.fundedPercent = dice.pick(List.of(85, 70, 70, 15));
     this.oneLedgerPercent = dice.pick(List.of(5, 10, 50));
@@ -188,6 +190,9 @@ final class ClientTraffic {
     int takerMillis = Math.max(makerMillis, moment());
     instructAt(takerMillis, deal.taker());
     int freeMillis = Math.max(takerMillis, randomControls.meddle(deal, takerMillis));
+    randomTerms
+        .agree(deal)
+        .ifPresent(mistaken -> simulation.after(makerMillis, () -> clients.instruct(mistaken)));
     if (dice.percent(10)) {
       SimulatedParty regretful = dice.nextBoolean() ? deal.maker() : deal.taker();
       simulation.after(takerMillis + dice.anyScale(1, 2_000) - 20, () -> clients.cancel(regretful));

@@ -10,7 +10,7 @@ public final class Violation extends RuntimeException {
     CONSERVATION("promise 4, conservation"),
     FRESH_READS("promise 5, fresh reads"),
     PRIVACY("promise 6, privacy"),
-    CONTROL("holds, settlement dates and credentials are obeyed"),
+    CONTROL("holds, settlement dates, named parties and credentials are obeyed"),
     NO_HALT("no replica halts on an invariant"),
     BOUNDED_WORK("no input holds a ledger's loop"),
     PROGRESS("a working network finishes its work");

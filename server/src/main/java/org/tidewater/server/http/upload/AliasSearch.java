@@ -76,6 +76,6 @@ final class AliasSearch {
               Objects.requireNonNullElse(e.error().field(), ""),
               e.error().message()));
     }
-    return new InstructionRow(row.number(), terms);
+    return row.with(terms);
   }
 }

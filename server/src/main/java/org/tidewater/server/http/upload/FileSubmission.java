@@ -201,7 +201,7 @@ final class FileSubmission {
         verdicts.set(
             place, new RowVerdict.Accepted(row, state, created || isOwn(place, instruction)));
       }
-      case Result.Refused refused -> refuse(place, Refusals.of(refused));
+      case Result.Refused refused -> refuse(place, row.explain(Refusals.of(refused)));
       case Result.Done _ -> verdicts.set(place, new RowVerdict.Acceptable(row));
     }
   }

@@ -2,6 +2,7 @@ package org.tidewater.server.http.write;
 
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.MoveRequest;
@@ -13,6 +14,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.protocol.value.Tag;
+import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.translate.Orders;
 
 /** The writes that may come in a batch, and the secrets that they need. */
@@ -29,22 +31,29 @@ public final class Writes {
           longBatches,
           (_, open) -> new Command.Open(Orders.account("account", open.account())));
   public final Write<InstructionRequest> instructions =
-      instructing(InstructionRequest.class, InstructionRequest::reference, Orders::settle);
+      instructing(
+          InstructionRequest.class,
+          InstructionRequest::reference,
+          (terms, caller) -> Orders.settle(terms, caller.replica().name()));
   public final Write<MoveRequest> moves =
-      instructing(MoveRequest.class, MoveRequest::reference, Orders::move);
+      instructing(MoveRequest.class, MoveRequest::reference, (move, _) -> Orders.move(move));
   public final Write<SupplyRequest> issues =
-      instructing(SupplyRequest.class, SupplyRequest::reference, Orders::issue);
+      instructing(SupplyRequest.class, SupplyRequest::reference, (issue, _) -> Orders.issue(issue));
   public final Write<SupplyRequest> redemptions =
-      instructing(SupplyRequest.class, SupplyRequest::reference, Orders::redeem);
+      instructing(
+          SupplyRequest.class,
+          SupplyRequest::reference,
+          (redemption, _) -> Orders.redeem(redemption));
 
   private <T> Write<T> instructing(
-      Class<T> type, Function<T, String> references, Function<T, Order> orders) {
+      Class<T> type, Function<T, String> references, BiFunction<T, Caller, Order> orders) {
     return new Write<>(
         type,
         longBatches,
         (caller, document) -> {
           Reference reference = Orders.reference(references.apply(document));
-          return instruct(caller.client(), caller.subtree(), reference, orders.apply(document));
+          return instruct(
+              caller.client(), caller.subtree(), reference, orders.apply(document, caller));
         });
   }
 

@@ -1,0 +1,100 @@
+package org.tidewater.cli.client;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.InstructionField;
+import org.tidewater.api.json.InstructionRequest.Share;
+import org.tidewater.files.instruct.Words;
+import org.tidewater.server.translate.Fields;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParameterException;
+
+/** A command's options for an instruction's fields, which follow from {@link InstructionField}. */
+final class TermOptions {
+  private static final int AFTER_OWN_OPTIONS = 10;
+
+  private final Map<InstructionField, OptionSpec> options = new EnumMap<>(InstructionField.class);
+
+  void addTo(CommandSpec command, Set<InstructionField> fields) {
+    for (InstructionField field : fields) {
+      OptionSpec option = option(field).order(AFTER_OWN_OPTIONS + options.size()).build();
+      options.put(field, option);
+      command.addOption(option);
+    }
+  }
+
+  private static OptionSpec.Builder option(InstructionField field) {
+    OptionSpec.Builder option =
+        OptionSpec.builder(names(field))
+            .description(description(field))
+            .paramLabel(field.form().name())
+            .type(String.class);
+    return switch (field.form()) {
+      case PRIORITY -> option.type(Integer.class).paramLabel("0-9");
+      case STEPS -> option.type(Integer.class);
+      case FLAG -> option.type(Boolean.class);
+      case ALLOCATIONS ->
+          option.type(List.class).auxiliaryTypes(String.class).paramLabel("ACCOUNT=AMOUNT");
+      case REFERENCE, SIDE, ISIN, CODE, DECIMAL, TIME, DATE, ACCOUNT, TICKET, NAME -> option;
+    };
+  }
+
+  private static String[] names(InstructionField field) {
+    String usual = "--" + field.title().replace('_', '-');
+    return switch (field) {
+      case SECURITIES_ACCOUNT -> new String[] {"--account", usual};
+      case SECURITIES_ALLOCATIONS -> new String[] {"--allocate"};
+      case CASH_ALLOCATIONS -> new String[] {"--allocate-cash"};
+      default -> new String[] {usual};
+    };
+  }
+
+  /** A command takes a few more spellings than the API. */
+  private static String description(InstructionField field) {
+    return switch (field) {
+      case SIDE -> "deliver (or sell), or receive (or buy).";
+      case DEADLINE ->
+          "Such as 2030-01-31T17:00:00Z, or from now: 30s, 10m, 2h, 1d (default: the ticket's, the settlement date's cut-off, or 1h).";
+      case SECURITIES_ALLOCATIONS, CASH_ALLOCATIONS ->
+          field.description() + " Give it once for each account.";
+      default -> field.description();
+    };
+  }
+
+  /** As it was typed, for a field whose value is text. */
+  @Nullable String text(InstructionField field) {
+    return (String) given(field);
+  }
+
+  /** As a request has it, or null if it was left out. */
+  @Nullable Object value(InstructionField field) {
+    return switch (given(field)) {
+      case null -> null;
+      case String word when field == InstructionField.SIDE ->
+          Fields.required("side", word, Words::side);
+      case List<?> pairs -> pairs.stream().map(pair -> share(field, pair.toString())).toList();
+      case Object plain -> plain;
+    };
+  }
+
+  private @Nullable Object given(InstructionField field) {
+    OptionSpec option = options.get(field);
+    return option == null ? null : option.getValue();
+  }
+
+  private Share share(InstructionField field, String pair) {
+    int equals = pair.indexOf('=');
+    if (equals < 0) {
+      throw new ParameterException(
+          requireNonNull(options.get(field)).command().commandLine(),
+          "an allocation is ACCOUNT=AMOUNT, not " + pair);
+    }
+    return new Share(pair.substring(0, equals), pair.substring(equals + 1));
+  }
+}
