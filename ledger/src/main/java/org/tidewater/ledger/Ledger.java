@@ -48,6 +48,7 @@ import org.tidewater.ledger.view.Locks;
 import org.tidewater.ledger.view.Notices;
 import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.Scan;
+import org.tidewater.ledger.view.Shortfalls;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 
@@ -249,7 +250,7 @@ public final class Ledger {
 
   /** Looks at every open instruction. {@code wallMillis} judges what is overdue. */
   public Scan<OpenInstructions> openInstructions(OpenInstructions.Query query, long wallMillis) {
-    return new OpenWorkLister(parts.parties).open(query, wallMillis);
+    return new OpenWorkLister(parts.parties).open(query, wallMillis).map(shortfalls()::explain);
   }
 
   /** All that the query matches, as of now. Any thread may take the answer, once. */
@@ -272,15 +273,22 @@ public final class Ledger {
     return parts.reception.lookUp(client, reference, Abridgement.BRIEF);
   }
 
-  /** A brief view with its whole order, or null if the ledger has forgotten it since. */
+  /**
+   * A brief view with its whole order and any shortfall, or null if the ledger has forgotten it
+   * since.
+   */
   public @Nullable Instruction inFull(ClientId client, Instruction brief) {
     if (brief.order().weight() == 1) {
-      return brief;
+      return shortfalls().explain(brief);
     }
     Instruction whole = lookUp(client, brief.reference());
     return whole != null && Objects.equals(whole.hash(), brief.hash())
-        ? brief.withOrder(whole.order())
+        ? shortfalls().explain(brief.withOrder(whole.order()))
         : null;
+  }
+
+  private Shortfalls shortfalls() {
+    return new Shortfalls(parts.book);
   }
 
   /**

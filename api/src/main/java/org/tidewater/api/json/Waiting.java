@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param legToCome only once the trade is decided and one leg is booked here: the other
  * @param pausedUntil only while it sits out the pause that hides which credit funded it: when that
  *     ends. It ends sooner if a more urgent instruction waits behind it.
+ * @param shortfall in a look-up or a page of a listing, if an account lacks part of its share
  */
 public record Waiting(
     Cause cause,
@@ -19,7 +20,16 @@ public record Waiting(
     Instant expiresAt,
     long millisLeft,
     @Nullable Leg legToCome,
-    @Nullable Instant pausedUntil) {
+    @Nullable Instant pausedUntil,
+    @Nullable Shortfall shortfall) {
+  /**
+   * The first account that cannot pay its share.
+   *
+   * @param lacks its share, less what it has available
+   * @param accounts how many of the instruction's accounts lack something, this one among them
+   */
+  public record Shortfall(String account, String asset, String lacks, int accounts) {}
+
   /** One half of a trade. */
   public enum Leg {
     SECURITIES,

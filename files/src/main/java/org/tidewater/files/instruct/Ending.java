@@ -100,7 +100,7 @@ final class Ending {
       case AMOUNT -> isShort || lacksTheUsualDecimals(row);
       case DEADLINE -> isShort || cell.isEmpty();
       case REFERENCE -> true;
-      case PARTY, COUNTERPARTY -> false; // A name counts only where the other side gives it too.
+      case PARTY, COUNTERPARTY -> cell.isEmpty(); // Part of a name differs from the other side's.
       case SECURITIES_ACCOUNT ->
           cell.isEmpty() ? layout.text(row, Column.CASH_ACCOUNT).isEmpty() : !Aliases.isAlias(cell);
       case CASH_ACCOUNT -> cell.isEmpty() ? hasCash : !Aliases.isAlias(cell);

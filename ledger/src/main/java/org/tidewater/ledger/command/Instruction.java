@@ -40,6 +40,14 @@ public record Instruction(
   }
 
   public Instruction withOrder(Order whole) {
+    return with(whole, standing);
+  }
+
+  public Instruction withShortfall(@Nullable Shortfall found) {
+    return with(order, standing == null ? null : standing.with(found));
+  }
+
+  private Instruction with(Order whole, @Nullable Standing stands) {
     return new Instruction(
         reference,
         whole,
@@ -50,7 +58,7 @@ public record Instruction(
         event,
         finishedMillis,
         timeline,
-        standing);
+        stands);
   }
 
   public boolean isOverdue(long nowMillis) {

@@ -9,6 +9,7 @@ import org.tidewater.protocol.value.Tree;
  * @param held true from the hold on, though an attempt that already holds a lock may still settle
  * @param legToCome once one leg of a trade is booked, the tree of the other
  * @param pausedUntilMillis when its pause ends, or 0 if it is in none
+ * @param shortfall only in a read of the whole order, since finding it visits every account
  */
 public record Standing(
     Cause cause,
@@ -17,7 +18,24 @@ public record Standing(
     int priority,
     Revision priorityRevision,
     @Nullable Tree legToCome,
-    long pausedUntilMillis) {
+    long pausedUntilMillis,
+    @Nullable Shortfall shortfall) {
+  public Standing(
+      Cause cause,
+      boolean held,
+      Revision holdRevision,
+      int priority,
+      Revision priorityRevision,
+      @Nullable Tree legToCome,
+      long pausedUntilMillis) {
+    this(cause, held, holdRevision, priority, priorityRevision, legToCome, pausedUntilMillis, null);
+  }
+
+  Standing with(@Nullable Shortfall found) {
+    return new Standing(
+        cause, held, holdRevision, priority, priorityRevision, legToCome, pausedUntilMillis, found);
+  }
+
   /** Only this side's reasons have names. Why the other side is late is not known here. */
   public enum Cause {
     OWN_SECURITIES,

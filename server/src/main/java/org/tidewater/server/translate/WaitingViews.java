@@ -12,9 +12,11 @@ import org.tidewater.api.text.SettlementDay;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Shortfall;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Tree;
 
 /** Says what an open instruction waits for, from nothing but this side's own state. */
@@ -47,7 +49,8 @@ final class WaitingViews {
         Instant.ofEpochMilli(timeline.expiryMillis()),
         leftMillis,
         toCome == null ? null : toCome == Tree.CASH ? Waiting.Leg.CASH : Waiting.Leg.SECURITIES,
-        pausedUntil(standing));
+        pausedUntil(standing),
+        shortfall(order, standing.shortfall()));
   }
 
   private static @Nullable Instant pausedUntil(Standing standing) {
@@ -86,8 +89,8 @@ final class WaitingViews {
 
   private static String need(Standing standing, Order.Settle order, long nowMillis) {
     return switch (standing.cause()) {
-      case OWN_SECURITIES -> "your own shares: it needs " + needed(order) + " available";
-      case OWN_CASH -> "your own cash: it needs " + needed(order) + " available";
+      case OWN_SECURITIES -> "your own shares: " + needed(order, standing.shortfall());
+      case OWN_CASH -> "your own cash: " + needed(order, standing.shortfall());
       case HOLD -> "you to release it from hold";
       case SETTLEMENT_DATE -> "its settlement date, " + date(order.settlesFromMillis());
       case PAUSE ->
@@ -106,9 +109,40 @@ final class WaitingViews {
     return SettlementDay.format(Instant.ofEpochMilli(epochMillis));
   }
 
-  private static String needed(Order.Settle order) {
-    Split split = requireNonNull(order.gives());
-    return Decimals.format(split.asset(), split.leg().amount().units()) + " " + split.asset();
+  private static String needed(Order.Settle order, @Nullable Shortfall found) {
+    Split leg = requireNonNull(order.gives());
+    int accounts = leg.allocations().size();
+    if (found == null) {
+      return accounts > 1
+          ? "each of its " + accounts + " accounts needs its own share available"
+          : leg.allocations().getFirst().account().value()
+              + " needs "
+              + amount(leg, leg.leg().amount().units())
+              + " available";
+    }
+    return found.account().value()
+        + " lacks "
+        + amount(leg, found.lacks())
+        + (found.accounts() > 1
+            ? ", and " + found.accounts() + " of its " + accounts + " accounts are short"
+            : "");
+  }
+
+  private static String amount(Split leg, long units) {
+    return Decimals.format(leg.asset(), units) + " " + leg.asset();
+  }
+
+  private static Waiting.@Nullable Shortfall shortfall(
+      Order.Settle order, @Nullable Shortfall found) {
+    if (found == null) {
+      return null;
+    }
+    Asset asset = requireNonNull(order.gives()).asset();
+    return new Waiting.Shortfall(
+        found.account().value(),
+        asset.code(),
+        Decimals.format(asset, found.lacks()),
+        found.accounts());
   }
 
   /** The two largest units, which is as exact as a reader needs. */

@@ -19,7 +19,8 @@ const CAUSES = {
   network: 'The network',
 };
 
-function awaited({ cause, leg_to_come: legToCome, paused_until: pausedUntil }) {
+function awaited({ cause, leg_to_come: legToCome, paused_until: pausedUntil, shortfall }) {
+  if (shortfall) return `${CAUSES[cause]}, in ${shortfall.account}`;
   if (pausedUntil) return `Its pause, until ${clockTime(pausedUntil)}`;
   return legToCome ? `Its ${legToCome} leg; it has settled` : CAUSES[cause];
 }

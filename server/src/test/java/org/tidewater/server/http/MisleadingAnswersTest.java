@@ -10,10 +10,13 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,8 +24,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.client.BalanceRequest;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.SupplyRequest;
+import org.tidewater.api.json.Waiting;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Side;
@@ -56,6 +62,30 @@ class MisleadingAnswersTest extends WithClient {
     assertThat(List.of("", "{}"))
         .allSatisfy(
             body -> assertThat(rig.send(OPERATOR, "POST", path, body).statusCode()).isEqualTo(200));
+  }
+
+  /** One of up to ten accounts is read at once, and a larger one in a second step. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 30})
+  void aShortBlockNamesTheAccountThatIsShortAndByHowMuch(int size) throws Exception {
+    Map<String, Long> shares = new LinkedHashMap<>();
+    IntStream.range(0, size).forEach(place -> shares.put("b" + place, 25L));
+    client.open(List.copyOf(shares.keySet())).join();
+    for (int place = 0; place < size - 1; place++) {
+      client.issue(SupplyRequest.of("i" + place, "b" + place, SHARES, place == 1 ? 15 : 99)).join();
+    }
+    Instant deadline = Instant.now().plusSeconds(600);
+    InstructionRequest block =
+        InstructionRequest.deliver("out", deadline).block(SHARES, shares).build();
+    String ticket = Orders.settle(block).ticketFor(new Secret(1, 2, 3, 4).hash()).text();
+    client.instruct(block.with(InstructionField.TICKET, ticket)).join();
+
+    String words = "b1 lacks 10 " + SHARES + ", and 2 of its " + size + " accounts are short";
+    Waiting waiting = client.lookUp("out").join().waiting();
+    assertThat(waiting.shortfall()).isEqualTo(new Waiting.Shortfall("b1", SHARES.code(), "10", 2));
+    assertThat(waiting.text()).contains(words);
+    assertThat(client.files().advice("out").join().text()).contains("LACK", words);
+    assertThat(rig.send(OPERATOR, "GET", "instructions", "").body()).contains(words);
   }
 
   @Test

@@ -125,6 +125,7 @@ class OpenApiTest {
             InstructionRequest.class,
             InstructionRequest.Share.class,
             Waiting.class,
+            Waiting.Shortfall.class,
             Timeline.class,
             InstructionPage.class,
             LockPage.class,

@@ -16,6 +16,7 @@ import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.replica.LookUp;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
@@ -119,7 +120,7 @@ public final class LookUps {
   }
 
   private void answer(Instruction brief, Consumer<InstructionState> next) {
-    if (brief.order().weight() == 1) {
+    if (brief.order().weight() == 1 && brief.status() != Status.SHORT) {
       next.accept(state(brief));
       return;
     }
