@@ -34,6 +34,7 @@ import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.FixedSettings;
+import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.peer.Hello;
@@ -127,7 +128,9 @@ record AccessProbes(Topology topology, LocalNetwork network, Recorder recorder) 
   private static byte[] greeting(NodeProcess from, LoopPlan to) throws IOException {
     NodeConfig config = ConfigFiles.readNode(from.home().resolve(NetworkFolder.CONFIG));
     LoopConfig loop = config.loops().getFirst();
-    return new Hello(loop.host(), to.host(), FixedSettings.of(config, loop).digestFor(to.host()))
+    LedgerKeys keys = LedgerKeys.read(from.home().resolve(LedgerKeys.FILE));
+    return new Hello(
+            loop.host(), to.host(), FixedSettings.of(config, loop).digestFor(to.host(), keys))
         .encode();
   }
 

@@ -14,6 +14,7 @@ import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.wire.Sha256;
 import org.tidewater.replica.port.HostId;
+import org.tidewater.replica.seal.LedgerKey;
 
 /**
  * The settings that decide what a log entry does. Two replicas that differ in them would keep
@@ -74,8 +75,20 @@ public record FixedSettings(
     }
   }
 
+  /**
+   * What a connection's greeting shows. It has the ids of the keys that the two must share, since a
+   * replica with another would write backups and entries that nobody could open.
+   */
+  public String digestFor(HostId peer, LedgerKeys keys) {
+    long ids = 0;
+    for (LedgerEntry ledger : ledgers) {
+      ids ^= ledger.replicas().contains(peer) ? keys.of(ledger.name()).id() : 0;
+    }
+    return digestFor(peer) + LedgerKey.nameOf(ids);
+  }
+
   /** A digest of what this host and a peer must agree on. A neighbour's rules are its own. */
-  public String digestFor(HostId peer) {
+  String digestFor(HostId peer) {
     List<LedgerEntry> both =
         ledgers.stream().filter(ledger -> ledger.replicas().contains(peer)).toList();
     Shared shared =

@@ -33,7 +33,6 @@ import org.tidewater.replica.Replica;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.backup.SealedBackup;
 import org.tidewater.replica.port.HostId;
-import org.tidewater.replica.seal.LedgerKey;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.config.ConfigException;
 import org.tidewater.server.config.CredentialList;
@@ -96,18 +95,7 @@ final class Connections implements KnownOperators {
     take(givenCards, Cards.read(givenCards), this::offer);
     tls = new NodeTls(files.config(), self, files.folder(), directory);
     FixedSettings fixed = FixedSettings.of(files.config(), config);
-    network =
-        new PeerNetwork(
-            self, directory, peer -> fixed.digestFor(peer) + keysShared(config, peer), loop, tls);
-  }
-
-  /** A replica with another key would write backups and entries that nobody could open. */
-  private String keysShared(LoopConfig config, HostId peer) {
-    long all = 0;
-    for (LedgerEntry ledger : config.ledgers()) {
-      all ^= ledger.replicas().contains(peer) ? keys.of(ledger.name()).id() : 0;
-    }
-    return LedgerKey.nameOf(all);
+    network = new PeerNetwork(self, directory, peer -> fixed.digestFor(peer, keys), loop, tls);
   }
 
   private void offer(List<Card> cards) {
