@@ -26,6 +26,20 @@ tests:
           - exp_labels: {severity: page, job: tidewater-cove, instance: "c:1"}
             exp_annotations: {summary: "c:1 does not answer"}
 
+  - name: a leader stays uncovered, and another is covered again at once
+    interval: 15s
+    input_series:
+      - {series: 'tidewater_replica_leader{ledger="alder"}', values: 1x8}
+      - {series: 'tidewater_covered{ledger="alder"}', values: 1 0x7}
+      - {series: 'tidewater_replica_leader{ledger="birch"}', values: 1x8}
+      - {series: 'tidewater_covered{ledger="birch"}', values: 1 0 1x6}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: TidewaterUncovered
+        exp_alerts:
+          - exp_labels: {severity: page, ledger: alder}
+            exp_annotations: {summary: alder is not covered by its keeper; losing its machines now would lose work}
+
   - name: one disk is filling, one is nearly full, and one is steady
     interval: 1m
     input_series:

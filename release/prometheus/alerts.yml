@@ -48,6 +48,13 @@ groups:
         annotations:
           summary: "{{ $labels.ledger }} has raised {{ $labels.alarm }}"
 
+      - alert: TidewaterUncovered
+        expr: tidewater_covered == 0 and tidewater_replica_leader == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.ledger }} is not covered by its keeper; losing its machines now would lose work"
+
       - alert: TidewaterLeftClosed
         expr: tidewater_draining == 1 or tidewater_suspended_children > 0
         for: 1h

@@ -31,9 +31,11 @@ import org.tidewater.cli.membership.CertificateCommand;
 import org.tidewater.cli.membership.IntroduceCommand;
 import org.tidewater.cli.membership.JoinCommand;
 import org.tidewater.cli.membership.PeersCommand;
+import org.tidewater.cli.membership.RecoverCommand;
 import org.tidewater.cli.membership.ReplaceCommand;
 import org.tidewater.cli.network.DownCommand;
 import org.tidewater.cli.network.HostCommand;
+import org.tidewater.cli.network.KeeperCommand;
 import org.tidewater.cli.network.NodeCommand;
 import org.tidewater.cli.network.ProvisionCommand;
 import org.tidewater.cli.network.StatusCommand;
@@ -109,6 +111,7 @@ final class Commands {
                   DrainCommand.class,
                   ResumeCommand.class,
                   BackupCommand.class,
+                  RecoverCommand.class,
                   RestoreCommand.class,
                   AuditCommand.class,
                   ClearAlarmsCommand.class,
@@ -131,7 +134,8 @@ final class Commands {
                   ProvisionCommand.class,
                   HostCommand.class,
                   UpgradeCommand.class,
-                  NodeCommand.class)));
+                  NodeCommand.class,
+                  KeeperCommand.class)));
 
   private Commands() {}
 

@@ -3,6 +3,7 @@ package org.tidewater.rigs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -44,7 +45,9 @@ class FolderLockTest {
             LocalNetwork.create(busy, SHAPE, Packing.unpacked(SHAPE, 3), Settings.DEFAULT);
         var _ = FolderLock.take(busy);
         Terminal terminal = new Terminal(home)) {
-      network.folder().writePlanOf("here", network.plan().processes().subList(0, 1));
+      Files.copy(
+          network.folder().planFile(),
+          Files.createDirectories(busy.resolve("hosts")).resolve("here.json"));
       String[] before = busy.toFile().list();
 
       assertThat(Overtaking.start(terminal, "./tidewater " + command))

@@ -47,6 +47,9 @@ class ReleaseIT {
                         "(.*)\\.", "maven/org/tidewater/$1/" + version + "/$1-" + version + ".")))
             .isNotEmptyFile();
       }
+      assertThat(release.resolve("systemd/tidewater-keeper@.service"))
+          .content()
+          .contains("tidewater keeper --config");
       assertThat(release.resolve("systemd/tidewater@.service"))
           .content()
           .contains("/bin/tidewater node --config");

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Condition;
 import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.Cover;
 import org.tidewater.api.json.Done;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Procedure;
@@ -105,7 +106,15 @@ public final class OperatorClient {
     return ledger.post("limits/prepare", new Procedure.RaiseLimit(limit, value), DONE);
   }
 
-  /** The whole ledger, secrets included. The stream blocks, and throws if it is cut short. */
+  /**
+   * Has a leader that has {@linkplain Cover.State#HALTED halted} go on from books that may lack
+   * acknowledged work. It then serves only if every neighbour confirms its link.
+   */
+  public CompletableFuture<Done> acceptLoss() {
+    return ledger.post("loss/accept", Map.of(), DONE);
+  }
+
+  /** The whole ledger, encrypted. The stream blocks, and throws if it is cut short. */
   public CompletableFuture<InputStream> backUp() {
     return Download.start(session, "backup");
   }

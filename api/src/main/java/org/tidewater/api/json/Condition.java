@@ -36,7 +36,15 @@ public record Condition(
     int openInstructions,
     int openRecords,
     Map<String, Integer> limits,
-    List<LinkCondition> links) {
+    List<LinkCondition> links,
+    @Nullable Cover keeper) {
+  /** The neighbours that a ledger which is not serving still waits for. */
+  public List<String> unheard() {
+    return links.stream()
+        .filter(link -> link.gap() == null && link.excused() == null)
+        .map(LinkCondition::neighbour)
+        .toList();
+  }
 
   /** Whether the ledger may have gone back in time. */
   public enum Stage {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param backlog requests submitted here that have no answer yet
  * @param lastEvent the number of the caller's newest event
  * @param alarms how often each has been raised since they were last cleared
+ * @param keeper absent from a release before 0.4.0
  * @param stateHash if asked for; equal on replicas at one {@code appliedIndex}
  */
 public record LedgerStatus(
@@ -26,6 +27,7 @@ public record LedgerStatus(
     Map<String, Long> alarms,
     List<String> stalledLinks,
     Work work,
+    @Nullable Cover keeper,
     @Nullable String stateHash) {
 
   /** A replica counts as failed until it is a follower or the leader. */

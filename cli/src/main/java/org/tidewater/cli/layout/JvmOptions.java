@@ -30,6 +30,8 @@ public final class JvmOptions {
           "-XX:TrimNativeHeapInterval=30000",
           "-Dio.netty.leakDetection.level=disabled");
 
+  private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
+
   /** The share of a machine's memory that its nodes together may grow to. */
   private static final int MEMORY_PERCENT = 80;
 
@@ -104,6 +106,22 @@ public final class JvmOptions {
     return new JvmOptions(own, List.of(process), _ -> 1).unpacked(process, 0);
   }
 
+  /**
+   * For the keeper of a replica that has these options. Its heap holds little but what waits to be
+   * written, and comes out of the memory that the nodes leave.
+   */
+  public static List<String> keeperOf(List<String> replicaOptions) {
+    return replicaOptions.contains(QUICK_COMPILER_ONLY)
+        ? with(
+            "-XX:+UseSerialGC", "-Xms16m", "-Xmx128m", QUICK_COMPILER_ONLY, "-XX:CICompilerCount=1")
+        : with(
+            "-XX:+UseG1GC",
+            "-XX:ParallelGCThreads=2",
+            "-Xms32m",
+            "-Xmx512m",
+            "-XX:MaxGCPauseMillis=20");
+  }
+
   static int mostProcesses(Machine machine) {
     return (int) (usableMib(machine) / (OVERHEAD_MIB + LEAST_HEAP_MIB));
   }
@@ -143,7 +161,7 @@ public final class JvmOptions {
         "-Xms32m",
         "-Xmn16m",
         "-Xmx" + heapMib(process) + "m",
-        "-XX:TieredStopAtLevel=1",
+        QUICK_COMPILER_ONLY,
         // At a few trades a second, most of a trade's code would be interpreted for minutes.
         "-XX:CompileThresholdScaling=0.2",
         "-XX:CICompilerCount=1");

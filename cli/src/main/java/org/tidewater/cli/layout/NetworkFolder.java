@@ -6,11 +6,15 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.text.Tokens;
@@ -19,9 +23,11 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.network.topology.TopologyFile;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.server.config.Address;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.Credential;
 import org.tidewater.server.config.Heap;
+import org.tidewater.server.config.KeptBy;
 import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.disk.Folders;
 import org.tidewater.server.disk.PrivateFiles;
@@ -36,6 +42,7 @@ public record NetworkFolder(Path path) {
   public static final String CONFIG = "node.json";
   public static final String JVM_OPTIONS = Heap.JVM_OPTIONS;
   public static final String DATA = "data";
+  private static final String KEEPERS = "keepers";
 
   public NetworkFolder {
     path = path.toAbsolutePath().normalize();
@@ -70,26 +77,33 @@ public record NetworkFolder(Path path) {
     return ConfigFiles.read(planFileOf(machine), Plan.class, Plan.VERSION);
   }
 
-  /** Writes a machine's part of the plan, and beside it the list of all that the machine needs. */
-  public void writePlanOf(String machine, List<ProcessPlan> processes) throws IOException {
-    Path file = planFileOf(machine);
-    Files.createDirectories(file.getParent());
-    WholeFile.save(file, ConfigFiles.toJson(new Plan(Plan.VERSION, processes)));
-    WholeFile.save(
-        file.resolveSibling(machine + ".files"),
-        Stream.concat(Stream.of(file), processes.stream().map(this::node))
-            .map(needed -> path.relativize(needed) + "\n")
-            .collect(Collectors.joining()));
+  /** Writes each machine's part of the plan, and beside it the list of all that it needs. */
+  public void writePlansOf(Collection<String> machines, Plan plan) throws IOException {
+    Map<String, List<Path>> keepers = new HashMap<>();
+    for (KeeperFolder keeper : keepers()) {
+      keepers
+          .computeIfAbsent(keeper.settings().address().host(), _ -> new ArrayList<>())
+          .add(keeper.path());
+    }
+    for (String machine : machines) {
+      List<ProcessPlan> processes =
+          plan.processes().stream().filter(each -> each.machine().equals(machine)).toList();
+      Path file = planFileOf(machine);
+      Files.createDirectories(file.getParent());
+      WholeFile.save(file, ConfigFiles.toJson(new Plan(Plan.VERSION, processes)));
+      List<Path> needed = new ArrayList<>(List.of(file));
+      processes.forEach(process -> needed.add(node(process)));
+      needed.addAll(keepers.getOrDefault(machine, List.of()));
+      WholeFile.save(
+          file.resolveSibling(machine + ".files"),
+          needed.stream().map(each -> path.relativize(each) + "\n").collect(Collectors.joining()));
+    }
   }
 
-  /** Brings two machines' parts of the plan up to date, if {@code provision} made the network. */
-  public void movePlan(Plan plan, String fromMachine, String toMachine) throws IOException {
+  /** Brings those machines' parts of the plan up to date, if {@code provision} made the network. */
+  public void updatePlansOf(Collection<String> machines, Plan plan) throws IOException {
     if (Files.isDirectory(path.resolve("hosts"))) {
-      for (String machine : List.of(fromMachine, toMachine)) {
-        writePlanOf(
-            machine,
-            plan.processes().stream().filter(each -> each.machine().equals(machine)).toList());
-      }
+      writePlansOf(machines, plan);
     }
   }
 
@@ -210,6 +224,53 @@ public record NetworkFolder(Path path) {
 
   public List<Path> configFiles(Plan plan) {
     return plan.processes().stream().map(process -> node(process).resolve(CONFIG)).toList();
+  }
+
+  /** Apart from {@code nodes/}, so that it outlives whatever is done to them. */
+  public KeeperFolder keeper(String name) {
+    return new KeeperFolder(path.resolve(KEEPERS).resolve(name));
+  }
+
+  /** A folder for the operator's next keeper. */
+  public KeeperFolder unusedKeeper(String operator) {
+    String first = KeeperFolder.nameFor(operator);
+    return Stream.iterate(0, number -> number + 1)
+        .map(number -> keeper(number == 0 ? first : first + "." + number))
+        .filter(keeper -> !Files.exists(keeper.path()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Those in service, in order of name. The plan does not list them. */
+  public List<KeeperFolder> keepers() throws IOException {
+    if (!Files.isDirectory(path.resolve(KEEPERS))) {
+      return List.of();
+    }
+    try (Stream<Path> folders = Files.list(path.resolve(KEEPERS))) {
+      return folders
+          .sorted()
+          .map(KeeperFolder::new)
+          .filter(each -> Files.exists(each.config()))
+          .toList();
+    }
+  }
+
+  public List<Address> keeperAddresses() throws IOException {
+    List<Address> addresses = new ArrayList<>();
+    for (KeeperFolder keeper : keepers()) {
+      addresses.add(keeper.settings().address());
+    }
+    return addresses;
+  }
+
+  /** Null if the process has none. */
+  public @Nullable KeptBy keeperOf(ProcessPlan process) throws IOException {
+    return KeptBy.beside(node(process).resolve(CONFIG), process.ledgers());
+  }
+
+  /** Whether each of these processes has a keeper. */
+  public boolean isKept(List<ProcessPlan> processes) {
+    return processes.stream().allMatch(each -> Files.exists(node(each).resolve(KeptBy.FILE)));
   }
 
   /** All that one process needs, and nothing else. */

@@ -18,6 +18,7 @@ import org.tidewater.server.config.Address;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.Credential;
 import org.tidewater.server.config.CredentialList;
+import org.tidewater.server.config.KeptBy;
 import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
@@ -77,6 +78,20 @@ public record NodeFolder(Path path) {
 
   /** Starts a successor's folder with all but the certificate's key and the data. */
   public void copyTo(Path target, NodeConfig config) throws IOException {
+    if (Files.isDirectory(path.resolve(Known.FOLDER))) {
+      try (Stream<Path> files = Files.walk(path.resolve(Known.FOLDER))) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          if (!file.endsWith(Known.FOUNDER)) {
+            copy(path.relativize(file).toString(), target);
+          }
+        }
+      }
+    }
+    copySettingsTo(target, config);
+  }
+
+  /** The same, without what the process has learned. */
+  void copySettingsTo(Path target, NodeConfig config) throws IOException {
     List<String> names =
         new ArrayList<>(
             List.of(
@@ -84,21 +99,24 @@ public record NodeFolder(Path path) {
                 config.credentials(),
                 NetworkFolder.JVM_OPTIONS,
                 LedgerKeys.FILE,
+                KeptBy.FILE,
                 Cards.GIVEN));
     config.operators().values().forEach(operator -> names.add(operator.authority()));
-    if (Files.isDirectory(path.resolve(Known.FOLDER))) {
-      try (Stream<Path> files = Files.walk(path.resolve(Known.FOLDER))) {
-        files
-            .filter(file -> Files.isRegularFile(file) && !file.endsWith(Known.FOUNDER))
-            .forEach(file -> names.add(path.relativize(file).toString()));
-      }
-    }
     for (String name : names) {
-      if (Files.exists(path.resolve(name))) {
-        Files.copy(path.resolve(name), place(target, name), StandardCopyOption.COPY_ATTRIBUTES);
-      }
+      copy(name, target);
     }
-    Files.writeString(target.resolve(NetworkFolder.CONFIG), ConfigFiles.toJson(config));
+    Files.writeString(place(target, NetworkFolder.CONFIG), ConfigFiles.toJson(config));
+  }
+
+  private void copy(String name, Path target) throws IOException {
+    // A name that leads out of the folder would lead out of the copy too.
+    if (Files.exists(path.resolve(name)) && target.resolve(name).normalize().startsWith(target)) {
+      Files.copy(
+          path.resolve(name),
+          place(target, name),
+          StandardCopyOption.COPY_ATTRIBUTES,
+          StandardCopyOption.REPLACE_EXISTING);
+    }
   }
 
   private static Path place(Path folder, String name) throws IOException {

@@ -77,6 +77,23 @@ public record Packing(List<Operator> operators, int replicas) {
     return new Packing(operators, replicas);
   }
 
+  /** The same, with that ledger as an operator of its own. */
+  public Packing withOwnProcesses(LedgerName ledger) {
+    List<Operator> all = new ArrayList<>();
+    for (Operator operator : operators) {
+      List<List<LedgerName>> loops =
+          operator.loops().stream()
+              .map(loop -> loop.stream().filter(other -> !other.equals(ledger)).toList())
+              .filter(loop -> !loop.isEmpty())
+              .toList();
+      if (!loops.isEmpty()) {
+        all.add(new Operator(operator.name(), loops));
+      }
+    }
+    all.add(new Operator(ledger.value(), List.of(List.of(ledger))));
+    return new Packing(all, replicas);
+  }
+
   public int portsNeeded() {
     return 2 * replicas * operators.stream().mapToInt(operator -> operator.loops().size()).sum();
   }

@@ -1,6 +1,11 @@
 package org.tidewater.cli.layout;
 
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tidewater.protocol.value.LedgerName;
 
@@ -14,6 +19,12 @@ public record Plan(int version, List<ProcessPlan> processes) {
 
   public Stream<LedgerName> ledgers() {
     return processes.stream().flatMap(process -> process.ledgers().stream()).distinct();
+  }
+
+  /** Each operator's processes. */
+  public Map<String, List<ProcessPlan>> byOperator() {
+    return processes.stream()
+        .collect(groupingBy(ProcessPlan::operator, LinkedHashMap::new, Collectors.toList()));
   }
 
   /** One line that says how ledgers share processes. */

@@ -1,7 +1,5 @@
 package org.tidewater.cli.layout;
 
-import static java.util.stream.Collectors.groupingBy;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.HashMap;
@@ -24,6 +22,11 @@ import org.tidewater.server.pki.Authority;
 
 /** Writes a new network's folder: keys, a configuration for each process, and client profiles. */
 public final class Provisioner {
+  /** Writes the keepers, once the nodes' folders are there. */
+  public interface Keepers {
+    void place() throws IOException;
+  }
+
   private final NetworkFolder folder;
   private final Topology topology;
   private final Plan plan;
@@ -49,15 +52,15 @@ public final class Provisioner {
    * The folder must be empty or absent, so that no key or data is ever overwritten. A ledger that
    * has its processes to itself gets the memory limit that the smallest of their heaps can hold.
    */
-  public void write(Function<ProcessPlan, List<String>> jvmOptions) throws IOException {
+  public void write(Function<ProcessPlan, List<String>> jvmOptions, Keepers keepers)
+      throws IOException {
     folder.createEmpty();
     for (ProcessPlan process : plan.processes()) {
       if (process.replica() == 0) {
         writeOperator(process.operator(), process.ledgers());
       }
     }
-    Map<String, List<ProcessPlan>> byOperator =
-        plan.processes().stream().collect(groupingBy(ProcessPlan::operator));
+    Map<String, List<ProcessPlan>> byOperator = plan.byOperator();
     for (ProcessPlan process : plan.processes()) {
       List<ProcessPlan> group = Objects.requireNonNull(byOperator.get(process.operator()));
       writeNode(
@@ -68,6 +71,7 @@ public final class Provisioner {
       Files.write(
           folder.node(process).resolve(NetworkFolder.JVM_OPTIONS), jvmOptions.apply(process));
     }
+    keepers.place();
     TopologyFile.write(topology, folder.topologyFile());
     Sync.tree(folder.path());
     // Last, because this file is what makes the folder a network.

@@ -3,6 +3,7 @@ package org.tidewater.cli.local;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.tidewater.api.json.Cover;
 import org.tidewater.api.json.LedgerStatus;
 
 /** What one ledger's replicas say of themselves. One that did not answer is not listed. */
@@ -12,6 +13,11 @@ public record GroupStatus(int replicas, List<LedgerStatus> answers) {
     return answers.stream()
         .filter(LedgerStatus::isLeader)
         .max(Comparator.comparingInt(LedgerStatus::term));
+  }
+
+  /** As the leader sees it, or else any replica. */
+  public Optional<Cover> cover() {
+    return leader().or(() -> answers.stream().findFirst()).map(LedgerStatus::keeper);
   }
 
   public long caughtUp() {

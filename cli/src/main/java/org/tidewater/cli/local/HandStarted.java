@@ -14,7 +14,8 @@ import java.util.regex.Pattern;
  */
 final class HandStarted {
   private static final Pattern NODE_COMMAND =
-      Pattern.compile(".*(?:(?:tidewater\\.jar|\\.Tidewater) node --config[ =]|\\.NodeMain )(.+)");
+      Pattern.compile(
+          ".*(?:(?:tidewater\\.jar|\\.Tidewater) (?:node|keeper) --config[ =]|\\.(?:Node|Keeper)Main )(.+)");
 
   private HandStarted() {}
 

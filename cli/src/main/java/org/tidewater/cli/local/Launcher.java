@@ -42,7 +42,7 @@ final class Launcher implements Closeable {
     return new ProcessBuilder(line);
   }
 
-  synchronized Process launch(Path config, Path log) throws IOException {
+  synchronized Process launch(Class<?> main, Path config, Path log) throws IOException {
     if (closed) {
       throw new IOException("the network is being stopped");
     }
@@ -54,15 +54,20 @@ final class Launcher implements Closeable {
     }
     String options = "@" + config.resolveSibling(NetworkFolder.JVM_OPTIONS);
     ProcessBuilder builder =
-        inOwnSession(JAVA.toString(), options, NodeMain.class.getName(), config.toString())
+        inOwnSession(JAVA.toString(), options, main.getName(), config.toString())
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log.toFile()));
     builder.environment().put("CLASSPATH", classPath);
     Process process = builder.start();
+    adopt(process.toHandle());
+    return process;
+  }
+
+  /** Has it end with this JVM, unless that is detached. */
+  synchronized void adopt(ProcessHandle process) {
     if (reaper != null && !detached) {
       reaper.watch(process);
     }
-    return process;
   }
 
   /** What it has started, or will, outlives this JVM however that ends. */

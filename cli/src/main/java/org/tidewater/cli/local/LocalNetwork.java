@@ -1,5 +1,7 @@
 package org.tidewater.cli.local;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,10 +15,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
+import org.tidewater.api.json.Cover;
 import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.cli.layout.JvmOptions;
+import org.tidewater.cli.layout.KeeperPlacement;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Plan;
@@ -42,10 +47,12 @@ public final class LocalNetwork implements AutoCloseable {
   private static final Duration PROGRESS_EVERY = Duration.ofSeconds(5);
 
   private final NetworkFolder folder;
-  private final Plan plan;
+  private volatile Plan plan;
   private final PortLease ports;
   private final Launcher launcher;
-  private final List<NodeProcess> processes;
+  private volatile List<NodeProcess> processes;
+  private volatile Duration cpuOfReplaced = Duration.ZERO;
+  private final List<KeeperProcess> keepers;
   private final Map<LedgerName, ClientProfile> profiles = new LinkedHashMap<>();
   private final Survey survey = new Survey(profiles);
   private volatile boolean owned;
@@ -57,6 +64,7 @@ public final class LocalNetwork implements AutoCloseable {
     this.folder = new NetworkFolder(folder.path().toRealPath());
     launcher = new Launcher(this.folder, plan);
     processes = NodeProcess.allOf(plan, this.folder, launcher);
+    keepers = KeeperProcess.allOf(this.folder, launcher);
     for (LedgerName ledger : plan.ledgers().toList()) {
       profiles.put(ledger, folder.readProfile(ledger));
     }
@@ -88,9 +96,12 @@ public final class LocalNetwork implements AutoCloseable {
     NetworkFolder folder = new NetworkFolder(directory);
     PortLease ports = new PortLease();
     try {
-      ports.take(packing.portsNeeded());
+      ports.take(packing.portsNeeded() + 1);
       Plan plan = packing.plan((_, _) -> ports.next());
-      new Provisioner(folder, topology, plan, settings, null).write(jvmOptions.apply(plan));
+      new Provisioner(folder, topology, plan, settings, null)
+          .write(
+              jvmOptions.apply(plan),
+              () -> KeeperPlacement.placeLocally(folder, plan, ports.next()));
       ports.reserveFor(directory);
       return new LocalNetwork(folder, ports);
     } catch (IOException | RuntimeException e) {
@@ -112,7 +123,7 @@ public final class LocalNetwork implements AutoCloseable {
       owned = true;
       Runtime.getRuntime().addShutdownHook(new Thread(this::stopIfOwned));
     }
-    for (NodeProcess process : processes) {
+    for (LocalProcess process : all()) {
       process.start();
     }
   }
@@ -160,6 +171,23 @@ public final class LocalNetwork implements AutoCloseable {
     }
   }
 
+  /** Waits until each ledger's keeper has all that it acknowledges. */
+  public void awaitCovered() throws IOException {
+    List<LedgerName> waiting = new ArrayList<>(profiles.keySet());
+    new Polling(START_TIMEOUT, POLL)
+        .await(() -> {
+          Map<LedgerName, GroupStatus> groups = survey.ask(waiting);
+          waiting.removeIf(ledger ->
+              requireNonNull(groups.get(ledger)).cover().filter(Cover::isCovered).isPresent());
+          return waiting.stream()
+              .findFirst()
+              .map(ledger ->
+                  ledger
+                      + " is not covered by its keeper; see "
+                      + processesOf(ledger).getFirst().log());
+        });
+  }
+
   /** Opens these accounts and fills them, by issuance at the roots and transfers down. */
   public void fund(List<Holding> holdings, Consumer<String> progress) throws IOException {
     try (Connector connector = new Connector(2);
@@ -170,11 +198,8 @@ public final class LocalNetwork implements AutoCloseable {
 
   /** Throws, with the end of its log, if a process has ended by itself. */
   public void checkNoneCrashed() throws IOException {
-    for (NodeProcess process : processes) {
-      if (process.state() == NodeProcess.State.CRASHED) {
-        throw new IOException(
-            process + " ended by itself. " + process.log() + " ends:\n" + process.lastWords());
-      }
+    for (LocalProcess process : all()) {
+      process.checkNotCrashed();
     }
   }
 
@@ -199,6 +224,15 @@ public final class LocalNetwork implements AutoCloseable {
     return Collections.unmodifiableList(processes);
   }
 
+  public List<KeeperProcess> keepers() {
+    return Collections.unmodifiableList(keepers);
+  }
+
+  /** The keepers, and then the nodes. */
+  public List<LocalProcess> all() {
+    return Stream.<LocalProcess>concat(keepers.stream(), processes.stream()).toList();
+  }
+
   /** In the order of the ledger's replicas. */
   public List<NodeProcess> processesOf(LedgerName ledger) {
     return processes.stream().filter(process -> process.ledgers().contains(ledger)).toList();
@@ -217,7 +251,7 @@ public final class LocalNetwork implements AutoCloseable {
 
   /** Whether the process is running and every replica in it has caught up. */
   public boolean isCaughtUp(NodeProcess process) {
-    return process.state() == NodeProcess.State.RUNNING
+    return process.state() == LocalProcess.State.RUNNING
         && process.ledgers().stream()
             .map(ledger -> survey.ask(ledger, process.plan().replica()))
             .toList()
@@ -225,14 +259,31 @@ public final class LocalNetwork implements AutoCloseable {
             .allMatch(answer -> answer.join().filter(LedgerStatus::isCaughtUp).isPresent());
   }
 
-  /** Used by all nodes so far, including those that were killed. */
+  /** Used by all nodes and keepers so far, including those that were killed. */
   public Duration cpuTime() {
-    return processes.stream().map(NodeProcess::cpuTime).reduce(Duration.ZERO, Duration::plus);
+    return all().stream().map(LocalProcess::cpuTime).reduce(cpuOfReplaced, Duration::plus);
   }
 
-  /** Kills every process, whoever started it, and waits until all are gone. */
+  /** Ends every process, whoever started it, and waits until all are gone. */
   public void stop() {
-    NodeProcess.killAll(processes);
+    LocalProcess.killAll(processes);
+    KeeperProcess.stopAll(keepers);
+  }
+
+  /** Takes over the processes that a command has put in others' places, at the same addresses. */
+  public synchronized void adoptSuccessors() throws IOException {
+    plan = folder.readPlan();
+    List<NodeProcess> now = new ArrayList<>(NodeProcess.allOf(plan, folder, launcher));
+    for (int place = 0; place < now.size(); place++) {
+      NodeProcess before = processes.get(place);
+      if (before.plan().equals(now.get(place).plan())) {
+        now.set(place, before);
+      } else {
+        cpuOfReplaced = cpuOfReplaced.plus(before.cpuTime());
+        now.get(place).pid().flatMap(ProcessHandle::of).ifPresent(launcher::adopt);
+      }
+    }
+    processes = now;
   }
 
   /** Pauses every process that holds one of the ledger's replicas. */

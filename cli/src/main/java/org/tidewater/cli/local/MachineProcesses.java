@@ -7,8 +7,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Plan;
+import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.server.config.Address;
 
 /** One machine's processes, of a network that was provisioned for several. */
@@ -17,14 +20,39 @@ public final class MachineProcesses implements AutoCloseable {
   private static final int CONNECT_MILLIS = 1_000;
 
   private final Launcher launcher;
-  private final List<NodeProcess> processes;
+  private final List<NodeProcess> nodes;
+  private final List<KeeperProcess> keepers;
+  private final List<LocalProcess> processes = new ArrayList<>();
 
   public MachineProcesses(Path directory, String machine) throws IOException {
+    this(
+        directory,
+        new NetworkFolder(directory).readPlanOf(machine),
+        keeper -> keeper.lastAddress().host().equals(machine));
+  }
+
+  public static MachineProcesses ofNodes(NetworkFolder folder, List<ProcessPlan> nodes)
+      throws IOException {
+    return new MachineProcesses(folder.path(), new Plan(Plan.VERSION, nodes), _ -> false);
+  }
+
+  /** That keeper, if it has run in this folder, and otherwise nothing. */
+  public static MachineProcesses ofKeeper(NetworkFolder folder, String name) throws IOException {
+    return new MachineProcesses(
+        folder.path(),
+        new Plan(Plan.VERSION, List.of()),
+        keeper -> keeper.name().equals(name) && keeper.hasRunHere());
+  }
+
+  private MachineProcesses(Path directory, Plan plan, Predicate<KeeperProcess> included)
+      throws IOException {
     NetworkFolder folder = new NetworkFolder(directory.toRealPath());
-    Plan plan = folder.readPlanOf(machine);
     launcher = new Launcher(folder, plan);
     launcher.detach();
-    processes = NodeProcess.allOf(plan, folder, launcher);
+    nodes = NodeProcess.allOf(plan, folder, launcher);
+    keepers = KeeperProcess.allOf(folder, launcher).stream().filter(included).toList();
+    processes.addAll(keepers);
+    processes.addAll(nodes);
   }
 
   public int count() {
@@ -35,14 +63,14 @@ public final class MachineProcesses implements AutoCloseable {
    * Starts those that are not running, and returns how many once all are listening. If one fails,
    * it throws, and the others run on.
    */
-  public int start(Duration timeout) throws IOException, InterruptedException {
-    List<NodeProcess> stopped = processes.stream().filter(each -> each.pid().isEmpty()).toList();
-    List<NodeProcess> started = new ArrayList<>();
+  public int start(Duration timeout) throws IOException {
+    List<LocalProcess> stopped = processes.stream().filter(each -> each.pid().isEmpty()).toList();
+    List<LocalProcess> started = new ArrayList<>();
     List<String> failures = new ArrayList<>();
-    for (NodeProcess process : stopped) {
+    for (LocalProcess process : stopped) {
       try {
-        if (isListening(api(process))) {
-          throw new IOException(api(process) + " is in use");
+        if (isListening(process.lastAddress())) {
+          throw new IOException(process.lastAddress() + " is in use");
         }
         process.start();
         started.add(process);
@@ -51,7 +79,7 @@ public final class MachineProcesses implements AutoCloseable {
       }
     }
     Instant end = Instant.now().plus(timeout);
-    for (NodeProcess process : started) {
+    for (LocalProcess process : started) {
       try {
         awaitListening(process, end);
       } catch (IOException e) {
@@ -66,11 +94,12 @@ public final class MachineProcesses implements AutoCloseable {
     return stopped.size();
   }
 
-  /** Kills those that are running, and returns how many once all are gone. */
+  /** Ends those that are running, and returns how many once all are gone. */
   public int stop() {
-    List<NodeProcess> running = processes.stream().filter(each -> each.pid().isPresent()).toList();
-    NodeProcess.killAll(running);
-    return running.size();
+    long running = processes.stream().filter(each -> each.pid().isPresent()).count();
+    LocalProcess.killAll(nodes);
+    KeeperProcess.stopAll(keepers);
+    return (int) running;
   }
 
   /** Leaves the processes running. */
@@ -79,26 +108,20 @@ public final class MachineProcesses implements AutoCloseable {
     launcher.close();
   }
 
-  private static void awaitListening(NodeProcess process, Instant end)
-      throws IOException, InterruptedException {
-    while (!isListening(api(process))) {
+  private static void awaitListening(LocalProcess process, Instant end) throws IOException {
+    while (!isListening(process.lastAddress())) {
       if (process.pid().isEmpty()) {
         throw new IOException(process + " ended by itself; see " + process.log());
       }
-      if (Instant.now().isAfter(end)) {
+      if (Instant.now().isAfter(end) || Thread.currentThread().isInterrupted()) {
         throw new IOException(
-            process + " is not listening on " + api(process) + "; see " + process.log());
+            process + " is not listening on " + process.lastAddress() + "; see " + process.log());
       }
-      Thread.sleep(POLL);
+      LockSupport.parkNanos(POLL.toNanos());
     }
   }
 
-  /** The port that it opens last. */
-  private static Address api(NodeProcess process) {
-    return process.plan().loops().getLast().api();
-  }
-
-  private static boolean isListening(Address address) {
+  public static boolean isListening(Address address) {
     try (Socket socket = new Socket()) {
       socket.connect(address.resolve(), CONNECT_MILLIS);
       return true;

@@ -12,6 +12,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tidewater.cli.layout.Plan;
 import org.tidewater.server.config.Address;
 
 /**
@@ -39,6 +41,18 @@ public final class PortLease implements Closeable {
       }
     }
     throw new IOException("this machine has not got " + ports + " free ports from " + FIRST_PORT);
+  }
+
+  /** Takes ports for a network that is not listening on all its own. */
+  public List<Address> apartFrom(Plan plan, int ports) throws IOException {
+    List<Address> used =
+        plan.processes().stream()
+            .flatMap(process -> process.loops().stream())
+            .flatMap(loop -> Stream.of(loop.peer(), loop.api()))
+            .toList();
+    take(used.size() + ports);
+    free.removeAll(used);
+    return Stream.generate(this::next).limit(ports).toList();
   }
 
   public Address next() {

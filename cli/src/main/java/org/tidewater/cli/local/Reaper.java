@@ -30,7 +30,7 @@ final class Reaper implements Closeable {
             .start();
   }
 
-  synchronized void watch(Process process) {
+  synchronized void watch(ProcessHandle process) {
     pids.add(process.pid());
     tell();
     // Forgotten at once, because the system may give its number to another process.
@@ -50,7 +50,7 @@ final class Reaper implements Closeable {
     shell.onExit().join();
   }
 
-  private synchronized void forget(Process process) {
+  private synchronized void forget(ProcessHandle process) {
     if (pids.remove(process.pid())) {
       tell();
     }

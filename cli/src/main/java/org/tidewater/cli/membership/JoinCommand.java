@@ -11,9 +11,12 @@ import org.tidewater.api.operator.Contact;
 import org.tidewater.api.operator.Introduction;
 import org.tidewater.api.operator.PublicFiles;
 import org.tidewater.cli.command.Subcommand;
+import org.tidewater.cli.layout.KeeperPlacement;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.server.config.Address;
+import org.tidewater.server.config.KeeperSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -22,6 +25,7 @@ import picocli.CommandLine.Option;
     name = "join",
     description = "Makes a new operator's keys and nodes, and a public request for each parent.")
 public final class JoinCommand extends Subcommand {
+  private static final int KEEPER_PORT_OFFSET = 1_000;
 
   @Option(names = "--name", required = true, paramLabel = "NAME", description = "The new ledger's.")
   private String name = "";
@@ -48,6 +52,13 @@ public final class JoinCommand extends Subcommand {
       paramLabel = "HOST[:PORT]",
       description = "Where each replica runs. It takes PORT (default: 7400) and the next one.")
   private List<String> hosts = List.of();
+
+  @Option(
+      names = "--keeper",
+      paramLabel = "HOST[:PORT]",
+      description =
+          "Where its keeper runs, apart from the replicas (default: beside the last, 1000 ports up).")
+  private @Nullable String keeper;
 
   @Option(names = "--dir", required = true, paramLabel = "DIR", description = "A new folder.")
   private Path directory = Path.of("");
@@ -79,7 +90,15 @@ public final class JoinCommand extends Subcommand {
     List<Placement> machines = hosts.stream().map(Placement::parse).toList();
     NewOperator operator =
         new NewOperator(new LedgerName(name), role, introductions, machines, listen);
-    List<Path> requests = operator.write(new NetworkFolder(directory), hostCores, hostMemoryGb);
+    Address keeperAt =
+        keeper == null
+            ? machines.getLast().port(KEEPER_PORT_OFFSET)
+            : Placement.parse(keeper).first();
+    List<Path> requests =
+        operator.write(new NetworkFolder(directory), hostCores, hostMemoryGb, keeperAt);
+    if (machines.stream().anyMatch(each -> each.first().host().equals(keeperAt.host()))) {
+      note(KeeperPlacement.warningFor(name));
+    }
     PrintWriter out = out();
     introductions.stream()
         .map(parent -> fingerprint(parent.contact()))
@@ -90,6 +109,8 @@ public final class JoinCommand extends Subcommand {
     requests.forEach(file -> out.println("  " + file));
     out.println("Copy each folder in nodes/ to its host, and run there:");
     out.println("  tidewater node --config FOLDER/" + NetworkFolder.CONFIG);
+    out.println("Copy the folder in keepers/ to " + keeperAt.host() + ", and run there:");
+    out.println("  tidewater keeper --config FOLDER/" + KeeperSettings.FILE);
     out.flush();
     return 0;
   }

@@ -26,6 +26,7 @@ import org.tidewater.api.operator.PublicFiles;
 import org.tidewater.cli.layout.LoopPlan;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.ProcessPlan;
+import org.tidewater.cli.layout.Spares;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.disk.PrivateFiles;
@@ -49,9 +50,13 @@ final class Keyring {
     finishChangeOfAuthority();
     authority = new Authority(operator, Identity.read(file(".crt"), file(".key")));
     card =
-        Files.exists(file(".card.json"))
-            ? PublicFiles.read(file(".card.json"), Card.class, "a card")
+        Files.exists(cardFile(folder, operator))
+            ? PublicFiles.read(cardFile(folder, operator), Card.class, "a card")
             : Card.blank(operator);
+  }
+
+  static Path cardFile(NetworkFolder folder, String operator) {
+    return folder.authorities().resolve(operator + ".card.json");
   }
 
   Card card() {
@@ -157,6 +162,7 @@ final class Keyring {
     hand(process);
     WholeFile.save(home.resolve(config.privateKey()), identity.keyPem());
     WholeFile.save(certificateFile, Identity.pem(chain));
+    new Spares(folder).keep(process);
     return identity.certificate();
   }
 
@@ -194,11 +200,11 @@ final class Keyring {
     amend(edition().authorities(), edition().moves(), revokedWith(serials));
   }
 
-  /** Gives a process's hosts their new addresses, and shuts out all that spoke for them before. */
-  void move(ProcessPlan successor, Collection<String> oldSerials) throws IOException {
+  /** Gives processes' hosts their new addresses, and shuts out all that spoke for them before. */
+  void move(List<ProcessPlan> successors, Collection<String> oldSerials) throws IOException {
     Map<String, Edition.Move> moves = new TreeMap<>();
     edition().moves().forEach(move -> moves.put(move.host(), move));
-    for (LoopPlan loop : successor.loops()) {
+    for (LoopPlan loop : successors.stream().flatMap(each -> each.loops().stream()).toList()) {
       String host = loop.host().value();
       moves.put(host, new Edition.Move(host, loop.peer().toString(), card.number() + 1));
     }
@@ -289,7 +295,7 @@ final class Keyring {
 
   private void adopt(Edition next) throws IOException {
     card = card.with(next);
-    WholeFile.save(file(".card.json"), PublicFiles.toJson(card));
+    WholeFile.save(cardFile(folder, operator), PublicFiles.toJson(card));
     String pem = Identity.pem(next.authorities().stream().map(Certificates::decode).toList());
     WholeFile.save(folder.clientAuthority(operator), pem);
     Revocations.keepBeside(folder.clientAuthority(operator), card);

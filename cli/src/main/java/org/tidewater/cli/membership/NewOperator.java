@@ -23,6 +23,7 @@ import org.tidewater.api.operator.Introduction;
 import org.tidewater.api.operator.JoinRequest;
 import org.tidewater.api.operator.PublicFiles;
 import org.tidewater.cli.layout.JvmOptions;
+import org.tidewater.cli.layout.KeeperFolder;
 import org.tidewater.cli.layout.LoopPlan;
 import org.tidewater.cli.layout.Machine;
 import org.tidewater.cli.layout.NetworkFolder;
@@ -54,6 +55,7 @@ import org.tidewater.server.trust.Operator;
 final class NewOperator {
   private final LedgerName name;
   private final Role role;
+  private final @Nullable String listen;
   private final Parents parents;
   private final Authority authority;
   private final List<ProcessPlan> processes = new ArrayList<>();
@@ -73,6 +75,7 @@ final class NewOperator {
     }
     this.name = name;
     this.role = role;
+    this.listen = listen;
     parents = new Parents(name, role, introductions);
     authority = new Authority(name.value());
     List<Contact.Host> hosts = new ArrayList<>();
@@ -82,7 +85,7 @@ final class NewOperator {
       processes.add(new ProcessPlan(host, name.value(), replica, List.of(loop)));
       hosts.add(new Contact.Host(host, loop.peer().toString()));
     }
-    Placement.checkApart(processes);
+
     contact =
         new Contact(name.value(), Certificates.encode(authority.identity().certificate()), hosts);
     trust(contact, Card.blank(name.value()));
@@ -117,7 +120,9 @@ final class NewOperator {
   }
 
   /** Returns the file for each parent. The folder must be empty or absent. */
-  List<Path> write(NetworkFolder folder, int cores, int memoryGb) throws IOException {
+  List<Path> write(NetworkFolder folder, int cores, int memoryGb, Address keeper)
+      throws IOException {
+    Placement.checkApart(processes, List.of(keeper));
     List<List<String>> options =
         processes.stream().map(process -> jvmOptions(process, cores, memoryGb)).toList();
     folder.createEmpty();
@@ -139,6 +144,7 @@ final class NewOperator {
           home.path().resolve(Cards.GIVEN),
           Cards.toJson(parents.all().stream().map(Introduction::card).toList()));
     }
+    folder.keeper(KeeperFolder.nameFor(name.value())).place(folder, processes, keeper, listen);
     List<Path> requests = new ArrayList<>();
     for (Introduction parent : parents.all()) {
       Path file = folder.path().resolve("for-" + parent.ledger() + ".json");

@@ -25,6 +25,7 @@ import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.LoopPlan;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.ProcessPlan;
+import org.tidewater.cli.layout.Spares;
 import org.tidewater.protocol.value.LedgerName;
 import picocli.CommandLine.Option;
 
@@ -56,6 +57,9 @@ abstract class OperatorCommand extends Subcommand {
     String operator = processes().getFirst().operator();
     // Two commands at once could sign two editions with one number.
     try (var _ = FolderLock.take(folder().authorities(), operator)) {
+      for (ProcessPlan process : processes()) {
+        new Spares(folder()).putBack(process);
+      }
       return run(new Keyring(folder(), operator)) ? 0 : 1;
     }
   }

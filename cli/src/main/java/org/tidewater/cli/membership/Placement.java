@@ -1,5 +1,6 @@
 package org.tidewater.cli.membership;
 
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -41,9 +42,9 @@ record Placement(Address first) {
         ledgers);
   }
 
-  /** Throws if two loops would listen at one address. */
-  static void checkApart(List<ProcessPlan> processes) {
-    Set<Address> taken = new HashSet<>();
+  /** Throws if two loops, or a loop and a keeper, would listen at one address. */
+  static void checkApart(List<ProcessPlan> processes, Collection<Address> keepers) {
+    Set<Address> taken = new HashSet<>(keepers);
     for (ProcessPlan process : processes) {
       for (LoopPlan loop : process.loops()) {
         for (Address address : List.of(loop.peer(), loop.api())) {
@@ -56,7 +57,7 @@ record Placement(Address first) {
     }
   }
 
-  private Address port(int offset) {
+  Address port(int offset) {
     return new Address(first.host(), first.port() + offset);
   }
 }

@@ -6,35 +6,36 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.api.client.ClientProfile;
-import org.tidewater.api.disk.Sync;
-import org.tidewater.api.disk.WholeFile;
-import org.tidewater.api.operator.Certificates;
 import org.tidewater.api.operator.Peers;
-import org.tidewater.cli.layout.LoopPlan;
+import org.tidewater.cli.layout.KeeperFolder;
+import org.tidewater.cli.layout.KeeperPlacement;
 import org.tidewater.cli.layout.NetworkFolder;
-import org.tidewater.cli.layout.NodeFolder;
 import org.tidewater.cli.layout.Plan;
 import org.tidewater.cli.layout.ProcessPlan;
-import org.tidewater.cli.local.LocalNetwork;
-import org.tidewater.cli.local.NodeProcess;
+import org.tidewater.cli.local.MachineProcesses;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.server.config.ConfigFiles;
+import org.tidewater.server.config.Address;
 import org.tidewater.server.config.CredentialList;
-import org.tidewater.server.config.LoopConfig;
-import org.tidewater.server.config.NodeConfig;
-import org.tidewater.server.pki.Authority;
+import org.tidewater.server.config.KeeperSettings;
+import org.tidewater.server.config.KeptBy;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code tidewater replace}. */
 @Command(
     name = "replace",
-    description = "Gives a replica's place to a new machine, and shuts the old one out for good.")
+    description =
+        "Gives a replica's or a keeper's place to a new machine, and shuts the old one out for good.")
 public final class ReplaceCommand extends OperatorCommand {
-  @Option(names = "--replica", required = true, paramLabel = "N", description = "Counted from 0.")
+  @Option(names = "--replica", paramLabel = "N", description = "Counted from 0.")
   private int replica;
+
+  @Option(
+      names = "--keeper",
+      description = "In place of --replica: gives the ledger a new keeper, or its first.")
+  private boolean ofKeeper;
 
   @Option(
       names = "--host",
@@ -58,7 +59,13 @@ public final class ReplaceCommand extends OperatorCommand {
   boolean run(Keyring keyring) throws IOException {
     // The plan holds every operator's processes, so one operator's lock does not protect it.
     try (var _ = folder().lock()) {
-      replace(keyring);
+      require(ofKeeper != isGiven("--replica"), "give either --replica or --keeper");
+      if (ofKeeper) {
+        refuseIdle("with --keeper", "--others-hold-the-data");
+        replaceKeeper();
+      } else {
+        replace(keyring);
+      }
       return true;
     }
   }
@@ -66,28 +73,14 @@ public final class ReplaceCommand extends OperatorCommand {
   private void replace(Keyring keyring) throws IOException {
     ProcessPlan old = process(replica);
     consult(keyring, List.of(old));
-    ProcessPlan successor = successorOf(old, keyring.card().number() + 1);
-    List<ProcessPlan> all = new ArrayList<>(folder().readPlan().processes());
-    all.set(all.indexOf(old), successor);
-    Placement.checkApart(all);
-    NodeConfig config = configure(old, successor);
+    Succession succession = new Succession(folder(), keyring);
+    Succession.Step step = succession.add(old, Placement.parse(host), listen);
+    succession.check();
     checkOthers(old);
-    checkCredentials(keyring, old, folder().node(old).resolve(config.credentials()));
+    checkCredentials(keyring, old, folder().node(old).resolve(step.config().credentials()));
+    succession.carryOut(this::say);
 
-    List<String> serials = new ArrayList<>(List.of(Certificates.serial(keyring.current(old))));
-    keyring.superseded(old).forEach(earlier -> serials.add(Certificates.serial(earlier)));
-    keyring.move(successor, serials);
-    stopIfHere(old);
-    // So that nothing starts there, or is restored there.
-    keyring.hand(old);
-    new NodeFolder(folder().node(old)).copyTo(folder().node(successor), config);
-    keyring.issue(successor, Authority.PROCESS_LIFE);
-    Sync.tree(folder().node(successor));
-    readdressProfiles(successor);
-    Plan plan = new Plan(Plan.VERSION, all);
-    folder().movePlan(plan, old.machine(), successor.machine());
-    WholeFile.save(folder().planFile(), ConfigFiles.toJson(plan));
-
+    ProcessPlan successor = step.successor();
     // The successor carries the card too, so it is enough that it starts.
     var _ = publish(keyring, successor);
     say("Copy " + folder().node(successor) + " to " + successor.machine() + ", and run there:");
@@ -98,23 +91,39 @@ public final class ReplaceCommand extends OperatorCommand {
             + "; clients/ has the new profile.");
   }
 
-  /** It has a folder of its own, since the old process may still be reading the old one. */
-  private ProcessPlan successorOf(ProcessPlan old, int edition) {
-    Placement placement = Placement.parse(host);
-    List<LoopPlan> loops = new ArrayList<>();
-    old.loops()
-        .forEach(loop -> loops.add(placement.loop(loops.size(), loop.host(), loop.ledgers())));
-    String name = old.operator() + "-" + old.replica() + "." + edition;
-    return new ProcessPlan(name, old.operator(), old.replica(), loops);
-  }
-
-  private NodeConfig configure(ProcessPlan old, ProcessPlan successor) throws IOException {
-    NodeConfig config = ConfigFiles.readNode(folder().node(old).resolve(NetworkFolder.CONFIG));
-    List<LoopConfig> loops = new ArrayList<>();
-    for (LoopPlan loop : successor.loops()) {
-      loops.add(Placement.configure(loop, listen, config.loops().get(loops.size()).ledgers()));
+  /** The old keeper's files stay, and the ledger is uncovered until the new one is level. */
+  private void replaceKeeper() throws IOException {
+    List<ProcessPlan> own = processes();
+    Plan plan = folder().readPlan();
+    Address address = Placement.parse(host).first();
+    KeptBy old = folder().keeperOf(own.getFirst());
+    List<Address> keepers = new ArrayList<>(folder().keeperAddresses());
+    Set<String> machines = new TreeSet<>(List.of(address.host()));
+    boolean retires =
+        old != null && folder().keeper(old.keeper()).keepsOnly(own.getFirst().operator());
+    if (old != null && retires) {
+      keepers.remove(old.address());
+      machines.add(old.address().host());
     }
-    return config.withLoops(loops);
+    require(!keepers.contains(address), address + " is another keeper's");
+    keepers.add(address);
+    Placement.checkApart(plan.processes(), keepers);
+
+    KeeperFolder keeper = folder().unusedKeeper(own.getFirst().operator());
+    keeper.place(folder(), own, address, listen);
+    if (old != null && retires) {
+      try (MachineProcesses here = MachineProcesses.ofKeeper(folder(), old.keeper())) {
+        here.stop();
+      }
+      folder().keeper(old.keeper()).retire();
+    }
+    folder().updatePlansOf(machines, plan);
+    if (own.stream().anyMatch(process -> process.machine().equals(address.host()))) {
+      note(KeeperPlacement.warningFor(own.getFirst().operator()));
+    }
+    say("Copy " + keeper.path() + " to " + address.host() + ", and run there:");
+    say("  tidewater keeper --config FOLDER/" + KeeperSettings.FILE);
+    say("Then copy each replica's " + KeptBy.FILE + " to its machine, and restart them in turn.");
   }
 
   /** The old disk is never heard again, so every write must be on the disks that remain. */
@@ -151,30 +160,6 @@ public final class ReplaceCommand extends OperatorCommand {
         throw new IOException(
             "the successor would start with %s, which is not what the replicas of %s use now; nothing was changed. Copy their credentials file over it, and run this again"
                 .formatted(file, ledger));
-      }
-    }
-  }
-
-  /** Once it is out of the plan, {@code tidewater down} would not find it. */
-  private void stopIfHere(ProcessPlan old) throws IOException {
-    try (LocalNetwork network = LocalNetwork.open(folder().path())) {
-      for (NodeProcess process : network.processes()) {
-        if (process.plan().equals(old) && process.pid().isPresent()) {
-          process.kill();
-          say("Stopped " + old.name() + ", which was running on this machine.");
-        }
-      }
-    }
-  }
-
-  private void readdressProfiles(ProcessPlan successor) throws IOException {
-    for (LoopPlan loop : successor.loops()) {
-      for (LedgerName ledger : loop.ledgers()) {
-        ClientProfile profile = folder().readProfile(ledger);
-        List<String> addresses = new ArrayList<>(profile.addresses());
-        addresses.set(replica, loop.api().toString());
-        new ClientProfile(profile.ledger(), addresses, profile.caFile(), profile.token())
-            .write(folder().profileFile(ledger));
       }
     }
   }

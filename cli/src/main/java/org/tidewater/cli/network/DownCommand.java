@@ -16,7 +16,7 @@ public final class DownCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (var _ = new NetworkFolder(folder.path).lock();
         LocalNetwork network = LocalNetwork.open(folder.path)) {
-      long running = network.processes().stream().filter(node -> node.pid().isPresent()).count();
+      long running = network.all().stream().filter(node -> node.pid().isPresent()).count();
       network.stop();
       System.out.printf(
           "Stopped %d processes. 'tidewater up%s' starts them again from their disks.%n",

@@ -37,7 +37,7 @@ public final class HostCommand {
   }
 
   @Command(description = "Starts those that are not running, and waits until all are listening.")
-  void start(@Mixin Which which) throws IOException, InterruptedException {
+  void start(@Mixin Which which) throws IOException {
     try (var _ = which.lock();
         MachineProcesses processes = which.open()) {
       int started = processes.start(LocalNetwork.START_TIMEOUT);

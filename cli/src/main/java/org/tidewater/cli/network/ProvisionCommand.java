@@ -6,12 +6,15 @@ import static java.util.stream.Collectors.groupingBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.DriversKey;
 import org.tidewater.cli.layout.JvmOptions;
+import org.tidewater.cli.layout.KeeperPlacement;
 import org.tidewater.cli.layout.LoopPlan;
 import org.tidewater.cli.layout.Machine;
 import org.tidewater.cli.layout.MachinePlacement;
@@ -141,6 +144,7 @@ public final class ProvisionCommand extends Subcommand {
     System.out.println(plan.describe());
     System.out.println("Copy to each HOST what hosts/HOST.files lists, and run there:");
     System.out.println("  tidewater host start HOST --dir FOLDER");
+    System.out.println("Each operator has a keeper, in keepers/, which that starts too.");
     System.out.println("Which host runs which process: " + directory.resolve(PLACEMENT));
     return 0;
   }
@@ -180,12 +184,16 @@ public final class ProvisionCommand extends Subcommand {
       }
     }
     NetworkFolder folder = new NetworkFolder(directory);
+    SequencedMap<String, String> sites = new LinkedHashMap<>();
+    machines.forEach(machine -> sites.put(machine.name(), machine.site()));
+    KeeperPlacement keepers = new KeeperPlacement(plan, sites, firstPort);
     new Provisioner(folder, topology, plan, settings(), listen)
-        .write(process -> requireNonNull(options.get(process)));
+        .write(
+            process -> requireNonNull(options.get(process)),
+            () -> keepers.placeAll(folder, listen));
+    keepers.warning().ifPresent(this::note);
     new DriversKey(folder).draw();
-    for (Machine machine : machines) {
-      folder.writePlanOf(machine.name(), placed.getOrDefault(machine.name(), List.of()));
-    }
+    folder.writePlansOf(sites.keySet(), plan);
     CsvOutput.write(
         folder.path().resolve(PLACEMENT),
         CsvTable.of("host", "process"),

@@ -9,8 +9,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import org.tidewater.api.json.Cover;
 import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.cli.local.GroupStatus;
+import org.tidewater.cli.local.KeeperProcess;
 import org.tidewater.cli.local.LocalNetwork;
 import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.protocol.value.LedgerName;
@@ -44,6 +46,14 @@ public final class StatusCommand implements Callable<Integer> {
         String replicas = replicas(network.processesOf(ledger), group);
         System.out.println(name + "  " + replicas + work(group));
       });
+      for (KeeperProcess keeper : network.keepers()) {
+        if (keeper.hasRunHere()) {
+          System.out.println(
+              keeper
+                  + "  "
+                  + keeper.pid().map(id -> "running (pid " + id + ")").orElse("NOT RUNNING"));
+        }
+      }
       long serving = groups.values().stream().filter(StatusCommand::serves).count();
       long caughtUp = groups.values().stream().mapToLong(GroupStatus::caughtUp).sum();
       long replicas = groups.values().stream().mapToLong(GroupStatus::replicas).sum();
@@ -67,7 +77,9 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private static boolean serves(GroupStatus group) {
-    return group.isServing() && group.leader().filter(LedgerStatus::frozen).isEmpty();
+    return group.isServing()
+        && group.leader().filter(LedgerStatus::frozen).isEmpty()
+        && group.cover().filter(cover -> cover.state() == Cover.State.HALTED).isEmpty();
   }
 
   private static String replicas(List<NodeProcess> processes, GroupStatus group) {
@@ -89,7 +101,13 @@ public final class StatusCommand implements Callable<Integer> {
     return group
         .leader()
         .map(StatusCommand::work)
-        .orElse(group.answers().size() < group.replicas() ? "NO LEADER ANSWERS" : "NO LEADER");
+        .orElse(
+            (group.answers().size() < group.replicas() ? "NO LEADER ANSWERS" : "NO LEADER")
+                + group
+                    .cover()
+                    .filter(cover -> !cover.letsServe())
+                    .map(cover -> ", " + cover.describe())
+                    .orElse(""));
   }
 
   private static String work(LedgerStatus leader) {
@@ -100,6 +118,9 @@ public final class StatusCommand implements Callable<Integer> {
       notes.add(leader.work().overdueLocks() + " OVERDUE");
     }
     leader.stalledLinks().forEach(neighbour -> notes.add("link to " + neighbour + " STALLED"));
+    if (leader.keeper() != null) {
+      notes.add(leader.keeper().describe());
+    }
     leader.alarms().keySet().forEach(alarm -> notes.add("ALARM " + alarm));
     return String.join(", ", notes);
   }

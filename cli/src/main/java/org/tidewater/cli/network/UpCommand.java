@@ -83,6 +83,7 @@ public final class UpCommand implements Callable<Integer> {
           network.fund(starter.holdings(), System.out::println);
           Files.move(funding, files.path().resolve("funded"));
           Sync.one(files.path());
+          network.awaitCovered();
         }
         starter.consoles(files).forEach(System.out::println);
         starter.suggestions(folder.asArgument()).forEach(System.out::println);

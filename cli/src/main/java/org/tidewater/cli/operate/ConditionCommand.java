@@ -6,11 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Collectors;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Condition;
+import org.tidewater.api.json.Cover;
 import org.tidewater.cli.client.DocumentText;
 import org.tidewater.cli.client.LedgerCommand;
 import org.tidewater.cli.local.Polling;
@@ -77,6 +77,7 @@ public final class ConditionCommand extends LedgerCommand {
                 ? "\nevery file needs a control total"
                 : "")
             + "\n"
+            + cover(now)
             + verdict
             + alarms(now));
     return unproved == null && now.stage() == Condition.Stage.SERVING && !isMismatched(now);
@@ -121,20 +122,20 @@ public final class ConditionCommand extends LedgerCommand {
               (now.draining() ? " is draining, with " : " is serving, with ") + openWork(now);
           case UNCONFIRMED ->
               " has books from %s, and serves nothing until these have confirmed their links: %s"
-                      .formatted(now.booksAt(), silent(now))
+                      .formatted(now.booksAt(), String.join(", ", now.unheard()))
                   + unwitnessed(now);
           case HALTED ->
               " is halted: its books are from %s, and may lack work that was acknowledged; see docs/runbooks/restore.md"
                   .formatted(now.booksAt());
           case BEHIND ->
-              " is frozen: its books are from %s, and it has lost messages since. Only a later disk or backup can bring it back; see docs/runbooks/restore.md"
+              " is frozen: its books are from %s, and it has lost messages since. Only a later disk or backup can bring it back; see docs/runbooks/disaster.md"
                   .formatted(now.booksAt());
         };
   }
 
   private static String unwitnessed(Condition now) {
     return now.links().stream().anyMatch(link -> link.unwitnessed() != null)
-        ? ". A neighbour that is restored or frozen too may lack the same messages; if the wait does not end, see 'Neighbours that both went back' in docs/runbooks/restore.md"
+        ? ". A neighbour that is restored or frozen too may lack the same messages; if the wait does not end, see 'Neighbours that both went back' in docs/runbooks/disaster.md"
         : "";
   }
 
@@ -145,14 +146,17 @@ public final class ConditionCommand extends LedgerCommand {
     return "\nalarms: "
         + String.join(", ", now.alarms().keySet())
         + (now.alarms().containsKey("restored")
-            ? "\nIt was restored from a backup: changes since then that no neighbour saw are lost, instructions that were open were put on hold, and issued credentials were revoked; see docs/runbooks/restore.md"
+            ? "\nIt was restored from a backup, or from its keeper without proof: any later changes that no neighbour saw are lost, instructions that were open were put on hold, and issued credentials were revoked; see docs/runbooks/disaster.md"
             : "");
   }
 
-  private static String silent(Condition now) {
-    return now.links().stream()
-        .filter(link -> link.gap() == null && link.excused() == null)
-        .map(Condition.LinkCondition::neighbour)
-        .collect(Collectors.joining(", "));
+  private static String cover(Condition now) {
+    Cover cover = now.keeper();
+    if (cover == null) {
+      return "";
+    }
+    return "It is "
+        + cover.describe()
+        + (cover.isCovered() ? " by its keeper.\n" : "; see docs/runbooks/disaster.md\n");
   }
 }

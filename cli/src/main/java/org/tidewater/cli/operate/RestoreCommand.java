@@ -24,6 +24,7 @@ import picocli.CommandLine.Option;
     name = "restore",
     description = {
       "Writes a backup into a stopped replica's empty data directory.",
+      "If the ledger's keeper is left, use 'recover' instead.",
       "The ledger then serves only if every neighbour confirms that it has missed no message."
     })
 public final class RestoreCommand extends Subcommand {

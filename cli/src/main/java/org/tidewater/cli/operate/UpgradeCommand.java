@@ -5,13 +5,18 @@ import static java.util.stream.Collectors.toSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.tidewater.cli.command.Subcommand;
+import org.tidewater.cli.layout.KeeperPlacement;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Plan;
 import org.tidewater.cli.layout.ProcessPlan;
+import org.tidewater.cli.local.PortLease;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.server.config.Address;
 import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.translate.Fields;
 import org.tidewater.server.upgrade.EarlierRelease;
@@ -63,6 +68,7 @@ public final class UpgradeCommand extends Subcommand {
         Plan plan = folder.readPlan();
         upgrade(folder.configFiles(plan));
         keepKeys(folder, plan);
+        placeKeepers(folder, plan);
       }
     } else {
       upgrade(configs);
@@ -75,6 +81,25 @@ public final class UpgradeCommand extends Subcommand {
       LedgerKeys.read(folder.node(process).resolve(LedgerKeys.FILE))
           .addTo(folder.ledgerKeysFile(process.operator()));
     }
+  }
+
+  /** Earlier releases had none. */
+  private void placeKeepers(NetworkFolder folder, Plan plan) throws IOException {
+    if (folder.isKept(plan.processes())) {
+      return;
+    }
+    SequencedMap<String, String> sites = new LinkedHashMap<>();
+    plan.processes().forEach(process -> sites.put(process.machine(), ""));
+    if (sites.keySet().equals(Set.of(Address.loopback(1).host()))) {
+      try (PortLease ports = new PortLease()) {
+        KeeperPlacement.placeLocally(folder, plan, ports.apartFrom(plan, 1).getFirst());
+      }
+    } else {
+      KeeperPlacement keepers = new KeeperPlacement(plan, sites, 0);
+      keepers.placeAll(folder, null);
+      keepers.warning().ifPresent(this::note);
+    }
+    folder.updatePlansOf(sites.keySet(), plan);
   }
 
   private void upgrade(List<Path> files) throws IOException, InterruptedException {

@@ -84,6 +84,7 @@ class ReplicaPollTest {
                 Map.of(),
                 List.of(),
                 NO_WORK,
+                null,
                 null));
   }
 }

@@ -92,7 +92,7 @@ class KeyringTest {
   @Test
   void noCertificateIsRenewedForAMachineWhoseReplacementWasCutShort() throws IOException {
     X509Certificate old = keyring.current(process);
-    keyring.move(process, List.of(Certificates.serial(old)));
+    keyring.move(List.of(process), List.of(Certificates.serial(old)));
 
     assertThat(certificate("renew")).contains("cut short");
     assertThat(keyring.current(process)).isEqualTo(old);
@@ -101,7 +101,7 @@ class KeyringTest {
   @Test
   void norDoesOneCountThatAFolderWhichMissedTheReplacementHasRenewed() throws IOException {
     Keyring stale = new Keyring(folder, "alder");
-    keyring.move(process, List.of());
+    keyring.move(List.of(process), List.of());
     X509Certificate successor = keyring.issue(process, Authority.PROCESS_LIFE);
     Operator known = Operator.founded("alder", keyring.authority()).updated(keyring.card());
     stale.revoke(List.of("a"));

@@ -6,6 +6,7 @@ import static org.tidewater.cli.live.LiveNetwork.SHAPE;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,7 +32,7 @@ class ReplaceCommandTest {
             LocalNetwork.create(home, SHAPE, Packing.unpacked(SHAPE, 3), Settings.DEFAULT);
         PortLease ports = new PortLease();
         Terminal terminal = new Terminal(folder)) {
-      network.folder().writePlanOf("127.0.0.1", network.plan().processes());
+      network.folder().writePlansOf(List.of("127.0.0.1"), network.plan());
       ports.take(3);
       String alder = REPLACE.formatted("alder", ports.next());
       ports.next();

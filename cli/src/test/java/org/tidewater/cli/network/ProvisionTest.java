@@ -1,10 +1,13 @@
 package org.tidewater.cli.network;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.api.operator.Card;
 import org.tidewater.cli.Tidewater;
+import org.tidewater.cli.layout.KeeperFolder;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.harness.generate.Networks;
@@ -22,8 +26,11 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.Heap;
+import org.tidewater.server.config.KeptBy;
+import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
+import org.tidewater.server.keeper.RunningKeeper;
 import org.tidewater.server.trust.Directory;
 import org.tidewater.server.trust.NodeTls;
 import org.tidewater.server.trust.Operator;
@@ -66,6 +73,45 @@ class ProvisionTest {
       taken.add(process.loops().getFirst().api().toString());
     }
     assertThat(taken).hasSize(3 * 45);
+  }
+
+  @Test
+  void eachOperatorsKeeperIsApartFromItsReplicasAndKnowsOnlyThem() throws IOException {
+    assertThat(provision("a.example,b.example,c.example,192.0.2.4")).isZero();
+
+    NetworkFolder network = new NetworkFolder(folder.resolve("out"));
+    assertThat(network.keeperAddresses()).hasSize(15).doesNotHaveDuplicates();
+    for (ProcessPlan process : network.readPlan().processes()) {
+      KeptBy kept = requireNonNull(network.keeperOf(process));
+      KeeperFolder keeper = network.keeper(kept.keeper());
+      assertThat(kept.address().host()).isNotEqualTo(process.machine());
+      assertThat(network.keeperAddresses())
+          .doesNotContain(process.loops().getFirst().peer(), process.loops().getFirst().api());
+      assertThat(keeper.settings().operators()).containsOnlyKeys(process.operator());
+      assertThat(keeper.path().resolve(LedgerKeys.FILE)).doesNotExist();
+      assertThat(network.path().resolve("hosts/" + kept.address().host() + ".files"))
+          .content()
+          .contains("keepers/" + keeper.name());
+    }
+  }
+
+  @Test
+  void anotherLedgersKeeperIsRefusedByName() throws IOException {
+    assertThat(provision("a.example,b.example,c.example,192.0.2.4")).isZero();
+    Path home = replicasOf("dogwood").getFirst();
+    Files.copy(
+        replicasOf("quay-custody").getFirst().resolve(KeptBy.FILE),
+        home.resolve(KeptBy.FILE),
+        StandardCopyOption.REPLACE_EXISTING);
+    assertThatThrownBy(() ->
+            KeptBy.beside(home.resolve(NetworkFolder.CONFIG), List.of(new LedgerName("dogwood"))))
+        .hasMessageContaining("quay-custody-keeper is another ledger's keeper");
+
+    KeeperFolder keeper = new NetworkFolder(folder.resolve("out")).keeper("dogwood-keeper");
+    Files.createDirectories(keeper.path().resolve("data/quay-custody"));
+
+    assertThatThrownBy(() -> RunningKeeper.start(keeper.config(), _ -> {}))
+        .hasMessageContaining("is another keeper's, with the runs of quay-custody");
   }
 
   @Test

@@ -77,7 +77,8 @@ class SoundProcessesTest {
   @Test
   void aHostStartsItsSoundProcessesBesideBadOnesAndEmptyPidFiles() throws IOException {
     NetworkFolder files = new NetworkFolder(network);
-    files.writePlanOf("here", files.readPlan().processes());
+    Files.copy(
+        files.planFile(), Files.createDirectories(network.resolve("hosts")).resolve("here.json"));
     Files.writeString(network.resolve("nodes/meridian-1/node.pid"), "");
     assertThat(run("host", "stop", "here").exitCode()).isZero();
     assertThat(pids()).allMatch(Optional::isEmpty);

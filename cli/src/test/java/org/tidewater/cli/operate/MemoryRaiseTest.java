@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.live.LiveNetwork;
+import org.tidewater.cli.local.LocalProcess;
 import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.cli.local.Polling;
 import org.tidewater.harness.generate.Networks;
@@ -46,7 +47,7 @@ class MemoryRaiseTest {
       // A replica replays only what it knows to be committed, which a later entry tells it.
       live.succeed("open --ledger alder --replica 2 later");
       restartWithHeap(last, heap - 10);
-      Polling.KEEN.poll(last::state, NodeProcess.State.CRASHED::equals);
+      Polling.KEEN.poll(last::state, LocalProcess.State.CRASHED::equals);
       assertThat(last.lastWords()).contains("limit of " + limit + " MiB needs a heap of " + heap);
       restartWithHeap(last, heap);
       live.awaitWhole();

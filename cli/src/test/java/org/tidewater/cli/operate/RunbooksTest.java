@@ -184,7 +184,7 @@ class RunbooksTest {
     String move = cent + "--reference once --from growth/a --to growth/b --profile";
     live.succeed(move, profile("growth-desk"));
     live.succeed("drain --ledger alder --wait");
-    follow("restore", "Back up");
+    follow("disaster", "Back up");
     assertThat(live.fail("restore --config", config(), "--from", backup()))
         .contains("--accept-local-loss");
     assertThat(live.fail("restore --accept-local-loss --config", config(), "--from", backup()))
@@ -192,7 +192,7 @@ class RunbooksTest {
 
     Path namesake = folder.resolve(NetworkFolder.DEFAULT).resolve("nodes/alder-growth-0/data");
     Files.createDirectories(namesake);
-    follow("restore", "Restore");
+    follow("disaster", "Restore a backup");
     assertThat(namesake).as("another ledger's data").isDirectory();
     live.adoptProcesses();
     replicas(CUSTODIAN).forEach(NodeProcess::kill);
@@ -206,7 +206,7 @@ class RunbooksTest {
         .contains("confirmed their links: harbor-custody");
     assertThat(live.fail("excuse --ledger alder --child harbor-custody")).contains("no child");
     assertServesNothing();
-    assertThat(follow("restore", "Hear from the neighbours"))
+    assertThat(follow("disaster", "Hear from the neighbours"))
         .contains("alder is draining", "alarms: restored", "restored from a backup");
     assertThat(live.client(ALDER).credentials().list().join().credentials())
         .allMatch(issued -> issued.revokedAt() != null)
@@ -215,7 +215,7 @@ class RunbooksTest {
     live.succeed("resume --ledger alder");
 
     assertThat(live.fail(issue, profile("renamed"), "renamed")).contains("booked twice", "orders");
-    follow("restore", "Let the desks back in");
+    follow("disaster", "Let the desks back in");
     assertThat(live.succeed(move, profile("growth-desk-restored"))).contains("sent before");
     assertThat(live.fail(move, profile("growth-desk"))).contains("unauthenticated");
     long last = live.client(ALDER).credentials().whoAmI().join().lastEvent();
@@ -226,14 +226,14 @@ class RunbooksTest {
 
   @Test
   void anOldBackupStaysFrozenUntilTheLaterDisksAreBack() throws IOException, InterruptedException {
-    follow("restore", "Back up");
+    follow("disaster", "Back up");
     assertThat(live.succeed("restore --check --from", backup()))
         .contains("a whole backup of alder");
     trading.awaitMoreSettled();
 
     // As an earlier restore leaves it.
     terminal.type("for node in .tidewater/nodes/alder-*; do mkdir -p $node/data.aside/old; done");
-    follow("restore", "Restore");
+    follow("disaster", "Restore a backup");
     terminal.type("test ! -e .tidewater/nodes/alder-1/data.aside/data");
     terminal.type("./tidewater up");
     assertThat(live.fail("condition --ledger alder --wait=60"))
@@ -244,16 +244,16 @@ class RunbooksTest {
     live.succeed("restore --config", config(), "--from", backup(), "--export", export);
     live.succeed("audit verify", export);
 
-    follow("restore", "If it is behind");
+    follow("disaster", "If it is behind");
     live.adoptProcesses();
     live.awaitWhole();
     trading.awaitMoreSettled();
 
     // A second try, with one machine's last disk gone.
-    follow("restore", "Restore");
+    follow("disaster", "Restore a backup");
     terminal.type("rm -r .tidewater/nodes/alder-0/data.aside; ./tidewater up");
     assertThat(live.fail("condition --ledger alder --wait=60")).contains("alder is frozen");
-    follow("restore", "If it is behind");
+    follow("disaster", "If it is behind");
     live.succeed("condition --ledger alder --wait=60");
   }
 

@@ -32,6 +32,7 @@ import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.layout.Traffic;
 import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.cli.local.LocalProcess;
 import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.cli.local.Polling;
 import org.tidewater.harness.generate.Networks;
@@ -138,7 +139,7 @@ class ShortOfMemoryTest {
 
   private List<NodeProcess> halted() {
     return network.processes().stream()
-        .filter(process -> process.state() == NodeProcess.State.CRASHED)
+        .filter(process -> process.state() == LocalProcess.State.CRASHED)
         .toList();
   }
 

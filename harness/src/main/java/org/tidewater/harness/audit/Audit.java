@@ -39,10 +39,21 @@ public final class Audit {
 
   /** The workload's holdings must be all that the network held before the replay. */
   public static List<Check> of(Workload workload, FinalAnswers answers, List<Books> books) {
-    Audit audit = new Audit(workload, answers, books);
+    return checks(new Audit(workload, answers, books), false);
+  }
+
+  /** The same, but a party that was told late counts only in that check's name. */
+  public static List<Check> excusingLateness(
+      Workload workload, FinalAnswers answers, List<Books> books) {
+    return checks(new Audit(workload, answers, books), true);
+  }
+
+  private static List<Check> checks(Audit audit, boolean mayBeLate) {
+    Workload workload = audit.workload;
+    List<Books> books = audit.books;
     return Stream.<Supplier<Check>>of(
             audit::neverOneLeg,
-            audit::toldByTheDeadline,
+            () -> audit.told(mayBeLate),
             audit::balancesFollowFromTrades,
             audit::conservation,
             () -> BookChecks.totalsAddUp(books),
@@ -68,8 +79,9 @@ public final class Audit {
     return check;
   }
 
-  private Check toldByTheDeadline() {
+  private Check told(boolean mayBeLate) {
     Check check = new Check("every party was told by the deadline");
+    long late = 0;
     TradeSide[] parties = TradeSide.values();
     for (int index = 0; index < workload.trades().size(); index++) {
       Trade trade = workload.trades().get(index);
@@ -81,11 +93,16 @@ public final class Audit {
         if (party.instructs(trade) && answer == FinalAnswer.NONE) {
           check.fail(describe(trade, party) + " was never told");
         } else if (answer != FinalAnswer.NONE && lateMillis > 0 && !cameTooLate) {
-          check.fail(describe(trade, party) + " was told " + lateMillis + " ms late");
+          late++;
+          if (!mayBeLate) {
+            check.fail(describe(trade, party) + " was told " + lateMillis + " ms late");
+          }
         }
       }
     }
-    return check;
+    return mayBeLate && check.holds()
+        ? new Check("every party was told, " + late + " of them after the deadline")
+        : check;
   }
 
   /** Ledger by ledger, because one table of a long run's balances would take gigabytes. */

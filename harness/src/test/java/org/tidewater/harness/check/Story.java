@@ -273,6 +273,7 @@ final class Story {
             Map.of(),
             List.of(),
             new LedgerStatus.Work(1, 0, 0, locks, 0, 0, 0, 1, 0, 0, 0, 0, 0),
+            null,
             hash));
   }
 

@@ -127,6 +127,7 @@ public final class Bench {
         LocalNetwork.create(folder, workload.topology(), packing, settings)) {
       out.accept("Starting " + network.plan().describe());
       network.startAndAwait(line -> out.accept("  " + line));
+      network.awaitCovered();
       setUp.add(done("Started"));
       try {
         result = use.of(network);
@@ -196,7 +197,13 @@ public final class Bench {
             });
     List<Books> books = Books.read(workload.topology(), clients, out);
     done("Read the books");
-    Future<List<Check>> auditing = beside("audit", () -> Audit.of(opening, answers, books));
+    Future<List<Check>> auditing =
+        beside(
+            "audit",
+            () ->
+                scenario.excusesLateness()
+                    ? Audit.excusingLateness(opening, answers, books)
+                    : Audit.of(opening, answers, books));
     results.writeBooks(workload, books);
     result(writing);
 

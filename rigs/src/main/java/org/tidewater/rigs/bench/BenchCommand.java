@@ -34,7 +34,7 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init")
 public final class BenchCommand extends Subcommand {
   private static final List<String> LOCAL_OPTIONS =
-      List.of("--unpacked", "--faults", "--kill-leader", "--replicas", "--keep");
+      List.of("--unpacked", "--faults", "--kill-leader", "--wipe", "--replicas", "--keep");
 
   private static final int MOST_READS = 20_000;
 
@@ -69,6 +69,14 @@ public final class BenchCommand extends Subcommand {
           "Kills each one's leader in turn, and reports the wait over the next ten seconds."
               + " A name, or depository, central-bank or largest-custodian.")
   List<String> killed = List.of();
+
+  @Option(
+      names = "--wipe",
+      paramLabel = "LEDGER",
+      description =
+          "A third of the way through, destroys its machines and runs 'tidewater recover'."
+              + " Named as for --kill-leader. Outcomes may then be late.")
+  @Nullable String wiped;
 
   @Option(
       names = "--reads",
@@ -170,6 +178,9 @@ public final class BenchCommand extends Subcommand {
         readsPerSecond >= 0 && readsPerSecond <= MOST_READS,
         "--reads must be from 0 to " + MOST_READS);
     require(faultSeed == null || killed.isEmpty(), "--kill-leader does not go with --faults");
+    require(
+        wiped == null || (faultSeed == null && killed.isEmpty()),
+        "--wipe does not go with --faults or --kill-leader");
   }
 
   private Packing packing(Workload workload) {
@@ -178,11 +189,14 @@ public final class BenchCommand extends Subcommand {
     }
     int cores = Runtime.getRuntime().availableProcessors();
     Traffic traffic = Traffic.of(workload.topology(), workload.traffic());
-    return Packing.toFit(workload.topology(), replicas, cores, traffic);
+    Packing packing = Packing.toFit(workload.topology(), replicas, cores, traffic);
+    return wiped == null ? packing : packing.withOwnProcesses(LeaderKills.find(workload, wiped));
   }
 
   private Scenario scenario(Workload workload) {
-    if (!killed.isEmpty()) {
+    if (wiped != null) {
+      return new Wipe(workload, LeaderKills.find(workload, wiped));
+    } else if (!killed.isEmpty()) {
       return new LeaderKills(workload, killed);
     }
     return faultSeed == null ? Scenario.CALM : new RandomFaults(workload.topology(), faultSeed);

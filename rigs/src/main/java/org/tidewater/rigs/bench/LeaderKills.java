@@ -81,7 +81,7 @@ final class LeaderKills implements Scenario {
     return Duration.between(start, Instant.now()).toMillis();
   }
 
-  private static LedgerName find(Workload workload, String name) {
+  static LedgerName find(Workload workload, String name) {
     Topology topology = workload.topology();
     return switch (name) {
       case "depository" -> topology.root(Tree.SECURITIES);

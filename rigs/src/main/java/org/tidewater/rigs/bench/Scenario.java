@@ -32,4 +32,9 @@ public interface Scenario {
   default List<Window> windows() {
     return List.of();
   }
+
+  /** Whether it takes a ledger away for longer than any deadline allows for. */
+  default boolean excusesLateness() {
+    return false;
+  }
 }

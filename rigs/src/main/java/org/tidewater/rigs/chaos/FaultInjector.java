@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.cli.local.LocalProcess;
 import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.harness.exercise.JobGroup;
 import org.tidewater.harness.history.HistoryEntry.Crashed;
@@ -93,7 +94,7 @@ record FaultInjector(
   }
 
   void noteIfCrashed(NodeProcess process) throws IOException {
-    if (process.state() == NodeProcess.State.CRASHED) {
+    if (process.state() == LocalProcess.State.CRASHED) {
 
       recorder.add(
           new Crashed(

@@ -20,6 +20,7 @@ import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
 import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.cli.local.LocalProcess;
 import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.harness.exercise.Exercise;
 import org.tidewater.harness.exercise.JobGroup;
@@ -48,7 +49,7 @@ record LeakSearch(
   void run() throws IOException, InterruptedException {
     Map<NodeProcess, byte[]> metrics = new HashMap<>();
     for (NodeProcess process : network.processes()) {
-      if (process.state() == NodeProcess.State.RUNNING) {
+      if (process.state() == LocalProcess.State.RUNNING) {
         metrics.put(process, metrics(network.profile(process.ledgers().getFirst()), process));
       }
     }

@@ -1,6 +1,9 @@
 package org.tidewater.server.config;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
 import java.net.URI;
 
 /** A host name or IP address, and a port. An IPv6 address is written in brackets. */
@@ -37,5 +40,12 @@ public record Address(String host, int port) {
   @Override
   public String toString() {
     return host + ":" + port;
+  }
+
+  /** Whether a process on this machine could listen there. It may block, to look the name up. */
+  public boolean isOfThisMachine() throws SocketException {
+    InetAddress found = resolve().getAddress();
+    return found != null
+        && (found.isLoopbackAddress() || NetworkInterface.getByInetAddress(found) != null);
   }
 }

@@ -3,6 +3,7 @@ package org.tidewater.server.config;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,12 +20,13 @@ public final class ListenNames {
   public static void check(NodeConfig config, Path configFile) throws ConfigException {
     for (int number = 0; number < config.loops().size(); number++) {
       LoopConfig loop = config.loops().get(number);
-      check("loops[" + number + "].peerListen", loop.peerListen(), config, configFile);
-      check("loops[" + number + "].apiListen", loop.apiListen(), config, configFile);
+      check("loops[" + number + "].peerListen", loop.peerListen(), config.operators(), configFile);
+      check("loops[" + number + "].apiListen", loop.apiListen(), config.operators(), configFile);
     }
   }
 
-  private static void check(String setting, Address listen, NodeConfig config, Path configFile)
+  public static void check(
+      String setting, Address listen, Map<String, OperatorConfig> operators, Path configFile)
       throws ConfigException {
     String name = listen.host();
     boolean deliberate =
@@ -37,7 +39,7 @@ public final class ListenNames {
     String problem =
         "%s: this machine resolves %s to the loopback address %s, which no other machine can reach"
             .formatted(setting, name, listen.resolve().getAddress().getHostAddress());
-    if (!config.operators().values().stream()
+    if (!operators.values().stream()
         .flatMap(operator -> operator.hosts().values().stream())
         .allMatch(ListenNames::isLoopback)) {
       throw new ConfigException(

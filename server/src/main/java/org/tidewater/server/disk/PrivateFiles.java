@@ -3,10 +3,13 @@ package org.tidewater.server.disk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 
 /** Files and folders that only their owner can read, from the moment that they exist. */
 public final class PrivateFiles {
@@ -24,6 +27,13 @@ public final class PrivateFiles {
     try (OutputStream out = Files.newOutputStream(Files.createFile(file, FILE))) {
       contents.transferTo(out);
     }
+  }
+
+  /** Creates the file if need be. */
+  public static OutputStream append(Path file) throws IOException {
+    return Channels.newOutputStream(
+        Files.newByteChannel(
+            file, Set.of(StandardOpenOption.CREATE, StandardOpenOption.APPEND), FILE));
   }
 
   public static Path createDirectories(Path directory) throws IOException {

@@ -194,6 +194,7 @@ public final class HttpApi {
       case RAISE_LIMIT -> LimitEndpoints.raise(caller, body, reply);
       case PREPARE_RAISE -> LimitEndpoints.prepare(caller, body, reply);
       case EXCUSE -> ProcedureEndpoints.excuse(caller, body, reply);
+      case ACCEPT_LOSS -> ProcedureEndpoints.acceptLoss(caller, reply);
       case VOUCH -> ProcedureEndpoints.vouch(caller, reply);
       case VOUCH_FOR_CLOCKS -> ProcedureEndpoints.vouchForClocks(caller, reply);
     }

@@ -18,6 +18,7 @@ import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.HostStats;
+import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.HostId;
@@ -45,6 +46,7 @@ public record Metrics(
       registry.config().commonTags("ledger", ledger.value());
       Scrape page = new Scrape(registry);
       addReplica(page, replica.status());
+      addKeeper(page, replica.keeper());
       addLedger(page, health);
       addClockAlarms(page, replica.clockAlarms());
       addLinks(page, ledger, health);
@@ -69,6 +71,12 @@ public record Metrics(
     page.gauge("replica.last.index", status.lastIndex());
     page.gauge("replica.applied.index", status.appliedIndex());
     page.gauge("replica.backlog", status.backlog());
+  }
+
+  private static void addKeeper(Scrape page, KeeperStatus keeper) {
+    page.flag("covered", keeper.state() == KeeperStatus.State.COVERED);
+    page.flag("keeper.halted", keeper.state() == KeeperStatus.State.HALTED);
+    page.gauge("keeper.kept.index", keeper.keptIndex());
   }
 
   private static void addLedger(Scrape page, Health health) {

@@ -37,6 +37,7 @@ import org.tidewater.server.config.Address;
 import org.tidewater.server.config.ConfigException;
 import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.FixedSettings;
+import org.tidewater.server.config.KeptBy;
 import org.tidewater.server.config.LedgerEntry;
 import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.LoopConfig;
@@ -81,6 +82,10 @@ final class Connections implements KnownOperators {
     this.loop = loop;
     this.onHalt = onHalt;
     directory = new Directory(files.config(), config, files.folder(), new Editions());
+    KeptBy keeper = files.keeper();
+    if (keeper != null) {
+      directory.addKeeper(keeper.address(), Certificates.decode(keeper.authority()));
+    }
     known = new Known(files.folder());
     known.checkWritable();
     // Either copy may be the one that is left, or the later.
@@ -95,7 +100,13 @@ final class Connections implements KnownOperators {
     take(givenCards, Cards.read(givenCards), this::offer);
     tls = new NodeTls(files.config(), self, files.folder(), directory);
     FixedSettings fixed = FixedSettings.of(files.config(), config);
-    network = new PeerNetwork(self, directory, peer -> fixed.digestFor(peer, keys), loop, tls);
+    network =
+        new PeerNetwork(
+            self,
+            directory,
+            peer -> peer.equals(KeptBy.HOST) ? KeptBy.DIGEST : fixed.digestFor(peer, keys),
+            loop,
+            tls);
   }
 
   private void offer(List<Card> cards) {

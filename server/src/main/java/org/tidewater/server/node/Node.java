@@ -13,6 +13,7 @@ import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.DirectMemory;
 import org.tidewater.server.config.FixedSettings;
 import org.tidewater.server.config.Heap;
+import org.tidewater.server.config.KeptBy;
 import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.ListenNames;
 import org.tidewater.server.config.LoopConfig;
@@ -63,7 +64,14 @@ public final class Node implements AutoCloseable {
         }
       }
       LedgerKeys ledgerKeys = LedgerKeys.beside(configFile, config.ledgerNames());
-      NodeFiles files = new NodeFiles(config, folder, credentials, ledgerKeys, node.data);
+      NodeFiles files =
+          new NodeFiles(
+              config,
+              folder,
+              credentials,
+              ledgerKeys,
+              KeptBy.beside(configFile, config.ledgerNames()),
+              node.data);
       for (LoopConfig loop : config.loops()) {
         node.hosts.add(new RunningHost(files, loop, onHalt));
       }

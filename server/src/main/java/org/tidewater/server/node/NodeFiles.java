@@ -1,7 +1,9 @@
 package org.tidewater.server.node;
 
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.server.config.CredentialList;
+import org.tidewater.server.config.KeptBy;
 import org.tidewater.server.config.LedgerKeys;
 import org.tidewater.server.config.NodeConfig;
 import org.tidewater.server.disk.DataDirectory;
@@ -16,4 +18,5 @@ record NodeFiles(
     Path folder,
     CredentialList credentials,
     LedgerKeys keys,
+    @Nullable KeptBy keeper,
     DataDirectory data) {}

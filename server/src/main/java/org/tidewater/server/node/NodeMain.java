@@ -43,7 +43,7 @@ public final class NodeMain {
     }
   }
 
-  static void haltOnAnyError() {
+  public static void haltOnAnyError() {
     Errors.escalateWhatNettyLogs();
     Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> {
       if (cause instanceof Error) {
@@ -53,7 +53,7 @@ public final class NodeMain {
     });
   }
 
-  static void halt(Throwable cause) {
+  public static void halt(Throwable cause) {
     try {
       LOG.error("halted", cause);
     } finally {

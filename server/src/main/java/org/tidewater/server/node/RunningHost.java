@@ -8,6 +8,8 @@ import io.netty.util.concurrent.Future;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,13 +22,17 @@ import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.config.KeeperConfig;
+import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.Disk;
 import org.tidewater.replica.port.HostId;
-import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.port.Ports;
+import org.tidewater.replica.port.Sealer;
+import org.tidewater.replica.seal.LedgerKey;
 import org.tidewater.server.config.CredentialList;
 import org.tidewater.server.config.HeapClaims;
+import org.tidewater.server.config.KeptBy;
 import org.tidewater.server.config.LedgerEntry;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
@@ -34,6 +40,7 @@ import org.tidewater.server.config.ProcessMemory;
 import org.tidewater.server.http.HttpApi;
 import org.tidewater.server.loop.BackgroundThreads;
 import org.tidewater.server.loop.EventLoop;
+import org.tidewater.server.loop.LoggingObserver;
 import org.tidewater.server.loop.SystemClock;
 import org.tidewater.server.loop.SystemRandomness;
 import org.tidewater.server.metrics.AlarmLog;
@@ -69,9 +76,7 @@ final class RunningHost implements AutoCloseable {
     HostId id = config.host();
     marks = new Marks(files.folder(), id);
     hostConfig =
-        files
-            .config()
-            .hostConfig(config)
+        withKeeper(files.config().hostConfig(config), files)
             .ownedBy(owner(files))
             .withMarks(marks.read())
             .withFirstStart(new Known(files.folder()).isFirstStart());
@@ -95,9 +100,22 @@ final class RunningHost implements AutoCloseable {
             disk,
             new SystemRandomness(),
             background,
-            new Log(onHalt));
+            new LoggingObserver(LOG, onHalt));
     recovery = loop.executor().submit(() -> Host.recover(hostConfig, ports));
     ready = recovery;
+  }
+
+  private static HostConfig withKeeper(HostConfig host, NodeFiles files) {
+    if (files.keeper() == null) {
+      return host;
+    }
+    List<ReplicaConfig> kept = new ArrayList<>();
+    for (ReplicaConfig replica : host.replicas()) {
+      Sealer sealer =
+          files.keys().of(replica.name()).sealer(LedgerKey.Use.KEEP, new SecureRandom());
+      kept.add(replica.keptBy(new KeeperConfig(KeptBy.HOST, sealer)));
+    }
+    return new HostConfig(host.id(), kept, host.tuning());
   }
 
   /** The operator's first authority never changes, and no other network has it. */
@@ -243,23 +261,6 @@ final class RunningHost implements AutoCloseable {
     marks.close();
     if (host != null) {
       host.close();
-    }
-  }
-
-  private record Log(Consumer<Throwable> onHalt) implements Observer {
-    @Override
-    public void notice(String text) {
-      LOG.info("{}", text);
-    }
-
-    @Override
-    public void warn(String text) {
-      LOG.warn("{}", text);
-    }
-
-    @Override
-    public void halted(Exception cause) {
-      onHalt.accept(cause);
     }
   }
 }

@@ -162,7 +162,7 @@ public final class PeerNetwork implements Network {
    */
   private void reachAll() {
     spreadCards();
-    for (HostId host : directory.hostsInCircles()) {
+    for (HostId host : directory.hostsToReach()) {
       Outbound connection = connectionTo(host);
       if (connection != null) {
         connection.openAtLeisure();

@@ -43,7 +43,7 @@ import org.tidewater.api.operator.Edition;
 public final class Authority {
   public static final Duration PROCESS_LIFE = Duration.ofDays(825);
 
-  private static final Duration AUTHORITY_LIFE = Duration.ofDays(3_650);
+  public static final Duration AUTHORITY_LIFE = Duration.ofDays(3_650);
 
   /** So that a machine whose clock is behind accepts a new certificate. */
   private static final Duration BACKDATING = Duration.ofDays(1);

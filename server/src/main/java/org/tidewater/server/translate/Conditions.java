@@ -52,7 +52,8 @@ public final class Conditions {
         health.openInstructions(),
         health.expects() + health.locks(),
         limits(ledger.limits()),
-        ledger.links().all().stream().map(link -> link(ledger, link, fresh)).toList());
+        ledger.links().all().stream().map(link -> link(ledger, link, fresh)).toList(),
+        LedgerViews.cover(replica.keeper()));
   }
 
   private static Map<String, Integer> limits(Limits limits) {

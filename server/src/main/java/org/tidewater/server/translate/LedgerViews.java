@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.Cover;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.api.text.Decimals;
@@ -17,6 +18,7 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.answer.ClockAlarm;
+import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.ReplicaStatus;
 
 /** Balances and status as the API shows them. */
@@ -38,6 +40,7 @@ public final class LedgerViews {
       ReplicaStatus replica,
       Health health,
       Map<String, Long> alarms,
+      KeeperStatus keeper,
       long lastEvent,
       @Nullable String stateHash) {
     return new LedgerStatus(
@@ -66,7 +69,25 @@ public final class LedgerViews {
             health.attempts().queued(),
             health.attempts().opened(),
             health.attempts().lapsed()),
+        cover(keeper),
         stateHash);
+  }
+
+  public static Cover cover(KeeperStatus keeper) {
+    KeeperStatus.Obstacle obstacle = keeper.obstacle();
+    return new Cover(
+        switch (keeper.state()) {
+          case NONE -> Cover.State.NONE;
+          case COVERED -> Cover.State.COVERED;
+          case UNCOVERED -> Cover.State.UNCOVERED;
+          case ASKING -> Cover.State.ASKING;
+          case LOADING -> Cover.State.LOADING;
+          case TURNING -> Cover.State.TURNING;
+          case HALTED -> Cover.State.HALTED;
+        },
+        keeper.keptIndex(),
+        obstacle == null ? null : Json.name(obstacle),
+        obstacle == null ? null : obstacle.text());
   }
 
   public static Map<String, Long> alarms(Health health, Set<ClockAlarm> ofClocks) {

@@ -26,6 +26,8 @@ import org.tidewater.api.operator.JoinRequest;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.Address;
+import org.tidewater.server.config.KeeperSettings;
+import org.tidewater.server.config.KeptBy;
 import org.tidewater.server.config.LedgerEntry;
 import org.tidewater.server.config.LoopConfig;
 import org.tidewater.server.config.NodeConfig;
@@ -67,20 +69,46 @@ public final class Directory {
   /** Reads the authorities that the configuration names, relative to {@code folder}. */
   public Directory(NodeConfig node, LoopConfig loop, Path folder, Listener listener)
       throws IOException {
-    this.ownOperator = node.operator();
-    this.listener = listener;
-    for (Map.Entry<String, OperatorConfig> entry : node.operators().entrySet()) {
-      String name = entry.getKey();
-      Path authority = folder.resolve(entry.getValue().authority());
-      operators.put(name, Operator.founded(name, PemFiles.read(authority).getFirst()));
-      entry.getValue().hosts().forEach((host, address) -> sites.put(host, new Site(name, address)));
-    }
+    this(node.operator(), node.operators(), folder, listener);
     for (LedgerEntry ledger : loop.ledgers()) {
       Map<LedgerName, List<HostId>> circle = new LinkedHashMap<>();
       circle.put(ledger.name(), ledger.replicas());
       circle.putAll(ledger.neighbours());
       circles.put(ledger.name(), circle);
     }
+  }
+
+  /** A keeper's, which knows only its ledgers' own replicas. */
+  public Directory(KeeperSettings keeper, Path folder, Listener listener) throws IOException {
+    X509Certificate authority = PemFiles.read(folder.resolve(keeper.authority())).getFirst();
+    this(keeperName(authority), keeper.operators(), folder, listener);
+    addKeeper(keeper.address(), authority);
+    keeper.ledgers().forEach((ledger, hosts) -> circles.put(ledger, Map.of(ledger, hosts)));
+  }
+
+  private Directory(
+      String ownOperator, Map<String, OperatorConfig> trusted, Path folder, Listener listener)
+      throws IOException {
+    this.ownOperator = ownOperator;
+    this.listener = listener;
+    for (Map.Entry<String, OperatorConfig> entry : trusted.entrySet()) {
+      String name = entry.getKey();
+      Path authority = folder.resolve(entry.getValue().authority());
+      operators.put(name, Operator.founded(name, PemFiles.read(authority).getFirst()));
+      entry.getValue().hosts().forEach((host, address) -> sites.put(host, new Site(name, address)));
+    }
+  }
+
+  /** It counts as an operator with one host, which is in no ledger's circle. */
+  public void addKeeper(Address address, X509Certificate authority) {
+    String name = keeperName(authority);
+    operators.put(name, Operator.founded(name, authority));
+    sites.put(KeptBy.HOST, new Site(name, address));
+  }
+
+  /** No operator has it by chance. */
+  private static String keeperName(X509Certificate authority) {
+    return "keeper-" + Certificates.fingerprint(Certificates.encode(authority));
   }
 
   /** Takes back what {@link Listener#save} kept. */
@@ -247,12 +275,18 @@ public final class Directory {
     return Collections.unmodifiableMap(requireNonNull(circles.get(ledger)));
   }
 
-  /** Every host of a ledger here, or of one of its neighbours. */
-  public Set<HostId> hostsInCircles() {
-    return circles.values().stream()
-        .flatMap(circle -> circle.values().stream())
-        .flatMap(List::stream)
+  /** Every host of a ledger here or of one of its neighbours, and the keeper. */
+  public Set<HostId> hostsToReach() {
+    return Stream.concat(
+            circles.values().stream()
+                .flatMap(circle -> circle.values().stream())
+                .flatMap(List::stream),
+            keeper().stream())
         .collect(Collectors.toSet());
+  }
+
+  private List<HostId> keeper() {
+    return sites.containsKey(KeptBy.HOST) ? List.of(KeptBy.HOST) : List.of();
   }
 
   public Contact contact(LedgerName ledger) {
@@ -282,6 +316,7 @@ public final class Directory {
    */
   public Map<HostId, Set<Card>> audiences() {
     Map<HostId, Set<Card>> shown = new HashMap<>();
+    show(own().card(), keeper(), shown);
     circles.forEach((ledger, circle) -> {
       List<HostId> members = requireNonNull(circle.get(ledger));
       for (List<HostId> hosts : circle.values()) {

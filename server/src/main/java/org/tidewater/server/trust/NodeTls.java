@@ -56,13 +56,19 @@ public final class NodeTls {
   /** Reads the files that the configuration names, relative to {@code folder}. */
   public NodeTls(NodeConfig config, HostId host, Path folder, Directory directory)
       throws IOException {
+    this(config.certificate(), config.privateKey(), host, folder, directory);
+  }
+
+  public NodeTls(
+      String certificate, String privateKey, HostId host, Path folder, Directory directory)
+      throws IOException {
     this.host = host;
     this.directory = directory;
     known = new Known(folder);
     siblings = new TreeSet<>();
     directory.hostsOf(directory.own().name()).forEach(each -> siblings.add(machineOf(each)));
-    certificateFile = folder.resolve(config.certificate());
-    keyFile = folder.resolve(config.privateKey());
+    certificateFile = folder.resolve(certificate);
+    keyFile = folder.resolve(privateKey);
     contexts = load();
   }
 

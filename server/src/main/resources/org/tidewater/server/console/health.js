@@ -41,11 +41,12 @@ export function watchHealth(session) {
 /** A replica that is not ready still has a status, which says more. */
 const ifUnready = (error) => ['unreachable', 'unauthenticated'].includes(error.code) ? Promise.reject(error) : error.message;
 
-function warnings({ alarms, stalled_links: stalled, work }, { draining, neighbours }, lost) {
+function warnings({ alarms, stalled_links: stalled, work, keeper }, { draining, neighbours }, lost) {
   const raised = Object.keys(alarms).filter((alarm) => alarms[alarm] > 0);
   const suspended = neighbours.filter((neighbour) => neighbour.suspended).map(({ name }) => name);
   return [
     draining && 'This ledger is draining, and takes no new work.',
+    keeper.state !== 'covered' && `This ledger is not covered by a keeper${keeper.reason ? `: ${keeper.reason}` : ''}.`,
     raised.length > 0 && `Alarms: ${raised.join(', ').replaceAll('_', ' ')}.`,
     lost.length > 0 && `Out of this replica’s reach: ${listed(lost)}.`,
     suspended.length > 0 && `Suspended: ${listed(suspended)}.`,

@@ -81,10 +81,25 @@ public final class ProcedureEndpoints {
   }
 
   /** An issued credential will not do: the restored books may have forgotten its revocation. */
-  public static void excuse(Caller caller, ByteBuf body, Reply reply) {
+  private static void requireTokenOnFile(Caller caller) {
     if (caller.issued() != null) {
       throw new ApiException(ErrorCode.FORBIDDEN, null, "this needs a token from credentials.json");
     }
+  }
+
+  public static void acceptLoss(Caller caller, Reply reply) {
+    requireTokenOnFile(caller);
+    if (!caller.replica().acceptLoss()) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE,
+          null,
+          "this replica does not lead a ledger that has halted for want of proof");
+    }
+    reply.ok(new Done(true));
+  }
+
+  public static void excuse(Caller caller, ByteBuf body, Reply reply) {
+    requireTokenOnFile(caller);
     LedgerName child = Fields.required("child", child(body), LedgerName::new);
     if (!caller.replica().status().isCaughtUp()) {
       // Its books may be an empty disk's, which wait for nobody.

@@ -16,6 +16,7 @@ import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.caller.DownloadRoom;
@@ -134,9 +135,10 @@ public final class ReadEndpoints {
     ReplicaStatus status = replica.status();
     Health health = ledger.health(replica.agreedMillis());
     Map<String, Long> alarms = LedgerViews.alarms(health, replica.clockAlarms());
+    KeeperStatus keeper = replica.keeper();
     long lastEvent = ledger.events(caller.client(), 0, 0).last();
     if (!withHash) {
-      reply.ok(LedgerViews.status(status, health, alarms, lastEvent, null));
+      reply.ok(LedgerViews.status(status, health, alarms, keeper, lastEvent, null));
       return;
     }
     Snapshot state = ledger.freeze();
@@ -147,7 +149,7 @@ public final class ReadEndpoints {
         new SideJob(caller, reply)
             .start(() -> {
               LedgerStatus hashed =
-                  LedgerViews.status(status, health, alarms, lastEvent, state.hash());
+                  LedgerViews.status(status, health, alarms, keeper, lastEvent, state.hash());
               return () -> reply.ok(hashed);
             })
             .thenRunAsync(() -> room.leave(place), reply.loop());

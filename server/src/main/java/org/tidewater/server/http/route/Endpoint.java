@@ -62,6 +62,7 @@ public enum Endpoint {
   REQUIRE_TOTALS("POST", "totals/require"),
   WAIVE_TOTALS("POST", "totals/waive"),
   EXCUSE("POST", "excuse"),
+  ACCEPT_LOSS("POST", "loss/accept"),
   VOUCH("POST", "vouch"),
   VOUCH_FOR_CLOCKS("POST", "clocks/vouch");
 
@@ -132,7 +133,7 @@ public enum Endpoint {
       case CONDITION, BACKUP, HAND_OVER, SUSPEND, DRAIN, RESUME, EXCUSE -> true;
       case ISSUE, ISSUE_BATCH, REDEEM, REDEEM_BATCH, METRICS, CLEAR_ALARMS -> true;
       case REQUIRE_TOTALS, WAIVE_TOTALS -> true;
-      case VOUCH, VOUCH_FOR_CLOCKS -> true;
+      case VOUCH, VOUCH_FOR_CLOCKS, ACCEPT_LOSS -> true;
       default -> false;
     };
   }
@@ -156,7 +157,7 @@ public enum Endpoint {
   public boolean takesNoFields() {
     return switch (this) {
       case REQUIRE_TOTALS, WAIVE_TOTALS -> true;
-      case CANCEL, HOLD, RELEASE, DRAIN, CLEAR_ALARMS, VOUCH, VOUCH_FOR_CLOCKS -> true;
+      case CANCEL, HOLD, RELEASE, DRAIN, CLEAR_ALARMS, VOUCH, VOUCH_FOR_CLOCKS, ACCEPT_LOSS -> true;
       default -> false;
     };
   }

@@ -1,0 +1,94 @@
+package org.tidewater.cli.layout;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.server.config.Address;
+
+/** Gives each operator a keeper of its own, as far from its replicas as the machines allow. */
+public final class KeeperPlacement {
+  /** The one keeper of a network that is all on this machine. */
+  private static final String LOCAL = "local-keeper";
+
+  private final Plan plan;
+
+  /** By machine. All are empty if none is known. */
+  private final Map<String, String> sites;
+
+  private final Map<String, Integer> nextPort = new HashMap<>();
+  private final Map<String, Integer> processes = new HashMap<>();
+  private final List<String> besideReplicas = new ArrayList<>();
+
+  /** {@code sites} has every machine, in the order of preference. */
+  public KeeperPlacement(Plan plan, SequencedMap<String, String> sites, int firstPort) {
+    this.plan = plan;
+    this.sites = sites;
+    sites.keySet().forEach(machine -> nextPort.put(machine, firstPort));
+    for (ProcessPlan process : plan.processes()) {
+      processes.merge(process.machine(), 1, Integer::sum);
+      for (LoopPlan loop : process.loops()) {
+        int last = Math.max(loop.peer().port(), loop.api().port());
+        nextPort.merge(process.machine(), last + 1, Math::max);
+      }
+    }
+  }
+
+  /** Writes one keeper for all of a local network's ledgers. */
+  public static void placeLocally(NetworkFolder folder, Plan plan, Address address)
+      throws IOException {
+    folder.keeper(LOCAL).place(folder, plan.processes(), address, null);
+  }
+
+  /** Writes the keeper of each operator that has none. */
+  public void placeAll(NetworkFolder folder, @Nullable String listenHost) throws IOException {
+    for (List<ProcessPlan> group : plan.byOperator().values()) {
+      if (!folder.isKept(group)) {
+        String operator = group.getFirst().operator();
+        folder
+            .keeper(KeeperFolder.nameFor(operator))
+            .place(folder, group, choose(group), listenHost);
+      }
+    }
+  }
+
+  private Address choose(List<ProcessPlan> group) {
+    List<String> own = group.stream().map(ProcessPlan::machine).toList();
+    String machine =
+        Collections.min(
+            sites.keySet(),
+            Comparator.<String, Boolean>comparing(own::contains)
+                .thenComparingLong(each -> replicasInSiteOf(each, own))
+                // A process that has a machine to itself is a root's.
+                .thenComparing(each -> processes.getOrDefault(each, 0) == 1)
+                .thenComparingInt(each -> processes.getOrDefault(each, 0)));
+    if (own.contains(machine)) {
+      besideReplicas.add(group.getFirst().operator());
+    }
+    processes.merge(machine, 1, Integer::sum);
+    return Address.parse(machine + ":" + (nextPort.merge(machine, 1, Integer::sum) - 1));
+  }
+
+  private long replicasInSiteOf(String machine, List<String> replicas) {
+    return replicas.stream()
+        .filter(each -> Objects.equals(sites.get(each), sites.get(machine)))
+        .count();
+  }
+
+  /** For the operator, if any keeper had to go on a machine with one of its own replicas. */
+  public Optional<String> warning() {
+    return besideReplicas.stream().findFirst().map(KeeperPlacement::warningFor);
+  }
+
+  public static String warningFor(String operator) {
+    return "Warning: the keeper of %s shares a machine with one of its replicas, and would be lost with it. Give each keeper a machine apart, with 'tidewater replace --keeper'."
+        .formatted(operator);
+  }
+}

@@ -1,0 +1,166 @@
+package org.tidewater.cli.membership;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.tidewater.api.client.OperatorClient;
+import org.tidewater.api.json.Condition;
+import org.tidewater.api.json.Cover;
+import org.tidewater.api.json.LedgerStatus;
+import org.tidewater.cli.layout.ProcessPlan;
+import org.tidewater.cli.local.GroupStatus;
+import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.cli.local.NodeProcess;
+import org.tidewater.protocol.value.LedgerName;
+
+/** Follows a ledger's new replicas as they load from its keeper, until it serves. */
+final class RecoveryWatch {
+  static final String RUNBOOK = "docs/runbooks/disaster.md";
+
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final Duration REPORT_EVERY = Duration.ofSeconds(5);
+
+  /** Replicas show their last failure until they have tried again, perhaps at a mended keeper. */
+  private static final Duration RETRIES = Duration.ofSeconds(10);
+
+  /** What no waiting cures, and what to do about it. */
+  private static final Map<String, String> CURES =
+      Map.of(
+          "wrong_key",
+          "Put the ledger's own key in the operator's folder, or start its own keeper, and run this again",
+          "other_rules",
+          "Start the new replicas with the release that the old ones ran, and run this again",
+          "damaged_run",
+          "Start the keeper on a sound copy of its disk and run this again, or restore a backup");
+
+  private final LocalNetwork network;
+  private final List<ProcessPlan> processes;
+  private final boolean lossAccepted;
+  private final Consumer<String> say;
+  private final Set<LedgerName> unproved = new HashSet<>();
+  private Instant lastUnstuck = Instant.now();
+
+  RecoveryWatch(
+      LocalNetwork network,
+      List<ProcessPlan> processes,
+      boolean lossAccepted,
+      Consumer<String> say) {
+    this.network = network;
+    this.processes = processes;
+    this.lossAccepted = lossAccepted;
+    this.say = say;
+  }
+
+  void await(Duration limit) throws IOException {
+    Instant end = Instant.now().plus(limit);
+    for (LedgerName ledger : processes.getFirst().ledgers()) {
+      Instant nextReport = Instant.now().plus(REPORT_EVERY);
+      for (Optional<String> wait = step(ledger); wait.isPresent(); wait = step(ledger)) {
+        if (Instant.now().isAfter(end) || Thread.currentThread().isInterrupted()) {
+          throw new IOException(
+              "after %d s, %s. It goes on by itself: run this again to keep waiting, or see %s"
+                  .formatted(limit.toSeconds(), wait.get(), RUNBOOK));
+        } else if (Instant.now().isAfter(nextReport)) {
+          say.accept(wait.get());
+          nextReport = Instant.now().plus(REPORT_EVERY);
+        }
+        LockSupport.parkNanos(POLL.toNanos());
+      }
+      say.accept(
+          unproved.contains(ledger)
+              ? ledger
+                  + " is serving, and no neighbour has a message that it lacks. Now follow 'After an unproved recovery' in "
+                  + RUNBOOK
+              : ledger + " is serving, with nothing lost.");
+    }
+  }
+
+  /** Does what can be done now, and says what is still awaited. */
+  private Optional<String> step(LedgerName ledger) throws IOException {
+    checkRunning(ledger);
+    GroupStatus group = requireNonNull(network.survey().ask(List.of(ledger)).get(ledger));
+    checkCanLoad(ledger, group);
+    LedgerStatus best = group.leader().or(() -> group.answers().stream().findFirst()).orElse(null);
+    if (best == null || group.answers().size() < group.replicas()) {
+      return Optional.of(
+          "%d of the %d new replicas of %s answer"
+              .formatted(group.answers().size(), group.replicas(), ledger));
+    }
+    Cover cover = requireNonNull(best.keeper());
+    OperatorClient leader = network.survey().client(ledger, best.replica()).operator();
+    try {
+      if (best.isLeader() && cover.state() == Cover.State.HALTED) {
+        acceptLoss(ledger, cover, leader);
+      } else if (best.isLeader()) {
+        return awaitNeighbours(ledger, cover, leader);
+      }
+    } catch (CompletionException e) {
+      return Optional.of(ledger + " answers: " + requireNonNullElse(e.getCause(), e).getMessage());
+    }
+    return Optional.of(
+        ledger + (cover.letsServe() ? " has no leader yet" : " is " + cover.describe()));
+  }
+
+  private void checkCanLoad(LedgerName ledger, GroupStatus group) throws IOException {
+    Cover stuck =
+        group.answers().stream()
+            .map(answer -> requireNonNull(answer.keeper()))
+            .filter(cover -> cover.obstacle() != null && CURES.containsKey(cover.obstacle()))
+            .findAny()
+            .orElse(null);
+    if (stuck == null) {
+      lastUnstuck = Instant.now();
+    } else if (Instant.now().isAfter(lastUnstuck.plus(RETRIES))) {
+      throw new IOException(
+          "%s cannot load: %s. The keeper has lost nothing by this. %s; see %s"
+              .formatted(ledger, stuck.reason(), CURES.get(stuck.obstacle()), RUNBOOK));
+    }
+  }
+
+  private void checkRunning(LedgerName ledger) throws IOException {
+    for (NodeProcess process : network.processesOf(ledger)) {
+      process.checkNotCrashed();
+    }
+  }
+
+  private void acceptLoss(LedgerName ledger, Cover cover, OperatorClient leader)
+      throws IOException {
+    if (!lossAccepted) {
+      throw new IOException(
+          "%s has loaded its keeper's log to entry %d, and waits: %s. If it was covered when it was lost, nothing is missing. If not, its last moves, cancels and instructions may be. To go on, run this again with --accept-local-loss; see %s"
+              .formatted(ledger, cover.keptIndex(), cover.reason(), RUNBOOK));
+    }
+    leader.acceptLoss().join();
+    unproved.add(ledger);
+  }
+
+  private Optional<String> awaitNeighbours(LedgerName ledger, Cover cover, OperatorClient leader)
+      throws IOException {
+    Condition now = leader.condition().join();
+    if (now.alarms().containsKey("restored")) {
+      unproved.add(ledger);
+    }
+    if (now.stage() == Condition.Stage.BEHIND) {
+      throw new IOException(
+          "%s is frozen, because its neighbours have messages that its keeper lacks. 'tidewater condition' shows which; see 'If it is behind' in %s"
+              .formatted(ledger, RUNBOOK));
+    } else if (now.stage() == Condition.Stage.UNCONFIRMED) {
+      return Optional.of(ledger + " waits to hear from " + String.join(", ", now.unheard()));
+    } else if (!cover.isCovered()) {
+      return Optional.of(ledger + " is " + cover.describe());
+    }
+    var _ = leader.freshCondition().join();
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,102 @@
+package org.tidewater.rigs.bench;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.tidewater.api.json.Cover;
+import org.tidewater.cli.Tidewater;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.cli.local.LocalProcess;
+import org.tidewater.cli.local.NodeProcess;
+import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Workload;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+
+/**
+ * A third of the way through, destroys every machine of one ledger, and brings it back as the
+ * runbook says to.
+ */
+final class Wipe implements Scenario {
+  private final LedgerName ledger;
+  private final boolean isCashRoot;
+  private final long dueMillis;
+
+  Wipe(Workload workload, LedgerName ledger) {
+    this.ledger = ledger;
+    isCashRoot = workload.topology().root(Tree.CASH).equals(ledger);
+    dueMillis = workload.trades().stream().mapToLong(Trade::buyerAtMillis).max().orElse(0) / 3;
+  }
+
+  @Override
+  public String run(LocalNetwork network, CountDownLatch replayEnded, Consumer<String> out)
+      throws IOException, InterruptedException {
+    if (replayEnded.await(dueMillis, TimeUnit.MILLISECONDS)) {
+      throw new IOException("the run ended before " + ledger + " could be wiped");
+    }
+    String cover =
+        requireNonNull(network.survey().ask(List.of(ledger)).get(ledger))
+            .cover()
+            .map(Cover::describe)
+            .orElse("silent");
+    Instant wiped = Instant.now();
+    List<NodeProcess> lost = network.processesOf(ledger);
+    LocalProcess.killAll(lost);
+    for (NodeProcess process : lost) {
+      NetworkFolder.deleteTree(process.home());
+    }
+    out.accept("  killed %s, which was %s, and deleted %s".formatted(ledger, cover, lost));
+    try {
+      recover(network, out);
+    } finally {
+      network.adoptSuccessors();
+    }
+    return String.format(
+        Locale.ROOT,
+        "wiped %s at %d s, and it served again %.1f s later",
+        ledger,
+        dueMillis / 1_000,
+        Duration.between(wiped, Instant.now()).toMillis() / 1e3);
+  }
+
+  private void recover(LocalNetwork network, Consumer<String> out) throws IOException {
+    List<String> words =
+        new ArrayList<>(
+            List.of(
+                "recover",
+                "--ledger",
+                ledger.value(),
+                "--dir",
+                network.folder().path().toString()));
+    if (isCashRoot) {
+      words.add("--accept-local-loss");
+    }
+    out.accept("  tidewater " + String.join(" ", words));
+    StringWriter said = new StringWriter();
+    int status =
+        Tidewater.commandLine()
+            .setOut(new PrintWriter(said))
+            .setErr(new PrintWriter(said))
+            .execute(words.toArray(String[]::new));
+    said.toString().lines().forEach(line -> out.accept("    " + line));
+    if (status != 0) {
+      throw new IOException(ledger + " did not come back: 'recover' exited with " + status);
+    }
+  }
+
+  @Override
+  public boolean excusesLateness() {
+    return true;
+  }
+}

@@ -1,0 +1,114 @@
+package org.tidewater.server.keeper;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.tidewater.api.disk.Sync;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.port.Vault;
+import org.tidewater.server.disk.Folders;
+import org.tidewater.server.disk.PrivateFiles;
+
+/**
+ * A keeper's files, in a folder for each ledger. Its loop changes them only in memory, and a {@link
+ * Scribe} follows on the disk.
+ */
+final class DiskVault implements Vault, Closeable {
+  private static final String SUFFIX = ".records";
+  private static final Pattern NAME = Pattern.compile("[a-z0-9-]{1,60}");
+
+  private final Path folder;
+  private final Map<LedgerName, Map<String, RecordFile>> ledgers = new HashMap<>();
+  private final Scribe scribe;
+
+  /**
+   * @param mostUnwrittenBytes past this it is full
+   * @param onHalt told if the disk fails, or the folder goes
+   */
+  DiskVault(Path folder, Set<LedgerName> kept, long mostUnwrittenBytes, Consumer<Throwable> onHalt)
+      throws IOException {
+    this.folder = folder;
+    for (LedgerName ledger : kept) {
+      Map<String, RecordFile> files = new HashMap<>();
+      for (Path file : Folders.filesIn(PrivateFiles.createDirectories(folderOf(ledger)))) {
+        String name = file.getFileName().toString();
+        if (name.endsWith(SUFFIX)) {
+          files.put(name.substring(0, name.length() - SUFFIX.length()), RecordFile.open(file));
+        }
+      }
+      ledgers.put(ledger, files);
+    }
+    // A process that was killed left its last writes in the cache, and deletions will rely on them.
+    Sync.tree(folder);
+    scribe = new Scribe(folder, mostUnwrittenBytes, onHalt);
+  }
+
+  @Override
+  public List<String> files(LedgerName ledger) {
+    return List.copyOf(filesOf(ledger).keySet());
+  }
+
+  @Override
+  public int count(LedgerName ledger, String file) {
+    RecordFile found = filesOf(ledger).get(file);
+    return found == null ? 0 : found.count();
+  }
+
+  @Override
+  public byte[] read(LedgerName ledger, String file, int record) throws IOException {
+    RecordFile found = filesOf(ledger).get(file);
+    if (found == null) {
+      throw new IOException(folderOf(ledger) + " has no file " + file + SUFFIX);
+    }
+    return found.read(record);
+  }
+
+  @Override
+  public void append(LedgerName ledger, String file, byte[] record) {
+    RecordFile target = filesOf(ledger).computeIfAbsent(file, _ -> create(ledger, file));
+    target.add(record);
+    scribe.write(target, record.length);
+  }
+
+  private RecordFile create(LedgerName ledger, String file) {
+    if (!NAME.matcher(file).matches()) {
+      throw new IllegalArgumentException("not the name of a keeper's file");
+    }
+    return new RecordFile(folderOf(ledger).resolve(file + SUFFIX));
+  }
+
+  @Override
+  public void delete(LedgerName ledger, String file) {
+    RecordFile gone = filesOf(ledger).remove(file);
+    if (gone != null) {
+      scribe.delete(gone);
+    }
+  }
+
+  @Override
+  public boolean isFull() {
+    return scribe.isFull();
+  }
+
+  /** Returns once everything is durable. Nothing may be appended meanwhile. */
+  @Override
+  public void close() throws IOException {
+    scribe.close();
+  }
+
+  private Map<String, RecordFile> filesOf(LedgerName ledger) {
+    return requireNonNull(ledgers.get(ledger), ledger::value);
+  }
+
+  private Path folderOf(LedgerName ledger) {
+    return folder.resolve(ledger.value());
+  }
+}
