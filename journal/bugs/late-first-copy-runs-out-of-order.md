@@ -14,10 +14,10 @@ A paused leader held a batch of two moves. The resent copy booked the second, an
 
 ## Fix
 
-A replica [drops a write whose caller has gone](refused-then-succeeds.md), and the Java client hangs up on a replica that it leaves. That mends the case that was found.
+Each move's [first answer stands](../at-most-once.md), so a copy of a batch can judge only what no copy has judged. Once one move is put off, the ledger puts off those behind it. The marked copy and its rule are gone.
 
-An original that is held up in the network still runs. It has the same bytes as a client's own new try of the whole batch, which 0.2.0 carries out and programs may rely on. With the rule on every batch, such a program would be refused for ever. The client is told `unknown_outcome` for that move, so no answer is untrue.
+The same change mended the Java client, which let move 1,001 overtake a thousand that a full ledger had put off: after a failover their `overloaded` came as `unknown_outcome`, for which it held nothing back.
 
 ## Test
 
-`RefusedMeansNotDoneTest.aCopyThatLayAtAPausedReplicaIsDroppedIfItsSenderHasGone`. `soDoesOneWhoseFirstCopyComesLast` is expected to fail.
+`RefusedMeansNotDoneTest.soDoesOneWhoseFirstCopyComesLast`, `OverloadedListTest.andSoItDoesAfterACopyThatWentUnanswered`, and `planted/overtake-in-a-list.patch`.

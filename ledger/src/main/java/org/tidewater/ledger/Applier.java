@@ -1,15 +1,12 @@
 package org.tidewater.ledger;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.link.Link;
-import org.tidewater.ledger.trade.ResentMoves;
 
 /** Applies a log entry's commands: the one way in which a ledger changes. */
 final class Applier {
@@ -31,26 +28,18 @@ final class Applier {
     Inputs inputs = new Inputs(timeMillis, commands, parts);
     List<Result> results = new ArrayList<>(commands.size());
     int first = 0;
-    ResentMoves resent = ResentMoves.NONE;
-    int resentFrom = 0;
     for (Command command : commands) {
-      BigInteger notToSpend = resent.fromBehind(results.size() - resentFrom);
-      results.add(apply(timeMillis, command, inputs, first, notToSpend));
+      results.add(apply(timeMillis, command, inputs, first));
       first += Inputs.countIn(command);
-      if (command instanceof Command.Resent(int moves)) {
-        resentFrom = results.size();
-        int end = Math.clamp((long) resentFrom + moves, resentFrom, commands.size());
-        resent = parts.reception.expectAgain(commands.subList(resentFrom, end));
-      }
     }
+    parts.reception.endEntry();
     loaded += inputs.loaded();
     mostVisits = Math.max(mostVisits, parts.book.visits() - visits);
     return results;
   }
 
   /** {@code first} is the number of its first input. */
-  private Result apply(
-      long timeMillis, Command command, Inputs inputs, int first, @Nullable BigInteger notToSpend) {
+  private Result apply(long timeMillis, Command command, Inputs inputs, int first) {
     if (!parts.recovery.admits(command)) {
       return new Result.Refused(Refusal.WITHHELD, Field.NONE);
     }
@@ -71,10 +60,7 @@ final class Applier {
     switch (command) {
       case Command.Request request -> {
         inputs.reach(first);
-        result =
-            notToSpend == null
-                ? parts.reception.serve(request)
-                : parts.reception.serveWithout(request, notToSpend);
+        result = parts.reception.serve(request);
       }
       case Command.Deliver delivery -> deliver(delivery, inputs, first);
       case Command.LinkState state -> changeLink(state);

@@ -92,11 +92,6 @@ public final class Ledger {
     return new Scales(parts);
   }
 
-  /** What its index has taken outside the heap. Replicas may differ in it. */
-  public long directBytes() {
-    return parts.archive.directBytes();
-  }
-
   /** Runs the timers that are due, then the command. An exception means a broken invariant. */
   public Result apply(long timeMillis, Command command) {
     return applyAll(timeMillis, List.of(command)).getFirst();
@@ -154,6 +149,16 @@ public final class Ledger {
   /** Whether it takes no new work until an operator has acted. */
   public boolean isFrozen() {
     return parts.context.isFrozen() || !parts.recovery.isServing();
+  }
+
+  /** Why it would refuse every new instruction, or null if it would not. */
+  public @Nullable Refusal whyClosed() {
+    return parts.reception.whyClosed();
+  }
+
+  /** The number of a client's latest refusal that a new try can follow, or 0. */
+  public long lastRefusal(ClientId client) {
+    return parts.archive.lastRefusal(client);
   }
 
   /** Looks at every asset, so it is for metrics. */

@@ -65,7 +65,7 @@ final class Parts {
         + parties.heapBytes()
         + trees.heapBytes()
         + links.heapBytes()
-        + archive.indexBytes();
+        + archive.heapBytes();
   }
 
   /** The first timer of any trade or transfer. */

@@ -103,7 +103,8 @@ class BoundsTest {
     }
     net.restoreTwin("C");
 
-    assertThat(net.submit("C", block)).isEqualTo(OVERLOADED);
+    assertThat(net.submit("C", block))
+        .isEqualTo(new Result.Refused(Refusal.HISTORY_FULL, Field.NONE));
     assertThat(root().events(CLIENT, 0, 1_000).outcomes()).hasSize(10);
     assertThat(root().events(CLIENT, 0, 1).outcomes()).hasSize(1);
   }

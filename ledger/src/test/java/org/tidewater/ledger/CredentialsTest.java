@@ -201,7 +201,8 @@ class CredentialsTest {
 
     net.tickAt(net.nowMillis + Limits.DEFAULT.keepMillis() + 1);
 
-    assertThat(issue(desk)).isEqualTo(Result.DONE);
+    assertThat(reason(issue(desk))).as("a late copy").isEqualTo(Refusal.TOO_MANY_CREDENTIALS);
+    assertThat(issue(withToken(desk, desk.client(), "1"))).isEqualTo(Result.DONE);
   }
 
   @Test
@@ -224,12 +225,14 @@ class CredentialsTest {
   void aRevokedNameIsIssuedAgainAndLateCopiesOfTheOldOnesRequestsDoNothing() {
     Grant next = withToken(desk, desk.client(), "1");
     issue(desk);
-    assertThat(reason(issue(next))).isEqualTo(Refusal.CREDENTIAL_CONFLICT);
+    Grant early = withToken(desk, desk.client(), "2");
+    assertThat(reason(issue(early))).isEqualTo(Refusal.CREDENTIAL_CONFLICT);
     Access.Revoke revoke = new Access.Revoke(desk.name(), net.nowMillis);
     net.apply("beta", revoke);
 
     assertThat(reason(issue(withToken(desk, new ClientId("fresh"), "1"))))
         .isEqualTo(Refusal.CREDENTIAL_CONFLICT);
+    assertThat(reason(issue(early))).isEqualTo(Refusal.CREDENTIAL_CONFLICT);
     assertThat(issue(next)).isEqualTo(Result.DONE);
     net.restoreTwin("beta");
 

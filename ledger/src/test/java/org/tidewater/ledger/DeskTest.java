@@ -7,9 +7,10 @@ import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
@@ -25,6 +26,10 @@ import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.section.StoredSections;
+import org.tidewater.ledger.table.Salt;
+import org.tidewater.ledger.tape.HeapShelf;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
@@ -32,6 +37,7 @@ import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Ticket;
+import org.tidewater.protocol.wire.ByteReader;
 
 /** Requests: what is refused, what is idempotent, and what is remembered. */
 class DeskTest {
@@ -45,19 +51,24 @@ class DeskTest {
 
   private void assertRefused(String ledger, Order order, Refusal reason, Field field) {
     net.apply(ledger, new Command.Tick());
-    Object[] before = books(net.ledgers.get(ledger)).toArray();
+    Map<String, String> before = books(net.ledgers.get(ledger));
+    long outcomes = net.ledgers.get(ledger).outcomeCount();
     assertThat(net.submit(ledger, order)).isEqualTo(new Result.Refused(reason, field));
-    assertThat(Arrays.deepEquals(books(net.ledgers.get(ledger)).toArray(), before))
-        .as("nothing changed")
-        .isTrue();
+    assertThat(books(net.ledgers.get(ledger))).as("nothing changed").isEqualTo(before);
+    assertThat(net.ledgers.get(ledger).outcomeCount()).isEqualTo(outcomes);
   }
 
-  /** Without the running digest in the snapshot's header, which takes in every answer. */
-  private static List<byte[]> books(Ledger ledger) {
-    List<byte[]> chunks = new ArrayList<>(ledger.snapshot());
-    chunks.set(
-        0, new SnapshotHeader(SnapshotHeader.read(chunks.getFirst()).extents(), 0).toBytes());
-    return chunks;
+  /** Without the sections in which a refusal is remembered. */
+  private static Map<String, String> books(Ledger ledger) {
+    List<byte[]> chunks = ledger.snapshot();
+    StoredSections stored = StoredSections.of(chunks.subList(1, chunks.size()));
+    Map<String, String> books = new TreeMap<>();
+    for (Section section : new Parts(ledger.config(), new HeapShelf(), Salt.NONE).sections()) {
+      ByteReader in = stored.read(section.tag());
+      books.put(section.tag(), HexFormat.of().formatHex(in.readRaw(in.remaining())));
+    }
+    books.keySet().removeAll(List.of("archive", "indexes"));
+    return books;
   }
 
   private Order.Settle sale(AccountPath account, long millisLeft, Scope scope) {
@@ -229,10 +240,10 @@ class DeskTest {
     // One step of the retention clock is added, in case it was false.
     net.idle("C", Limits.DEFAULT.keepMillis() + Limits.DEFAULT.keepMillis() / 24);
     net.instruct("C", issue);
-    assertThat(handles.getFirst().now()).isNotNull();
+    assertThat(root.events(CLIENT, 0, 10).expired()).isFalse();
     net.pass(1);
     assertThat(net.instruct("C", issue).first.event()).isEqualTo(5_002);
-    assertThat(handles.getFirst().now()).isNull();
+    assertThat(handles.getFirst().now()).isEqualTo(handles.getFirst().first);
     assertThat(root.events(CLIENT, 0, 10).expired()).isTrue();
     net.restoreTwin("C");
   }

@@ -91,17 +91,17 @@ class MemoryLimitTest {
   }
 
   @Test
-  void holdingsAndKeptOutcomesCount() {
+  void holdingsCountAndFinishedInstructionsNeverFillALedger() {
     Order issue = new Order.Issue(MAIN, new Leg(SHARE, new Amount(1)));
     net.instruct("M", issue);
     long before = used("M");
-    net.instruct("M", issue);
-    long outcomeBytes = used("M") - before;
     net.instruct("M", new Order.Issue(MAIN, new Leg(Asset.of("DE0007164600"), new Amount(1))));
+    assertThat(used("M")).isGreaterThan(before);
 
-    assertThat(outcomeBytes).isPositive();
-    assertThat(used("M")).isGreaterThan(before + 2 * outcomeBytes);
-    fill("M", _ -> net.submit("M", issue));
+    net.apply("M", new Command.RaiseLimit(Limit.MEMORY_MIB, 1));
+    for (int i = 0; i < 400_000; i++) {
+      assertThat(net.submit("M", issue)).isInstanceOf(Result.Accepted.class);
+    }
   }
 
   @Test

@@ -224,11 +224,13 @@ class RecoveryTest {
     net.instruct("beta", move);
     net.restoreTwin("beta");
     assertThat(((Result.Accepted) net.apply("beta", first)).created()).isFalse();
+    assertThat(net.ledgers.get("beta").events(CLIENT, 1, 1).expired()).isFalse();
 
     // The funding before it is kept from its deadline, a minute on, and holds up the rest.
     net.idle("beta", Limits.DEFAULT.keepMillis() + Limits.DEFAULT.keepMillis() / 24 + 60_001);
     net.instruct("beta", move);
-    assertThat(net.ledgers.get("beta").lookUp(CLIENT, new Reference("first"))).isNull();
+    assertThat(net.ledgers.get("beta").events(CLIENT, 1, 1).expired()).isTrue();
+    assertThat(((Result.Accepted) net.apply("beta", first)).created()).isFalse();
   }
 
   /** Every neighbour but one confirms its link. */

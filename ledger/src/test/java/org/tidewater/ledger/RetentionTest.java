@@ -152,7 +152,8 @@ class RetentionTest {
   private boolean isFirstForgotten() {
     issue(1);
     net.restoreTwin("M");
-    return ((Result.Accepted) net.apply("M", FIRST)).created();
+    assertThat(((Result.Accepted) net.apply("M", FIRST)).created()).isFalse();
+    return root().events(CLIENT, 0, 1).expired();
   }
 
   private void restoreAfter(long unusedMillis) {

@@ -136,7 +136,7 @@ class HistoryOnDiskTest {
 
   @Test
   void aLookUpThatMeetsADamagedPageFailsAndThePageIsReplaced() {
-    follower.disk.flipBit(follower.disk.named("outcomes-").getFirst(), 100);
+    follower.disk.flipBit(follower.disk.named("register-").getFirst(), 100);
     assertThat(rig.read(follower, books -> Orders.has(books, "kept0")))
         .isEqualTo(Rig.failed(Failure.UNAVAILABLE));
 
@@ -416,7 +416,8 @@ class HistoryOnDiskTest {
     rig.assertAgreed(Rig.CSD);
 
     assertThat(follower.disk.list()).doesNotContainAnyElementsOf(first);
-    assertThat(Orders.has(follower.replica().inspect(), "kept0")).isFalse();
+    assertThat(follower.replica().inspect().events(Orders.DESK, 0, 1).expired()).isTrue();
+    assertThat(Orders.has(follower.replica().inspect(), "kept0")).as("an issue").isTrue();
     assertThat(Orders.has(follower.replica().inspect(), "round3-0")).isTrue();
     assertThat(audit(follower).findings().failed()).isEmpty();
     assertThat(follower.warnings).isEmpty();

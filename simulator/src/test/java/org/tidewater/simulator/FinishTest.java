@@ -31,9 +31,12 @@ class FinishTest {
     sim.clients().instruct(sim.clients().prepare(root, new Order.Issue(account, leg)));
     sim.heal();
 
+    SimulatedParty anew = sim.clients().prepare(root, redemption.order());
     sim.after(delayMillis, () -> sim.clients().instruct(redemption));
+    sim.after(delayMillis, () -> sim.clients().instruct(anew));
     sim.finish();
 
-    assertThat(redemption.isSettled()).isTrue();
+    assertThat(redemption.isSettled()).isFalse();
+    assertThat(anew.isSettled()).isTrue();
   }
 }

@@ -8,12 +8,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Batch;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.Wire;
 import tools.jackson.databind.ObjectReader;
 
@@ -24,13 +26,13 @@ final class BatchCall<T> {
     RETURN,
     /** After the rest of the list, which does not wait for it. */
     RESEND,
-    /** Only while nothing behind it has been judged, so the rest of the list waits for it. */
+    /** Before the rest of the list, which the ledger would put off until then. */
     RESEND_IN_ORDER
   }
 
   private static final long RETRY_MILLIS = 1_000L * Wire.RETRY_AFTER_SECONDS;
   private static final ApiError HELD_BACK =
-      ApiError.of(ErrorCode.OVERLOADED, null, "not sent, because an earlier item met overload");
+      ApiError.of(ErrorCode.OVERLOADED, null, "not sent, because an earlier item was put off");
 
   private final Session session;
   private final String path;
@@ -42,6 +44,12 @@ final class BatchCall<T> {
   private final long startedNanos;
   private final List<Integer> overloaded = new ArrayList<>();
   private boolean answered;
+
+  /** Whether some item of this round has been put off. */
+  private boolean unanswered;
+
+  /** In an ordered list, the reference that the next batch follows. */
+  private @Nullable String after;
 
   BatchCall(Session session, String path, List<?> items, ObjectReader reader, Overload overload) {
     this.session = session;
@@ -74,7 +82,8 @@ final class BatchCall<T> {
       body = encode(places.subList(from, from + count));
     }
     int to = from + count;
-    Call<Batch.Reply<T>> call = new Call<>(session, Session.Lane.WRITES, path, body, reader);
+    String target = new Query(path).with(Wire.AFTER, after).toString();
+    Call<Batch.Reply<T>> call = new Call<>(session, Session.Lane.WRITES, target, body, reader);
     if (overload == Overload.RETURN) {
       call.failOnOverload();
     }
@@ -103,13 +112,15 @@ final class BatchCall<T> {
   }
 
   private void goOn(List<Integer> places, int from) {
-    if (overload != Overload.RESEND_IN_ORDER || overloaded.isEmpty()) {
+    if (overload != Overload.RESEND_IN_ORDER || !unanswered) {
       send(places, from);
       return;
     }
-    for (int place : places.subList(from, places.size())) {
-      refuse(place, HELD_BACK);
-      overloaded.add(place);
+    List<Integer> rest = places.subList(from, places.size());
+    rest.forEach(place -> refuse(place, HELD_BACK));
+    // A ledger that is frozen or draining is not waited for.
+    if (!overloaded.isEmpty()) {
+      overloaded.addAll(rest);
     }
     finishRound();
   }
@@ -122,17 +133,19 @@ final class BatchCall<T> {
     } else {
       refuse(place, call.qualified(error));
     }
+    unanswered |= error != null && error.retry();
     if (error != null && error.code() == ErrorCode.OVERLOADED) {
       overloaded.add(place);
     } else if (overload == Overload.RESEND_IN_ORDER
-        && (error == null || !error.code().isLasting())) {
-      overloaded.clear();
+        && !unanswered
+        && result.ok() instanceof Receipt receipt) {
+      after = receipt.reference();
     }
   }
 
-  /** An item that is in doubt stays so, for the copy that went unanswered may yet arrive. */
+  /** An item that is in doubt stays so until a refusal binds the copy that went unanswered. */
   private void refuse(int place, ApiError error) {
-    if (requireNonNull(results.get(place).error()).code() != ErrorCode.UNKNOWN_OUTCOME) {
+    if (error.code().isLasting() || !requireNonNull(results.get(place).error()).isInDoubt()) {
       results.set(place, ItemResult.failed(error));
     }
   }
@@ -159,6 +172,7 @@ final class BatchCall<T> {
     }
     List<Integer> again = List.copyOf(overloaded);
     overloaded.clear();
+    unanswered = false;
     session.later(() -> send(again, 0), RETRY_MILLIS);
   }
 

@@ -3,7 +3,6 @@ package org.tidewater.api.client;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -21,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.WhoAmI;
 import org.tidewater.api.json.Wire;
 import tools.jackson.databind.ObjectReader;
 
@@ -72,6 +72,14 @@ final class Call<T> implements Exchange {
     this.reachedNanos = session.nanoTime();
   }
 
+  /** Adds to a path the proof that its instructions are sent after every refusal so far. */
+  static CompletableFuture<String> newTry(
+      Session session, Session.Lane lane, Query path, Duration allowance) {
+    return new Call<WhoAmI>(session, lane, "whoami", null, CredentialClient.CALLER)
+        .start(allowance)
+        .thenApply(me -> path.with(Wire.AFTER_REFUSAL, me.lastRefusal()).toString());
+  }
+
   /** Each later try gets its body afresh. */
   Call<T> rewriting(Supplier<byte[]> rewrite) {
     this.rewrite = rewrite;
@@ -114,6 +122,11 @@ final class Call<T> implements Exchange {
   /** Turns a refusal into "unknown" if an unanswered copy of this write might yet succeed. */
   ApiError qualified(ApiError error) {
     return inDoubt ? error.afterDoubt() : error;
+  }
+
+  /** Whether some copy of this write went unanswered. */
+  boolean isInDoubt() {
+    return inDoubt;
   }
 
   @Override
@@ -249,12 +262,7 @@ final class Call<T> implements Exchange {
     replica = session.current();
     inFlight = true;
     replied = false;
-    FullHttpRequest request = session.request(path, body);
-    // Only the replica can word a file's rows, and only the ledger can keep moves in order.
-    if (inDoubt && (lane == Session.Lane.FILES || path.equals(LedgerClient.MOVES))) {
-      request.headers().add(Wire.RESENT_HEADER, "true");
-    }
-    session.connection(lane).send(request, this);
+    session.connection(lane).send(session.request(path, body), this);
   }
 
   private void refused(ApiError error, long retryAfterMillis) {

@@ -1,5 +1,6 @@
 package org.tidewater.api.client;
 
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.CredentialRequest;
@@ -16,7 +17,7 @@ import tools.jackson.databind.ObjectReader;
 public final class CredentialClient {
   private static final ObjectReader ONE = Json.MAPPER.readerFor(IssuedCredential.class);
   private static final ObjectReader ALL = Json.MAPPER.readerFor(IssuedCredential.Listing.class);
-  private static final ObjectReader CALLER = Json.MAPPER.readerFor(WhoAmI.class);
+  static final ObjectReader CALLER = Json.MAPPER.readerFor(WhoAmI.class);
 
   private final LedgerClient ledger;
 
@@ -58,7 +59,7 @@ public final class CredentialClient {
                   .filter(known -> known.name().equals(name))
                   .map(known -> known.issuedAt().toString())
                   .findAny()
-                  .orElse(null);
+                  .orElse(Instant.EPOCH.toString());
           return ledger.post(
               "credentials/revoke", new CredentialRequest.Revocation(name, issuedAt), ONE);
         });

@@ -24,7 +24,11 @@ public final class FileClient {
     private final byte[] bytes;
     private final HttpHeaders headers;
 
-    private Answer(byte[] bytes, HttpHeaders headers) {
+    /** The rows that were put off, if an earlier copy of the file went unanswered. */
+    private final int doubted;
+
+    private Answer(byte[] bytes, HttpHeaders headers, boolean afterDoubt) {
+      this.doubted = afterDoubt ? headers.getInt(Wire.PUT_OFF_HEADER, 0) : 0;
       this.bytes = bytes;
       this.headers = headers;
     }
@@ -49,12 +53,12 @@ public final class FileClient {
 
     /** How many of an upload's instructions the ledger did not take. */
     public int refused() {
-      return headers.getInt(Wire.REFUSED_HEADER, 0);
+      return headers.getInt(Wire.REFUSED_HEADER, 0) - doubted;
     }
 
     /** How many may or may not take effect. Sending the file again is safe. */
     public int inDoubt() {
-      return headers.getInt(Wire.IN_DOUBT_HEADER, 0);
+      return headers.getInt(Wire.IN_DOUBT_HEADER, 0) + doubted;
     }
 
     /** Where to go on from: the last event in advices. */
@@ -76,7 +80,8 @@ public final class FileClient {
 
   /**
    * {@code options} are the endpoint's parameters, such as {@code dry_run}, {@code count} and
-   * {@code control_total}. It fails with {@code unknown_outcome} if any row is in doubt.
+   * {@code control_total}. It fails with {@code unknown_outcome} if any row is in doubt. Each call
+   * is a new try of the rows that were refused before it began.
    */
   public CompletableFuture<Answer> upload(byte[] file, Map<String, String> options) {
     return offer(file, options)
@@ -90,7 +95,8 @@ public final class FileClient {
 
   /** As {@link #upload}, but gives the answer even if some rows are in doubt. */
   public CompletableFuture<Answer> offer(byte[] file, Map<String, String> options) {
-    return call(path("files", options), file, UPLOAD_ALLOWANCE);
+    return Call.newTry(session, Session.Lane.FILES, query("files", options), UPLOAD_ALLOWANCE)
+        .thenCompose(path -> call(path, file, UPLOAD_ALLOWANCE));
   }
 
   /** An instruction's status as a sese.024. */
@@ -130,7 +136,7 @@ public final class FileClient {
    * streams one of any size.
    */
   public CompletableFuture<Answer> holdings(Map<String, String> options) {
-    return get(path("holdings", options));
+    return get(query("holdings", options).toString());
   }
 
   private CompletableFuture<Answer> get(String path) {
@@ -139,12 +145,13 @@ public final class FileClient {
 
   private CompletableFuture<Answer> call(String path, byte @Nullable [] body, Duration allowance) {
     Call<byte[]> call = new Call<>(session, Session.Lane.FILES, path, body, Function.identity());
-    return call.start(allowance).thenApply(bytes -> new Answer(bytes, call.replyHeaders()));
+    return call.start(allowance)
+        .thenApply(bytes -> new Answer(bytes, call.replyHeaders(), call.isInDoubt()));
   }
 
-  private static String path(String endpoint, Map<String, String> options) {
+  private static Query query(String endpoint, Map<String, String> options) {
     Query path = new Query(endpoint);
     options.forEach(path::with);
-    return path.toString();
+    return path;
   }
 }

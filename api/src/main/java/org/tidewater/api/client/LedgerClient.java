@@ -2,6 +2,7 @@ package org.tidewater.api.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -35,8 +36,6 @@ import tools.jackson.databind.ObjectReader;
  * order as batches, and each item has its own result.
  */
 public final class LedgerClient implements AutoCloseable {
-  static final String MOVES = "moves/batch";
-
   private static final ObjectReader ACCOUNT = Json.MAPPER.readerFor(OpenAccount.class);
   private static final ObjectReader ACCOUNTS = batchReader(OpenAccount.class);
   private static final ObjectReader RECEIPT = Json.MAPPER.readerFor(Receipt.class);
@@ -82,14 +81,17 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   /**
-   * For a deadline that counts from now: each try asks for its instruction afresh, and must not
-   * block. If an unanswered try took effect, that one's receipt is given.
+   * A new try, which may take a reference that an earlier refusal has used up. Each copy asks for
+   * its instruction afresh, so that a deadline can count from now, and that must not block. If an
+   * unanswered copy took effect, that one's receipt is given.
    */
   public CompletableFuture<Receipt> instructAfresh(Supplier<InstructionRequest> instruction) {
     Supplier<byte[]> body = () -> Json.MAPPER.writeValueAsBytes(instruction.get());
-    return new Call<Receipt>(session, Session.Lane.WRITES, "instructions", body.get(), RECEIPT)
-        .rewriting(body)
-        .start();
+    return Call.newTry(session, Session.Lane.WRITES, new Query("instructions"), Duration.ZERO)
+        .thenCompose(path ->
+            new Call<Receipt>(session, Session.Lane.WRITES, path, body.get(), RECEIPT)
+                .rewriting(body)
+                .start());
   }
 
   public CompletableFuture<List<ItemResult<Receipt>>> instruct(
@@ -109,7 +111,7 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   public CompletableFuture<List<ItemResult<Receipt>>> move(List<MoveRequest> moves) {
-    return spendInOrder(MOVES, moves);
+    return inOrder("moves/batch", moves);
   }
 
   public CompletableFuture<Receipt> issue(SupplyRequest issue) {
@@ -117,7 +119,7 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   public CompletableFuture<List<ItemResult<Receipt>>> issue(List<SupplyRequest> issues) {
-    return batch("issues/batch", issues, RECEIPTS);
+    return inOrder("issues/batch", issues);
   }
 
   public CompletableFuture<Receipt> redeem(SupplyRequest redemption) {
@@ -125,7 +127,7 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   public CompletableFuture<List<ItemResult<Receipt>>> redeem(List<SupplyRequest> redemptions) {
-    return spendInOrder("redemptions/batch", redemptions);
+    return inOrder("redemptions/batch", redemptions);
   }
 
   /** Hold, release and priority, and listings of open instructions and locks. */
@@ -194,7 +196,10 @@ public final class LedgerClient implements AutoCloseable {
     return get(Session.Lane.LOOKUPS, "metrics/process", PROCESS);
   }
 
-  /** Succeeds once a replica has a leader, over the connection that writes will then use. */
+  /**
+   * Succeeds once a replica would take an instruction, over the connection that writes will then
+   * use.
+   */
   public CompletableFuture<Done> ready() {
     return get(Session.Lane.WRITES, "health", DONE);
   }
@@ -247,7 +252,7 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   /** These are booked or refused at once, so their order decides which of them get the funds. */
-  private CompletableFuture<List<ItemResult<Receipt>>> spendInOrder(String path, List<?> items) {
+  private CompletableFuture<List<ItemResult<Receipt>>> inOrder(String path, List<?> items) {
     return new BatchCall<Receipt>(session, path, items, RECEIPTS, Overload.RESEND_IN_ORDER).start();
   }
 

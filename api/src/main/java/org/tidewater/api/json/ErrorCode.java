@@ -76,9 +76,9 @@ public enum ErrorCode {
   }
 
   /**
-   * Whether every copy of a write must be refused, if one is refused with this. Any other code says
-   * nothing of a copy that went unanswered, which may have met other books, or may yet. Even the
-   * limits on a file differ, with the heaps of the replicas.
+   * Whether no copy of a write has acted or can, if one is refused with this: the books could never
+   * allow it, or the ledger remembers the refusal. Any other code says nothing of a copy that went
+   * unanswered. Even the limits on a file differ, with the heaps of the replicas.
    */
   public boolean isLasting() {
     return switch (this) {
@@ -87,7 +87,19 @@ public enum ErrorCode {
           INVALID_VALUE,
           NOT_FOUND,
           METHOD_NOT_ALLOWED,
+          UNKNOWN_REFERENCE,
           REFERENCE_CONFLICT,
+          TICKET_IN_USE,
+          UNKNOWN_ACCOUNT,
+          INSUFFICIENT_BALANCE,
+          AMOUNT_TOO_LARGE,
+          DEADLINE_TOO_NEAR,
+          DEADLINE_TOO_FAR,
+          UNKNOWN_CREDENTIAL,
+          CREDENTIAL_CONFLICT,
+          TOO_MANY_CREDENTIALS,
+          TOO_MANY_CHILDREN,
+          NOT_A_CHILD,
           NOT_A_LEAF,
           UNDER_A_LEAF,
           OMNIBUS_ACCOUNT,

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param credential its name, unless it is from the server's own file
  * @param account the sub-tree to which it is limited, absent for the whole ledger
  * @param lastEvent the number of its client's newest event
+ * @param lastRefusal what to send as {@code after_refusal}, to try a refused instruction again
  * @param clients those whose events it may read, its own among them
  * @param lastEvents the number of the newest event of each of those
  */
@@ -20,5 +21,6 @@ public record WhoAmI(
     CredentialRole role,
     @Nullable String account,
     long lastEvent,
+    long lastRefusal,
     List<String> clients,
     Map<String, Long> lastEvents) {}

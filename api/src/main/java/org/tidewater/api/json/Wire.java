@@ -50,8 +50,14 @@ public final class Wire {
   /** Likewise, how many may or may not take effect. */
   public static final String IN_DOUBT_HEADER = "tidewater-in-doubt";
 
-  /** In a write: an earlier copy went unanswered, so only a lasting refusal is to be called one. */
-  public static final String RESENT_HEADER = "tidewater-resent";
+  /** Likewise, how many of those that it did not take were only put off. */
+  public static final String PUT_OFF_HEADER = "tidewater-put-off";
+
+  /** With new instructions: {@link WhoAmI#lastRefusal}, as read before they were first sent. */
+  public static final String AFTER_REFUSAL = "after_refusal";
+
+  /** With a batch of moves, issues or redemptions: the reference that they wait for. */
+  public static final String AFTER = "after";
 
   /** With a page of advices: what to send as {@code after} for the next. */
   public static final String NEXT_HEADER = "tidewater-next";

@@ -129,6 +129,8 @@ public final class CredentialCommand {
         ApiError error = ApiException.errorOf(e);
         if (!again && error != null && error.code() != ErrorCode.UNKNOWN_OUTCOME) {
           Files.delete(pending);
+        } else if (error != null && error.code().isLasting()) {
+          note("A token that was refused stays so. To try with a new one, give --out a new file.");
         }
         throw e;
       }

@@ -29,8 +29,9 @@ public final class FollowCommand extends LedgerCommand {
     if (count < 1) {
       throw misuse("--count is at least 1");
     }
-    client.ready().join(); // A subscription would try a wrong address for ever, in silence.
-    long start = after != null ? after : client.credentials().whoAmI().join().lastEvent();
+    // A subscription would try a wrong address for ever, in silence.
+    long newest = client.credentials().whoAmI().join().lastEvent();
+    long start = after != null ? after : newest;
     AtomicLong printed = new AtomicLong();
     CompletableFuture<Void> enough = new CompletableFuture<>();
     try (Subscription subscription =

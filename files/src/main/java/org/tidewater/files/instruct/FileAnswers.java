@@ -53,6 +53,12 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
     return all.size() - accepted() - inDoubt();
   }
 
+  /** How many of the refused rows have had no answer, and are to be sent again. */
+  public int putOff() {
+    return count(verdict -> verdict instanceof RowVerdict.Refused row && row.error().retry())
+        - inDoubt();
+  }
+
   public int inDoubt() {
     return count(verdict -> verdict instanceof RowVerdict.Refused row && row.error().isInDoubt());
   }

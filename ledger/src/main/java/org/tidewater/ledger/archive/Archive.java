@@ -1,11 +1,17 @@
 package org.tidewater.ledger.archive;
 
+import static org.tidewater.ledger.tape.Series.LASTING;
+import static org.tidewater.ledger.tape.Series.OUTCOMES;
+import static org.tidewater.ledger.tape.Series.REGISTER;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -15,15 +21,18 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.RetentionClock;
+import org.tidewater.ledger.index.Filters;
+import org.tidewater.ledger.index.PageIndex;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Digests;
-import org.tidewater.ledger.tape.Compact;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
+import org.tidewater.ledger.tape.Tape;
 import org.tidewater.ledger.view.Events;
 import org.tidewater.ledger.view.Notices;
 import org.tidewater.ledger.view.Notices.Notice;
@@ -36,6 +45,14 @@ public final class Archive {
   /** So that a step is short even if each event lies on a page of its own. */
   private static final int BYTES_PER_STEP = 256 << 10;
 
+  /** A client's first event on each page is in the index, and then one in so many. */
+  private static final int EVENTS_PER_KEY = 16;
+
+  /** The part of the memory limit that the indexes' filters may take. */
+  private static final int FILTERS_SHARE = 16;
+
+  private static final long FILTERS_BYTES_WITH_NO_LIMIT = 64 << 20;
+
   private static final class Client {
     final ClientId id;
     final int number;
@@ -45,6 +62,7 @@ public final class Archive {
     long lastPage = -1;
 
     long firstOnLastPage;
+    long lastRefusal;
 
     Client(ClientId id, int number) {
       this.id = id;
@@ -53,13 +71,17 @@ public final class Archive {
   }
 
   private final Context context;
-  private final Keys keys;
+  private final Keys keys = new Keys();
   private final Map<ClientId, Client> clients = new LinkedHashMap<>();
   private final NewestOutcomes newest = new NewestOutcomes();
   private final Outcomes recent;
 
   /** Second copies, so that one far deadline does not keep all the outcomes after it. */
   private final Outcomes lasting;
+
+  private final Register register;
+  private final Filters filters = new Filters(this::mostFilterBytes);
+  private final List<PageIndex> indexes;
 
   /** Most ledgers have one busy client, and a trade asks for it six times. */
   private @Nullable Client lastClient;
@@ -76,32 +98,91 @@ public final class Archive {
 
   public Archive(Context context, Shelf shelf) {
     this.context = context;
-    this.keys = new Keys(context.salt());
     this.clock = new RetentionClock(context.limits().keepMillis());
     int pageBytes = context.limits().pageBytes();
     ByteWriter scratch = new ByteWriter();
-    recent = new Outcomes(Series.OUTCOMES, shelf, pageBytes, keys, clock, scratch);
-    lasting = new Outcomes(Series.LASTING, shelf, pageBytes, keys, clock, scratch);
+    Function<Series, Tape> tape = series -> new Tape(series, shelf, pageBytes);
+    Function<Series, PageIndex> index =
+        series -> new PageIndex(series, shelf, pageBytes, filters, keys::secret);
+    recent = new Outcomes(tape.apply(OUTCOMES), index.apply(OUTCOMES), clock, scratch);
+    lasting = new Outcomes(tape.apply(LASTING), index.apply(LASTING), clock, scratch);
+    register = new Register(tape.apply(REGISTER), index.apply(REGISTER), keys, scratch);
+    indexes = List.of(recent.index(), lasting.index(), register.index());
+  }
+
+  private long mostFilterBytes() {
+    Limits limits = context.limits();
+    return limits.memoryMib() == Limits.NO_MEMORY_LIMIT
+        ? FILTERS_BYTES_WITH_NO_LIMIT
+        : limits.memoryBytes() / FILTERS_SHARE;
+  }
+
+  /** Call it before anything is recorded. Only the first call's random bits are used. */
+  public void seed(long entropy) {
+    keys.seed(entropy, context.nowMillis());
   }
 
   /** Records an outcome as the client's next event. */
   public void add(ClientId id, Ending ending) {
     Client client = clientCalled(id);
     long nowMillis = context.nowMillis();
+    long before = client.events.last();
     long event = client.events.next(eventBase);
+    long digest = keys.ofReference(id, ending.reference());
     long toDeadlineMillis = Math.max(0, ending.deadlineMillis() - nowMillis);
     long forgetAfterMillis = clock.keptUntil(clock.millis() + toDeadlineMillis);
     if (toDeadlineMillis > context.limits().keepMillis()) {
-      lasting.add(client.number, event, ending, nowMillis, forgetAfterMillis);
+      long page = lasting.add(client.number, event, ending, nowMillis, forgetAfterMillis);
+      indexTrade(lasting, digest, ending.usedHash(), page);
       forgetAfterMillis = clock.keptUntil(clock.millis());
     }
     long page = recent.add(client.number, event, ending, nowMillis, forgetAfterMillis);
+    if (ending.hash() == null) {
+      register.addBooking(digest, client.number, event, ending, nowMillis);
+    } else {
+      indexTrade(recent, digest, ending.usedHash(), page);
+    }
+    indexEvent(client, event, event != before + 1, page);
+    newest.add(id, event, ending, nowMillis);
+    added++;
+  }
+
+  private void indexTrade(Outcomes outcomes, long digest, @Nullable HashLock used, long page) {
+    outcomes.index().add(digest, page);
+    if (used != null) {
+      outcomes.index().add(keys.ofHash(used), page);
+    }
+  }
+
+  private void indexEvent(Client client, long event, boolean jumped, long page) {
+    if (page != client.lastPage || jumped || event % EVENTS_PER_KEY == 0) {
+      recent.index().add(keys.ofEvent(client.number, event), page);
+    }
     if (page != client.lastPage) {
       client.lastPage = page;
       client.firstOnLastPage = event;
     }
-    newest.add(id, event, ending, nowMillis);
-    added++;
+  }
+
+  public void add(Subject subject, StoredRefusal refusal) {
+    seed(0);
+    register.add(subject, refusal);
+  }
+
+  public @Nullable StoredRefusal latestRefusal(Subject subject) {
+    return register.latestRefusal(subject);
+  }
+
+  /** Gives out a number above all that this client may have seen, even in books that were lost. */
+  public long numberRefusal(ClientId id) {
+    Client client = clientCalled(id);
+    client.lastRefusal = Math.max(client.lastRefusal, eventBase) + 1;
+    return client.lastRefusal;
+  }
+
+  public long lastRefusal(ClientId id) {
+    Client client = known(id);
+    return client == null ? 0 : client.lastRefusal;
   }
 
   /** Records a move, an issue or a redemption, and returns it as its client sees it. */
@@ -126,64 +207,65 @@ public final class Archive {
 
   /** Notes the keys under which an instruction is, or will be, indexed. */
   public void noteKeys(ClientId id, Reference reference, HashLock hash, Digests digests) {
-    Client client = known(id);
-    if (client != null) {
-      digests.add(keys.ofReference(client.number, reference));
-      digests.add(keys.ofHash(hash, false));
-    }
+    digests.add(keys.ofReference(id, reference));
+    digests.add(keys.ofHash(hash));
   }
 
   /** Starts the loads that looking for these keys will need, and forgets them. */
   public long touchAll(Digests digests) {
-    return recent.index().touch(digests, Integer.MAX_VALUE);
+    long sum = 0;
+    for (PageIndex index : indexes) {
+      sum += index.touchToFind(digests);
+    }
+    digests.clear();
+    return sum;
   }
 
   /** The same, for adding them. */
   public long touchNewest(Digests digests) {
-    return recent.index().touch(digests, 1);
+    long sum = recent.index().touchToAdd(digests);
+    digests.clear();
+    return sum;
   }
 
   public @Nullable Instruction find(ClientId id, Reference reference, Abridgement abridgement) {
+    return find(
+        id, reference, abridgement, Reference::equals, rest -> mayBeginWith(rest, reference));
+  }
+
+  public boolean holdsAnySpelling(ClientId id, Reference reference) {
+    return find(id, reference, Abridgement.BRIEF, Reference::readsAs, _ -> true) != null;
+  }
+
+  /** {@code likely} only saves decoding the records that are not wanted. */
+  private @Nullable Instruction find(
+      ClientId id,
+      Reference reference,
+      Abridgement abridgement,
+      BiPredicate<Reference, Reference> same,
+      Predicate<ByteReader> likely) {
     Client client = known(id);
     if (client == null) {
       return null;
     }
-    long digest = keys.ofReference(client.number, reference);
-    if (!recent.index().mayHold(digest) && !lasting.index().mayHold(digest)) {
-      return null;
-    }
-    ByteWriter text = new ByteWriter();
-    Compact.writeText(reference.value(), text);
-    byte[] wanted = text.toArray();
-    StoredOutcome found =
-        find(
-            digest,
-            (its, _, rest) -> its == client.number && beginsWith(rest, wanted),
-            abridgement,
-            outcome ->
-                outcome.client() == client.number
-                    && outcome.instruction().reference().equals(reference));
+    long digest = keys.ofReference(id, reference);
+    StoredOutcome.Filter filter = (its, _, rest) -> its == client.number && likely.test(rest);
+    Predicate<StoredOutcome> confirmed =
+        outcome ->
+            outcome.client() == client.number
+                && same.test(outcome.instruction().reference(), reference);
+    StoredOutcome found = findTrade(digest, filter, abridgement, confirmed);
+    found = found != null ? found : register.findBooking(digest, filter, confirmed);
     return found == null ? null : found.instruction();
   }
 
-  public boolean holdsAnySpelling(ClientId id, Reference reference) {
-    Client client = known(id);
-    return client != null
-        && find(
-                keys.ofReference(client.number, reference),
-                (its, _, _) -> its == client.number,
-                Abridgement.BRIEF,
-                outcome ->
-                    outcome.client() == client.number
-                        && outcome.instruction().reference().readsAs(reference))
-            != null;
-  }
-
-  private static boolean beginsWith(ByteReader record, byte[] bytes) {
-    boolean same = record.remaining() >= bytes.length;
-    // References mostly differ at their ends.
-    for (int i = bytes.length - 1; same && i >= 0; i--) {
-      same = (byte) record.peekByte(i) == bytes[i];
+  /** Compares only as far as a reference is ASCII, where each character is one byte. */
+  private static boolean mayBeginWith(ByteReader record, Reference reference) {
+    String text = reference.value();
+    int first = record.peekByte(0) > Byte.MAX_VALUE ? 2 : 1;
+    boolean same = record.remaining() >= first + text.length();
+    for (int i = 0; same && i < text.length() && text.charAt(i) <= Byte.MAX_VALUE; i++) {
+      same = record.peekByte(first + i) == text.charAt(i);
     }
     return same;
   }
@@ -203,8 +285,8 @@ public final class Archive {
   }
 
   private boolean hasPlayed(IntPredicate byClient, HashLock hash, boolean holdsSecret) {
-    return find(
-            keys.ofHash(hash, holdsSecret),
+    return findTrade(
+            keys.ofHash(hash),
             (its, _, _) -> byClient.test(its),
             Abridgement.BRIEF,
             outcome ->
@@ -214,7 +296,7 @@ public final class Archive {
         != null;
   }
 
-  private @Nullable StoredOutcome find(
+  private @Nullable StoredOutcome findTrade(
       long digest,
       StoredOutcome.Filter filter,
       Abridgement abridgement,
@@ -276,18 +358,30 @@ public final class Archive {
   }
 
   private List<StoredOutcome> eventsFrom(Client client, long first) {
-    return first >= client.firstOnLastPage
-        ? recent.eventsOnPage(client.lastPage, client.number, first)
-        : recent.eventsFrom(client.number, first);
+    if (first >= client.firstOnLastPage) {
+      return recent.eventsOnPage(client.lastPage, client.number, first);
+    }
+    List<StoredOutcome> run = null;
+    for (long event = first; run == null && event >= first - first % EVENTS_PER_KEY; event--) {
+      run =
+          recent
+              .index()
+              .find(
+                  keys.ofEvent(client.number, event),
+                  page -> {
+                    List<StoredOutcome> found = recent.eventsOnPage(page, client.number, first);
+                    return found.isEmpty() ? null : found;
+                  });
+    }
+    return run == null ? List.of() : run;
   }
 
-  /** Of the index, which has two or three keys for each outcome. */
-  public long indexBytes() {
-    return 12 * (recent.weight() + lasting.weight());
-  }
-
-  public long directBytes() {
-    return recent.index().reservedBytes() + lasting.index().reservedBytes();
+  /** Of the indexes. It stops growing once the filters have their share. */
+  public long heapBytes() {
+    return filters.heapBytes()
+        + recent.index().heapBytes()
+        + lasting.index().heapBytes()
+        + register.index().heapBytes();
   }
 
   public long added() {
@@ -318,6 +412,11 @@ public final class Archive {
     return recent.trim() + lasting.trim();
   }
 
+  /** What {@link #trim} would return. */
+  public long keptWeight() {
+    return recent.keptWeight() + lasting.keptWeight();
+  }
+
   /**
    * The time for which a backup lay unused does not count against its references. Clients send
    * again whatever may have been lost, and one that survived would otherwise be booked twice.
@@ -326,12 +425,62 @@ public final class Archive {
     resuming = true;
   }
 
+  /** The indexes' come first, since a merge soon discards them, and a copy goes in this order. */
   public List<Extent> extents() {
-    return List.of(recent.extent(), lasting.extent());
+    List<Extent> all = new ArrayList<>();
+    indexes.forEach(index -> all.addAll(index.extents()));
+    all.addAll(List.of(recent.extent(), lasting.extent(), register.extent()));
+    return all;
+  }
+
+  private void writeIndexes(ByteWriter out) {
+    keys.write(out.writeBoolean(true));
+    register.write(out);
+    indexes.forEach(index -> index.write(out));
+    clients.values().forEach(client -> out.writeLong(client.lastRefusal));
+  }
+
+  private void restoreIndexes(ByteReader in) {
+    if (!in.readBoolean()) {
+      buildIndexes(in.readLong());
+      return;
+    }
+    keys.restore(in);
+    register.restore(in);
+    indexes.forEach(index -> index.restore(in));
+    clients.values().forEach(client -> client.lastRefusal = in.readLong());
+  }
+
+  /** For books of a release that stored no index. It reads all the outcomes that they keep. */
+  private void buildIndexes(long entropy) {
+    seed(entropy);
+    List<Client> byNumber = List.copyOf(clients.values());
+    long[] lastEvents = new long[byNumber.size()];
+    lasting.forEach((outcome, page) ->
+        indexTrade(lasting, digestOf(outcome, byNumber), outcome.usedHash(), page));
+    recent.forEach((outcome, page) -> {
+      Instruction done = outcome.instruction();
+      long digest = digestOf(outcome, byNumber);
+      if (done.hash() == null) {
+        Ending ending = Ending.local(done.reference(), done.order());
+        register.addBooking(digest, outcome.client(), done.event(), ending, done.finishedMillis());
+      } else {
+        indexTrade(recent, digest, outcome.usedHash(), page);
+      }
+      boolean jumped = done.event() != lastEvents[outcome.client()] + 1;
+      indexEvent(byNumber.get(outcome.client()), done.event(), jumped, page);
+      lastEvents[outcome.client()] = done.event();
+    });
+  }
+
+  private long digestOf(StoredOutcome outcome, List<Client> byNumber) {
+    return keys.ofReference(byNumber.get(outcome.client()).id, outcome.instruction().reference());
   }
 
   public List<Section> sections() {
-    return List.of(Section.flat("archive", this::write, this::restore));
+    return List.of(
+        Section.flat("archive", this::write, this::restore),
+        Section.flat("indexes", this::writeIndexes, this::restoreIndexes));
   }
 
   private void write(ByteWriter out) {

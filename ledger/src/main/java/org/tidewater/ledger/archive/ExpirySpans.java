@@ -52,6 +52,18 @@ final class ExpirySpans {
     return latestMillis;
   }
 
+  /** What would remain if it expired now. */
+  long weightAt(long nowMillis) {
+    long left = weight;
+    for (Span span : spans) {
+      if (span.forgetAfterMillis >= nowMillis) {
+        break;
+      }
+      left -= span.weight;
+    }
+    return left;
+  }
+
   long weight() {
     return weight;
   }

@@ -3,21 +3,18 @@ package org.tidewater.ledger.archive;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Abridgement;
-import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.context.RetentionClock;
+import org.tidewater.ledger.index.PageIndex;
 import org.tidewater.ledger.tape.Extent;
-import org.tidewater.ledger.tape.Series;
-import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.tape.Tape;
 import org.tidewater.ledger.tape.TapeReader;
-import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -30,34 +27,17 @@ final class Outcomes {
   /** The blocks last found, since each lies on many pages and requests for one come in runs. */
   private final SequencedMap<Place, StoredOutcome> briefBlocks = new LinkedHashMap<>();
 
-  /** No record is shorter, which bounds how many can start on one page. */
-  private static final int LEAST_RECORD_BYTES = 14;
-
   private final Tape tape;
-  private final Keys keys;
+  private final PageIndex index;
   private final RetentionClock clock;
   private final ByteWriter scratch;
-  private final int mostPerPage;
   private final ExpirySpans spans = new ExpirySpans();
-  private final PageIndex index = new PageIndex();
 
-  /** Only a client's first event on each page is indexed, and these have theirs on the newest. */
-  private final BitSet clientsOnPage = new BitSet();
-
-  private long newestPage;
-
-  Outcomes(
-      Series series,
-      Shelf shelf,
-      int pageBytes,
-      Keys keys,
-      RetentionClock clock,
-      ByteWriter scratch) {
+  Outcomes(Tape tape, PageIndex index, RetentionClock clock, ByteWriter scratch) {
+    this.tape = tape;
+    this.index = index;
     this.clock = clock;
-    this.tape = new Tape(series, shelf, pageBytes);
-    this.keys = keys;
     this.scratch = scratch;
-    this.mostPerPage = pageBytes / LEAST_RECORD_BYTES;
   }
 
   /** Returns the page on which it starts. It is forgotten by the retention clock. */
@@ -66,27 +46,7 @@ final class Outcomes {
     StoredOutcome.write(client, event, ending, nowMillis, scratch);
     long page = tape.append(scratch);
     spans.add(tape.end(), ending.weight(), clock.millis(), forgetAfterMillis);
-    indexEvent(client, event, ending.reference(), page);
-    indexHash(ending.usedHash(), ending.heldSecret(), page);
     return page;
-  }
-
-  private void indexEvent(int client, long event, Reference reference, long page) {
-    index.add(keys.ofReference(client, reference), page);
-    if (page != newestPage) {
-      newestPage = page;
-      clientsOnPage.clear();
-    }
-    if (!clientsOnPage.get(client)) {
-      clientsOnPage.set(client);
-      index.add(keys.ofEvent(client, event), page);
-    }
-  }
-
-  private void indexHash(@Nullable HashLock hash, boolean heldSecret, long page) {
-    if (hash != null) {
-      index.add(keys.ofHash(hash, heldSecret), page);
-    }
   }
 
   /**
@@ -126,24 +86,7 @@ final class Outcomes {
     return found;
   }
 
-  /** A client's events from this one to the end of its page; none if this one is not kept. */
-  List<StoredOutcome> eventsFrom(int client, long first) {
-    for (long event = first; event > Math.max(0, first - mostPerPage); event--) {
-      List<StoredOutcome> run =
-          index.find(
-              keys.ofEvent(client, event),
-              page -> {
-                List<StoredOutcome> found = eventsOnPage(page, client, first);
-                return found.isEmpty() ? null : found;
-              });
-      if (run != null) {
-        return run;
-      }
-    }
-    return List.of();
-  }
-
-  /** The same, if that event is on this page. */
+  /** A client's events from this one to the end of its page; none unless it is on this page. */
   List<StoredOutcome> eventsOnPage(long page, int client, long first) {
     List<StoredOutcome> run =
         onPage(page, (its, event, _) -> its == client && event >= first, Abridgement.NONE);
@@ -179,8 +122,9 @@ final class Outcomes {
     return spans.weight() > 0 && spans.latestMillis() >= clock.surelyPassedMillis();
   }
 
-  long weight() {
-    return spans.weight();
+  /** What {@link #trim} would return. */
+  long keptWeight() {
+    return spans.weightAt(clock.surelyPassedMillis());
   }
 
   PageIndex index() {
@@ -196,17 +140,18 @@ final class Outcomes {
     spans.write(out);
   }
 
-  /** Reads every page that is kept, which also proves them sound. */
   void restore(ByteReader in) {
     tape.restore(in);
     spans.restore(in);
+  }
+
+  /** Reads all that is kept, in order, and gives each with the page on which it starts. */
+  void forEach(ObjLongConsumer<StoredOutcome> action) {
     for (TapeReader records = tape.readAll(); records.hasNext(); ) {
       long page = records.nextPage();
-      StoredOutcome outcome =
-          requireNonNull(StoredOutcome.read(records.next(), (_, _, _) -> true, Abridgement.BRIEF));
-      indexEvent(
-          outcome.client(), outcome.instruction().event(), outcome.instruction().reference(), page);
-      indexHash(outcome.usedHash(), outcome.heldSecret(), page);
+      action.accept(
+          requireNonNull(StoredOutcome.read(records.next(), (_, _, _) -> true, Abridgement.BRIEF)),
+          page);
     }
   }
 }

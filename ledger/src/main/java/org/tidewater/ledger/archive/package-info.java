@@ -1,6 +1,6 @@
 /**
- * Finished instructions, kept for look-up, idempotency and each client's events. They are on tapes,
- * and only a few bytes of index for each are in memory, outside the heap.
+ * Finished instructions and refusals, kept for look-up, idempotency and each client's events. They
+ * and their indexes are on disk.
  */
 @NullMarked
 package org.tidewater.ledger.archive;

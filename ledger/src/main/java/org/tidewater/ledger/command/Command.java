@@ -20,7 +20,7 @@ public sealed interface Command {
           Access,
           Command.Open,
           Command.Instruct,
-          Command.Resent,
+          Command.InOrder,
           Command.Admit,
           Command.RaiseLimit,
           Command.RequireTotals,
@@ -37,6 +37,8 @@ public sealed interface Command {
    * @param entropy freshly drawn for a trade or a transfer, and unlike the secret never revealed
    * @param tag freshly drawn for an order that {@link Order.Settle#mayBid}, which otherwise waits
    *     for READY
+   * @param afterRefusal its client's latest refusal when it was sent, or 0. It may take a reference
+   *     that only those up to this one have used
    */
   record Instruct(
       ClientId client,
@@ -44,8 +46,20 @@ public sealed interface Command {
       Order order,
       @Nullable Secret secret,
       long entropy,
-      Tag tag)
+      Tag tag,
+      long afterRefusal)
       implements Request {
+    /** One that does not follow a refusal. */
+    public Instruct(
+        ClientId client,
+        Reference reference,
+        Order order,
+        @Nullable Secret secret,
+        long entropy,
+        Tag tag) {
+      this(client, reference, order, secret, entropy, tag, 0);
+    }
+
     /** One that makes no bid. */
     public Instruct(
         ClientId client, Reference reference, Order order, @Nullable Secret secret, long entropy) {
@@ -58,8 +72,13 @@ public sealed interface Command {
     }
   }
 
-  /** So many moves follow it in its entry, and an earlier copy of them went unanswered. */
-  record Resent(int moves) implements Request {}
+  /**
+   * So many moves, issues or redemptions follow it in its entry. None is judged until all before it
+   * have their answers.
+   *
+   * @param after the client's reference that is before them all, if any is
+   */
+  record InOrder(int items, ClientId client, @Nullable Reference after) implements Request {}
 
   /** Ends an instruction now if it holds no lock, and otherwise if its attempt fails. */
   record Cancel(ClientId client, Reference reference) implements Control {}

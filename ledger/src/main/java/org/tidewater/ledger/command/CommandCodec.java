@@ -15,6 +15,7 @@ public final class CommandCodec {
   private static final int ACCESS = 50;
 
   private static final int TAGGED = 9;
+  private static final int AFTER_REFUSAL = 12;
 
   private CommandCodec() {}
 
@@ -22,7 +23,7 @@ public final class CommandCodec {
     switch (command) {
       case Command.Open open -> open.account().write(out.writeByte(1));
       case Command.Instruct instruct -> {
-        int form = instruct.tag().isPresent() ? TAGGED : instruct.entropy() == 0 ? 2 : 8;
+        int form = formOf(instruct);
         instruct.client().write(out.writeByte(form));
         instruct.reference().write(out);
         OrderCodec.write(instruct.order(), out);
@@ -30,11 +31,17 @@ public final class CommandCodec {
         if (form != 2) {
           out.writeLong(instruct.entropy());
         }
-        if (form == TAGGED) {
+        if (form >= TAGGED) {
           instruct.tag().write(out);
         }
+        if (form == AFTER_REFUSAL) {
+          out.writeLong(instruct.afterRefusal());
+        }
       }
-      case Command.Resent resent -> out.writeByte(10).writeInt(resent.moves());
+      case Command.InOrder list -> {
+        list.client().write(out.writeByte(11).writeInt(list.items()));
+        out.writeNullable(list.after(), Reference::write);
+      }
       case Control control -> ControlCodec.write(control, out.writeByte(3));
       case Access access -> AccessCodec.write(access, out.writeByte(ACCESS));
       case Command.ClearAlarms clear -> clear.revision().write(out.writeByte(4));
@@ -70,6 +77,14 @@ public final class CommandCodec {
     }
   }
 
+  /** Each form has one more field than the last. */
+  private static int formOf(Command.Instruct instruct) {
+    if (instruct.afterRefusal() != 0) {
+      return AFTER_REFUSAL;
+    }
+    return instruct.tag().isPresent() ? TAGGED : instruct.entropy() == 0 ? 2 : 8;
+  }
+
   /** Throws {@link MalformedException} for anything but a valid command. */
   public static Command read(ByteReader in) {
     return in.read(from -> decode(from.readByte(), from));
@@ -84,15 +99,17 @@ public final class CommandCodec {
   private static Command decode(int tag, ByteReader in) {
     return switch (tag) {
       case 1 -> new Command.Open(AccountPath.read(in));
-      case 2, 8, TAGGED ->
+      case 2, 8, TAGGED, AFTER_REFUSAL ->
           new Command.Instruct(
               ClientId.read(in),
               Reference.read(in),
               OrderCodec.read(in),
               in.readNullable(Secret::read),
               tag == 2 ? 0 : in.readLong(),
-              tag == TAGGED ? Tag.read(in) : Tag.NONE);
-      case 10 -> new Command.Resent(in.readInt());
+              tag >= TAGGED ? Tag.read(in) : Tag.NONE,
+              tag == AFTER_REFUSAL ? in.readLong() : 0);
+      case 11 ->
+          new Command.InOrder(in.readInt(), ClientId.read(in), in.readNullable(Reference::read));
       case 3 -> ControlCodec.read(in);
       case ACCESS -> AccessCodec.read(in);
       case 4 -> new Command.ClearAlarms(Revision.read(in));

@@ -1,6 +1,6 @@
 package org.tidewater.ledger.command;
 
-/** Why a request changed nothing. */
+/** Why a request changed nothing. Ledgers store these names, and those of {@link Field}. */
 public enum Refusal {
   UNKNOWN_ACCOUNT("no such account is open"),
   NOT_A_LEAF("the account has sub-accounts, and only leaves hold"),
@@ -64,6 +64,17 @@ public enum Refusal {
       "the ticket is from a party of another name; one that gives no party goes by its ledger's name"),
   OTHER_TAKER(
       "the ticket names another counterparty than this side, which goes by its party, or else by its ledger's name"),
+  REFERENCE_REFUSED(
+      "this reference was used up when a different request was refused under it; use a new one, or for an instruction send after_refusal"),
+  REFERENCE_CONTROLLED(
+      "this reference was used up by a cancel, a hold, a release or a priority that came before any instruction"),
+  CONTROLLED_TOO_SOON(
+      "this client sent a control before the instruction came, and this one may be a late copy of that; use a credential of another client"),
+  /** Worth retrying. */
+  OUT_OF_TURN("one that is ahead of it in its list has no answer yet; send them again in order"),
+  /** Worth retrying. */
+  HISTORY_FULL(
+      "this ledger holds as many open and finished instructions as it may, until old ones pass their keeping time or an operator raises kept_instructions"),
   /** Worth retrying. */
   MEMORY_FULL(
       "this ledger is at its memory limit, until open work ends or an operator raises memory_mib, or the heap of a process that is short");
@@ -76,5 +87,37 @@ public enum Refusal {
 
   public String explanation() {
     return explanation;
+  }
+
+  /** Whether it is no answer to the request, which may be sent again as it is. */
+  public boolean putsOff() {
+    return switch (this) {
+      case OVERLOADED, MEMORY_FULL, HISTORY_FULL, OUT_OF_TURN, DRAINING, WITHHELD, FROZEN -> true;
+      default -> false;
+    };
+  }
+
+  /**
+   * Whether the ledger remembers it, so that no copy of the request can act. An instruction's is
+   * not needed if every copy must be refused anyway. Any other order has one answer for good.
+   */
+  public boolean usesUpReferenceOf(Order order) {
+    return switch (this) {
+      case REVOKED, FORBIDDEN, OUTSIDE_SUBTREE, UNCLEAR_REFERENCE, BAD_SECRET -> false;
+      case NOT_A_LEAF,
+          UNDER_A_LEAF,
+          OMNIBUS_ACCOUNT,
+          ASSET_NOT_HELD_HERE,
+          NOT_INTERNAL,
+          TICKET_REQUIRED,
+          TICKET_UNEXPECTED,
+          TICKET_MISMATCH,
+          OTHER_DAY,
+          OTHER_ISSUER,
+          OTHER_TAKER,
+          OWN_TICKET ->
+          !(order instanceof Order.Settle);
+      default -> !putsOff();
+    };
   }
 }

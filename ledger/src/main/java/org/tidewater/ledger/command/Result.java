@@ -19,10 +19,20 @@ public sealed interface Result {
    * Nothing changed.
    *
    * @param allocation which of a block's accounts is at fault, from 0
+   * @param repeated whether it is the answer that an earlier copy got, and may no longer be so
    */
-  record Refused(Refusal reason, Field field, OptionalInt allocation) implements Result {
+  record Refused(Refusal reason, Field field, OptionalInt allocation, boolean repeated)
+      implements Result {
+    public Refused(Refusal reason, Field field, OptionalInt allocation) {
+      this(reason, field, allocation, false);
+    }
+
     public Refused(Refusal reason, Field field) {
       this(reason, field, OptionalInt.empty());
+    }
+
+    public Refused again() {
+      return new Refused(reason, field, allocation, true);
     }
 
     /** Names the allocation only if the leg is a block. */

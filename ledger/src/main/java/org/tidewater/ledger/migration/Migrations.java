@@ -3,6 +3,8 @@ package org.tidewater.ledger.migration;
 import java.util.List;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.section.StoredSections;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.Sha256;
 
 /** Brings the books of an earlier release up to today's sections. */
 public final class Migrations {
@@ -14,6 +16,17 @@ public final class Migrations {
    */
   public static StoredSections open(int version, List<byte[]> chunks, LedgerConfig config) {
     StoredSections sections = UntaggedBooks.split(version, chunks, config);
+    askForIndexes(sections);
     return sections;
+  }
+
+  /**
+   * They stored no index, so the archive must build one. Its secret has to be the same at every
+   * replica, and no client knows all of the newest outcomes.
+   */
+  private static void askForIndexes(StoredSections sections) {
+    ByteReader archive = sections.read("archive");
+    byte[] digest = Sha256.newDigest().digest(archive.readRaw(archive.remaining()));
+    sections.put("indexes", out -> out.writeBoolean(false).writeRaw(digest, 0, Long.BYTES));
   }
 }

@@ -4,7 +4,8 @@ import org.tidewater.protocol.value.HashLock;
 
 /**
  * Spreads keys over an index. Clients and neighbours choose the keys, so each replica is given a
- * secret of its own, and they cannot make them collide. It decides only where things lie in memory.
+ * secret of its own, and they cannot make them collide. The indexes on disk hold its results, with
+ * a secret that the replicas share, so they must never change.
  */
 public record Salt(long secret) {
   /** For a ledger that takes no keys from outside. */

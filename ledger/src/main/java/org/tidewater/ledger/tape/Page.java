@@ -47,6 +47,13 @@ public final class Page {
     return Arrays.copyOfRange(page, LINK_AT, FIRST_RECORD_AT);
   }
 
+  /** A page of an index, which no chain links to another. */
+  public static byte[] blank(long number, int pageBytes) {
+    byte[] page = new byte[pageBytes];
+    begin(page, number, link(page));
+    return page;
+  }
+
   static byte[] first() {
     byte[] page = new byte[HEADER_BYTES];
     begin(page, 0, link(page));

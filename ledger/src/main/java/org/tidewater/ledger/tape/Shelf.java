@@ -1,5 +1,8 @@
 package org.tidewater.ledger.tape;
 
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * Where a ledger's sealed pages are. What a page holds depends only on the log, so reading one is
  * as deterministic as reading a field. Its keeper makes the pages that a snapshot names durable
@@ -15,4 +18,17 @@ public interface Shelf {
    * @throws PageLostException if it is damaged, or has been discarded
    */
   byte[] read(Series series, long page);
+
+  /**
+   * Reads a few bytes of a sealed page, on the thread that writes. They may be damaged, or all
+   * zeros if the page is gone, so they must carry their own checksum.
+   */
+  default byte[] readUnchecked(Series series, long page, int offset, int length) {
+    return Arrays.copyOfRange(read(series, page), offset, offset + length);
+  }
+
+  /** Keeps these pages, which a later snapshot may let go, until any thread runs the result. */
+  default Runnable hold(List<Extent> pages) {
+    return () -> {};
+  }
 }

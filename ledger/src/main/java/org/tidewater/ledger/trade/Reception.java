@@ -2,7 +2,6 @@ package org.tidewater.ledger.trade;
 
 import static java.util.Objects.requireNonNull;
 
-import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.AccessCheck;
 import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.archive.Subject;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.ResolvedLeg;
@@ -20,6 +20,7 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
@@ -27,6 +28,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Shortage;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.operate.Restrictions;
 import org.tidewater.ledger.operate.Roster;
@@ -34,7 +36,7 @@ import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
 
-/** Takes clients' requests. A reference is carried out once, however often it is sent. */
+/** Takes clients' requests. A reference is carried out at most once, however often it is sent. */
 public final class Reception {
   private static final Result CONFLICT =
       new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
@@ -48,6 +50,13 @@ public final class Reception {
   private final Vetting vetting;
   private final Restrictions restrictions;
   private final Roster roster;
+  private final PastRefusals refusals;
+
+  /** How many items of a {@link Command.InOrder} list are still to come in this entry. */
+  private int listed;
+
+  /** Whether they must wait, because one that is ahead of them has no answer. */
+  private boolean outOfTurn;
 
   public Reception(
       Context context,
@@ -62,33 +71,38 @@ public final class Reception {
     this.book = book;
     this.parties = parties;
     this.archive = archive;
+    this.refusals = new PastRefusals(archive);
     this.credentials = new Credentials(context, this::hasInstructed);
     this.accessCheck = new AccessCheck(credentials, this::lookUpBriefly);
     this.vetting = new Vetting(context, book, parties, archive, credentials);
   }
 
   public Result serve(Command.Request request) {
-    return serve(request, Subtree.WHOLE);
+    boolean inList = listed > 0;
+    listed -= inList ? 1 : 0;
+    outOfTurn &= inList;
+    Result result = serve(request, null);
+    outOfTurn |= inList && result instanceof Result.Refused refused && refused.reason().putsOff();
+    return result;
   }
 
-  private Result serve(Command.Request request, Subtree sender) {
+  /** No list runs on into the next entry, so no snapshot need hold one. */
+  public void endEntry() {
+    listed = 0;
+  }
+
+  /** {@code signer} is null for a credential from the server's own file. */
+  private Result serve(Command.Request request, @Nullable Grant signer) {
     return switch (request) {
       case Command.Open open -> open(open.account());
       case Command.Instruct instruct -> instruct(instruct);
-      case Command.Resent _ -> Result.DONE;
-      case Command.Admit admit -> roster.admit(admit.child());
-      case Control control -> control(control, sender);
-      case Access.Issue issue -> credentials.issue(issue.grant());
+      case Command.InOrder list -> begin(list);
+      case Command.Admit admit -> admit(admit.child());
+      case Control control -> control(control, signer);
+      case Access.Issue issue -> issue(issue.grant());
       case Access.Revoke revoke -> credentials.revoke(revoke);
-      case Access.Signed signed -> {
-        Result.Refused refused = accessCheck.check(signed);
-        yield refused != null
-            ? refused
-            : serve(
-                signed.request(),
-                requireNonNull(credentials.find(signed.signer())).grant().subtree());
-      }
-      case Command.Restrict restrict -> restrictions.change(restrict);
+      case Access.Signed signed -> serveSigned(signed);
+      case Command.Restrict restrict -> restrict(restrict);
       case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
       case Command.Squeeze squeeze -> squeeze(squeeze.shortage());
       case Command.RequireTotals rule -> context.requireTotals(rule.required(), rule.revision());
@@ -96,34 +110,58 @@ public final class Reception {
     };
   }
 
-  private Result squeeze(Shortage shortage) {
-    // An idle ledger's old outcomes would otherwise keep the room that its busy neighbours need.
-    var _ = archive.trim();
-    context.memory().squeeze(shortage);
+  private Result serveSigned(Access.Signed signed) {
+    Result.Refused refused = accessCheck.check(signed);
+    if (refused != null && refused.reason() != Refusal.UNKNOWN_REFERENCE) {
+      return refused;
+    }
+    Grant signer = requireNonNull(credentials.find(signed.signer())).grant();
+    return refused != null && signed.request() instanceof Control control
+        ? unknown(control, signer.client())
+        : serve(signed.request(), signer);
+  }
+
+  private Result begin(Command.InOrder list) {
+    Reference after = list.after();
+    listed = list.items();
+    outOfTurn =
+        after != null
+            && lookUpBriefly(list.client(), after) == null
+            && refusals.binding(Subject.reference(list.client(), after)) == null;
     return Result.DONE;
   }
 
-  public ResentMoves expectAgain(List<Command> batch) {
-    return new ResentMoves(
-        batch,
-        move -> {
-          Instruction earlier = lookUpBriefly(move.client(), move.reference());
-          return earlier != null && earlier.order().equals(move.order()) ? earlier.event() : 0;
-        });
+  private Result issue(Grant grant) {
+    Subject subject = Subject.grant(grant);
+    Result.Refused earlier = refusals.binding(subject);
+    Result result = earlier != null ? earlier.again() : credentials.issue(grant);
+    if (result instanceof Result.Refused refused) {
+      refusals.keep(subject, refused);
+    }
+    return result;
   }
 
-  /** Serves a move as if its source lacked so many units. */
-  public Result serveWithout(Command.Request request, BigInteger units) {
-    boolean needsThem =
-        rehearse(request, context.nowMillis()) instanceof Result.Done
-            && Access.unsigned(request) instanceof Command.Instruct instruct
-            && instruct.order() instanceof Order.Move(var from, _, var leg)
-            && BigInteger.valueOf(book.get(from).available(leg.asset()) - leg.amount().units())
-                    .compareTo(units)
-                < 0;
-    return needsThem
-        ? new Result.Refused(Refusal.INSUFFICIENT_BALANCE, Field.AMOUNT)
-        : serve(request);
+  private Result restrict(Command.Restrict request) {
+    Result result = restrictions.change(request);
+    if (result instanceof Result.Refused refused && refused.reason() == Refusal.NOT_A_CHILD) {
+      refusals.keep(Subject.child(requireNonNull(request.child())), refused);
+    }
+    return result;
+  }
+
+  /** A suspension that was refused before its child joined must find its revision overtaken. */
+  private Result admit(Newcomer child) {
+    int before = roster.joined().size();
+    Result result = roster.admit(child);
+    if (roster.joined().size() > before && refusals.binding(Subject.child(child.name())) != null) {
+      context.closures().set(child.name(), false);
+    }
+    return result;
+  }
+
+  private Result squeeze(Shortage shortage) {
+    context.memory().squeeze(shortage);
+    return Result.DONE;
   }
 
   private Result open(AccountPath account) {
@@ -212,25 +250,48 @@ public final class Reception {
         || archive.holdsAnySpelling(request.client(), request.reference())) {
       return new Result.Refused(Refusal.TWIN_REFERENCE, Field.REFERENCE);
     }
+    Result.Refused bound = refusals.binding(request);
+    Refusal stop = whyStopped();
+    return bound != null || stop == null ? bound : new Result.Refused(stop, Field.NONE);
+  }
+
+  /** Why it would refuse every new instruction, or null if it would not. */
+  public @Nullable Refusal whyClosed() {
+    Refusal stop = whyStopped();
+    return stop != null ? stop : whyFull(archive.keptWeight());
+  }
+
+  private @Nullable Refusal whyStopped() {
     if (context.isFrozen()) {
-      return new Result.Refused(Refusal.FROZEN, Field.NONE);
+      return Refusal.FROZEN;
     }
-    if (context.closures().isDraining()) {
-      return new Result.Refused(Refusal.DRAINING, Field.NONE);
+    return context.closures().isDraining() ? Refusal.DRAINING : null;
+  }
+
+  private @Nullable Refusal whyFull(long keptWeight) {
+    if (keptWeight + parties.weight() >= context.limits().keptInstructions()) {
+      return Refusal.HISTORY_FULL;
     }
-    return null;
+    return context.memory().hasRoomForInstruction() ? null : Refusal.MEMORY_FULL;
   }
 
   private Result instruct(Command.Instruct request) {
+    archive.seed(request.entropy());
+    Result result = judge(request);
+    if (result instanceof Result.Refused refused) {
+      refusals.note(request, refused);
+    }
+    return result;
+  }
+
+  private Result judge(Command.Instruct request) {
     Result answer = answerUnvetted(request);
     if (answer != null) {
       return answer;
     }
-    if (archive.trim() + parties.weight() >= context.limits().keptInstructions()) {
-      return new Result.Refused(Refusal.OVERLOADED, Field.NONE);
-    }
-    if (!context.memory().hasRoomForInstruction()) {
-      return new Result.Refused(Refusal.MEMORY_FULL, Field.NONE);
+    Refusal full = whyFull(archive.trim());
+    if (full != null || outOfTurn) {
+      return new Result.Refused(full != null ? full : Refusal.OUT_OF_TURN, Field.NONE);
     }
     HashLock drawn = hashOfSecret(request);
     Optional<Result.Refused> refused =
@@ -286,7 +347,13 @@ public final class Reception {
     return archive.addDone(request.client(), request.reference(), request.order());
   }
 
-  private Result control(Control request, Subtree sender) {
+  private Result control(Control request, @Nullable Grant signer) {
+    ClientId client = signer == null ? request.client() : signer.client();
+    Result.Refused bound = refusals.binding(request, client);
+    if (bound != null) {
+      return bound;
+    }
+    Subtree sender = signer == null ? Subtree.WHOLE : signer.subtree();
     PartyRow row = parties.table().find(request.client(), request.reference());
     if (row != null) {
       Party party = parties.party(row);
@@ -305,9 +372,12 @@ public final class Reception {
       context.runErrands();
     }
     Instruction state = lookUpBriefly(request.client(), request.reference());
-    return state == null
-        ? new Result.Refused(Refusal.UNKNOWN_REFERENCE, Field.REFERENCE)
-        : new Result.Accepted(state, false);
+    return state == null ? unknown(request, client) : new Result.Accepted(state, false);
+  }
+
+  private Result unknown(Control control, ClientId sender) {
+    refusals.noteUnknown(control, sender);
+    return new Result.Refused(Refusal.UNKNOWN_REFERENCE, Field.REFERENCE);
   }
 
   /**

@@ -77,7 +77,15 @@ public record Backup(Heading heading, Enclosures enclosures, Snapshot state, She
 
   /** The heading, the enclosures, the state, an empty block, and the pages. Call it once. */
   public void writeTo(OutputStream out) throws IOException {
-    Blocks.Writer blocks = new Blocks.Writer(out);
+    Runnable release = shelf.hold(state.extents());
+    try {
+      writeTo(new Blocks.Writer(out));
+    } finally {
+      release.run();
+    }
+  }
+
+  private void writeTo(Blocks.Writer blocks) throws IOException {
     blocks.write(heading.toBytes());
     enclosures.writeTo(blocks);
     state.writeTo(blocks::write);

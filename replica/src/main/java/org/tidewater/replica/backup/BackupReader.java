@@ -130,6 +130,8 @@ public final class BackupReader {
         });
     shelf.takeUnsynced().sync(extents);
     Ledger ledger = Ledger.restore(config, state, shelf, Salt.NONE);
+    // The books of an earlier release have just been given their indexes.
+    shelf.takeUnsynced().sync(ledger.extents());
     limit(ledger, firstReleaseMib);
     mark.accept(ledger);
     Store.seed(

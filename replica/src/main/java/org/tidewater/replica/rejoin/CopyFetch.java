@@ -31,7 +31,7 @@ public final class CopyFetch {
   private final int peer;
   private final long id;
   private final Position applied;
-  private final FetchWindow window = new FetchWindow();
+  private FetchWindow window = new FetchWindow();
   private final List<byte[]> parts = new ArrayList<>();
   private final ByteArrayOutputStream unfinished = new ByteArrayOutputStream();
 
@@ -87,6 +87,9 @@ public final class CopyFetch {
     }
     if (slices == expectedSlices) {
       copy = Copy.fromParts(parts);
+      // Slices show life one by one. A round of pages is one message, so it must start small again.
+      window = new FetchWindow();
+      asking = false;
     }
     return slices >= askedSlices ? progressed(nowMillis) : null;
   }

@@ -1,6 +1,7 @@
 package org.tidewater.replica.store;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,11 +10,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +34,22 @@ import org.tidewater.replica.port.Disk;
 /**
  * One ledger's pages of history, in files of 1,024 pages. A page is written when it is sealed, and
  * synced only before a snapshot that names it: until then, replaying the log would write it again.
- * No file stays open, since a host may have hundreds of ledgers.
+ * A host may have hundreds of ledgers, so only an index that has outgrown memory keeps files open.
  */
 public final class DiskShelf implements Shelf {
   /** Small pages make small files, so that rolling and deleting can be made common. */
   private static final int PAGE_BYTES_PER_PAGE_IN_A_FILE = 16;
+
+  /** Every look-up reads the highest levels of an index, so they have fewer and larger files. */
+  private static final int FIRST_LARGE_LEVEL = 4;
+
+  private static final int FILES_IN_A_LARGE_ONE = 8;
+  private static final int MOST_OPEN_FILES = 256;
+
+  /** Of each series, at a start. */
+  private static final int CHECKED_PAGES = 1_024;
+
+  private record FileId(Series series, long number) {}
 
   /** Less than any disk writes at once. */
   private static final byte[] BLANK = new byte[64];
@@ -41,7 +57,7 @@ public final class DiskShelf implements Shelf {
   private final Disk disk;
   private final LedgerName ledger;
   private final int pageBytes;
-  private final int pagesPerFile;
+  private final Map<Series, Integer> pagesPerFile = new EnumMap<>(Series.class);
 
   /** No two pages share a page of the disk, or a torn write of one could damage a synced one. */
   private final int slotBytes;
@@ -55,6 +71,10 @@ public final class DiskShelf implements Shelf {
   /** For each tape, the file before which all have been deleted. Of the thread that discards. */
   private final Map<Series, Long> firstFiles = new EnumMap<>(Series.class);
 
+  /** The longest unused first. Of the thread that writes. */
+  private final SequencedMap<FileId, Disk.File> openFiles = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final Queue<List<Extent>> holds = new ConcurrentLinkedQueue<>();
   private final AtomicReference<@Nullable Extent> lost = new AtomicReference<>();
 
   public DiskShelf(Disk disk, LedgerConfig config) {
@@ -62,7 +82,10 @@ public final class DiskShelf implements Shelf {
     this.ledger = config.name();
     this.pageBytes = config.limits().pageBytes();
     this.slotBytes = Math.max(pageBytes, Disk.PAGE_BYTES);
-    this.pagesPerFile = pageBytes / PAGE_BYTES_PER_PAGE_IN_A_FILE;
+    for (Series series : Series.values()) {
+      int times = series.level() < FIRST_LARGE_LEVEL ? 1 : FILES_IN_A_LARGE_ONE;
+      pagesPerFile.put(series, times * pageBytes / PAGE_BYTES_PER_PAGE_IN_A_FILE);
+    }
   }
 
   /**
@@ -79,7 +102,7 @@ public final class DiskShelf implements Shelf {
         byte[] packed = disk.readWhole(old);
         try (Disk.File wide = disk.open(FileNames.numbered(prefix(series), number))) {
           for (int page = 0; page < packed.length / pageBytes; page++) {
-            wide.write(offset(page), ByteBuffer.wrap(packed, page * pageBytes, pageBytes));
+            wide.write(offset(series, page), ByteBuffer.wrap(packed, page * pageBytes, pageBytes));
           }
           wide.sync();
         }
@@ -92,7 +115,7 @@ public final class DiskShelf implements Shelf {
   @Override
   public void write(Series series, long page, byte[] bytes) {
     try (Disk.File file = disk.open(fileName(series, page))) {
-      file.write(offset(page), ByteBuffer.wrap(branded(series, bytes)));
+      file.write(offset(series, page), ByteBuffer.wrap(branded(series, bytes)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -120,9 +143,70 @@ public final class DiskShelf implements Shelf {
     byte[] bytes = find(series, page);
     if (bytes == null) {
       lost.set(new Extent(series, page, page + 1));
+      if (series != Series.POSTINGS) {
+        MissedPage.note(disk, ledger, series, page);
+      }
       throw new PageLostException(series, page);
     }
     return bytes;
+  }
+
+  @Override
+  public byte[] readUnchecked(Series series, long page, int offset, int length) {
+    try {
+      return keptOpen(series, page).read(offset(series, page) + offset, length);
+    } catch (IOException unreadable) {
+      return new byte[length];
+    }
+  }
+
+  private Disk.File keptOpen(Series series, long page) throws IOException {
+    FileId id = new FileId(series, page / pagesPerFile(series));
+    Disk.File file = openFiles.get(id);
+    if (file == null) {
+      if (openFiles.size() == MOST_OPEN_FILES) {
+        openFiles.pollFirstEntry().getValue().close();
+      }
+      file = disk.open(fileName(series, page));
+      openFiles.put(id, file);
+    }
+    return file;
+  }
+
+  /** Any that has been deleted keeps its room on the disk until then. */
+  void closeFiles() {
+    try {
+      while (!openFiles.isEmpty()) {
+        openFiles.pollFirstEntry().getValue().close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Reads the pages that entries are likeliest to need: the newest, and the one that was last
+   * missed. To read them all would make a start as long as history.
+   *
+   * @throws PageLostException if one is damaged
+   */
+  void checkLikelyPages(List<Extent> kept) throws IOException {
+    Extent missed = MissedPage.last(disk, ledger);
+    for (Extent extent : kept) {
+      if (missed != null && missed.series() == extent.series() && extent.contains(missed.first())) {
+        var _ = read(extent.series(), missed.first());
+      }
+      long first = Math.max(extent.first(), extent.end() - CHECKED_PAGES);
+      for (long page = first; page < extent.end() && extent.series() != Series.POSTINGS; page++) {
+        var _ = read(extent.series(), page);
+      }
+    }
+  }
+
+  @Override
+  public Runnable hold(List<Extent> pages) {
+    holds.add(pages);
+    return () -> holds.remove(pages);
   }
 
   /** A page, or null if the disk does not hold it whole. */
@@ -136,11 +220,11 @@ public final class DiskShelf implements Shelf {
 
   private byte @Nullable [] find(Disk.File file, long fileBytes, Series series, long page)
       throws IOException {
-    if (fileBytes < offset(page) + pageBytes) {
+    if (fileBytes < offset(series, page) + pageBytes) {
       return null;
     }
     try {
-      byte[] stored = file.read(offset(page), pageBytes);
+      byte[] stored = file.read(offset(series, page), pageBytes);
       byte[] bytes = branded(series, stored);
       if (isSound(page, bytes)) {
         return bytes;
@@ -174,7 +258,9 @@ public final class DiskShelf implements Shelf {
   private void syncFiles(List<Extent> pages) throws IOException {
     Set<String> names = new LinkedHashSet<>();
     for (Extent extent : pages) {
-      for (long page = extent.first(); page < extent.end(); page = endOfFile(page)) {
+      for (long page = extent.first();
+          page < extent.end();
+          page = endOfFile(extent.series(), page)) {
         names.add(fileName(extent.series(), page));
       }
     }
@@ -198,10 +284,13 @@ public final class DiskShelf implements Shelf {
     try {
       Set<String> names = Set.copyOf(disk.list());
       for (Extent extent : pages) {
-        for (long page = extent.first(); page < extent.end(); page = endOfFile(page)) {
-          long end = Math.min(endOfFile(page), extent.end());
+        for (long page = extent.first();
+            page < extent.end();
+            page = endOfFile(extent.series(), page)) {
+          long end = Math.min(endOfFile(extent.series(), page), extent.end());
           String name = fileName(extent.series(), page);
-          if (!names.contains(name) || sizeOf(name) < offset(end - 1) + pageBytes) {
+          if (!names.contains(name)
+              || sizeOf(name) < offset(extent.series(), end - 1) + pageBytes) {
             runs.add(new Extent(extent.series(), page, end));
           }
         }
@@ -253,7 +342,7 @@ public final class DiskShelf implements Shelf {
     public void syncAll() throws IOException {
       syncFiles(pages);
       for (Extent run : pages) {
-        long firstKept = firstFiles.getOrDefault(run.series(), 0L) * pagesPerFile;
+        long firstKept = firstFiles.getOrDefault(run.series(), 0L) * pagesPerFile(run.series());
         readBack(run.series(), Math.max(run.first(), firstKept), run.end());
       }
     }
@@ -274,10 +363,10 @@ public final class DiskShelf implements Shelf {
     }
 
     private void readBack(Series series, long first, long end) throws IOException {
-      for (long from = first; from < end; from = endOfFile(from)) {
+      for (long from = first; from < end; from = endOfFile(series, from)) {
         try (Disk.File file = disk.open(fileName(series, from))) {
           long fileBytes = file.size();
-          for (long page = from; page < Math.min(end, endOfFile(from)); page++) {
+          for (long page = from; page < Math.min(end, endOfFile(series, from)); page++) {
             if (find(file, fileBytes, series, page) != null) {
               continue;
             }
@@ -293,8 +382,9 @@ public final class DiskShelf implements Shelf {
 
     /** What never reached the disk lies past the file's end, or reads as more zeros than it had. */
     private boolean wasWritten(Disk.File file, long fileBytes, long page) throws IOException {
-      return fileBytes >= offset(page) + pageBytes
-          && blanksIn(file.read(offset(page), pageBytes)) <= blanks.getOrDefault(page, 0L);
+      return fileBytes >= offset(Series.POSTINGS, page) + pageBytes
+          && blanksIn(file.read(offset(Series.POSTINGS, page), pageBytes))
+              <= blanks.getOrDefault(page, 0L);
     }
   }
 
@@ -308,7 +398,13 @@ public final class DiskShelf implements Shelf {
   /** Deletes the files that lie wholly before what a durable snapshot names. */
   void discardBefore(List<Extent> kept) throws IOException {
     for (Extent extent : kept) {
-      long first = extent.first() / pagesPerFile;
+      long first =
+          holds.stream()
+                  .flatMap(List::stream)
+                  .filter(held -> held.series() == extent.series())
+                  .mapToLong(Extent::first)
+                  .reduce(extent.first(), Math::min)
+              / pagesPerFile(extent.series());
       if (first > firstFiles.getOrDefault(extent.series(), 0L)) {
         String prefix = prefix(extent.series());
         for (long number : FileNames.numbers(disk, prefix)) {
@@ -321,16 +417,20 @@ public final class DiskShelf implements Shelf {
     }
   }
 
-  private long endOfFile(long page) {
-    return page + pagesPerFile - page % pagesPerFile;
+  private long pagesPerFile(Series series) {
+    return requireNonNull(pagesPerFile.get(series));
   }
 
-  private long offset(long page) {
-    return page % pagesPerFile * slotBytes;
+  private long endOfFile(Series series, long page) {
+    return page + pagesPerFile(series) - page % pagesPerFile(series);
+  }
+
+  private long offset(Series series, long page) {
+    return page % pagesPerFile(series) * slotBytes;
   }
 
   private String fileName(Series series, long page) {
-    return FileNames.numbered(prefix(series), page / pagesPerFile);
+    return FileNames.numbered(prefix(series), page / pagesPerFile(series));
   }
 
   private String prefix(Series series) {

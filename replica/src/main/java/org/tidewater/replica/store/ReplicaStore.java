@@ -1,5 +1,6 @@
 package org.tidewater.replica.store;
 
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -62,15 +63,22 @@ public final class ReplicaStore {
     this.diskWork = diskWork;
     this.shelf = new DiskShelf(disk, config);
     this.diskReplay = new DiskReplay(disk, config, shelf, salt);
+    startFromNothing();
+  }
+
+  void startFromNothing() {
     replay = new LogReplay(new Ledger(config, shelf, salt), Position.START, Lineage.NONE);
+    snapshot = Position.START;
+    snapshotBytes = 0;
   }
 
   /**
    * Starts from a snapshot in place of nothing.
    *
-   * @throws PageLostException if its outcomes are damaged, without which no entry can be applied
+   * @throws PageLostException if a page is damaged that an entry is likely to need
    */
-  void startFrom(LedgerImage saved) {
+  void startFrom(LedgerImage saved) throws IOException {
+    shelf.checkLikelyPages(saved.state().extents());
     replay = thaw(saved);
     snapshot = saved.position();
     snapshotBytes = saved.state().chunks().stream().mapToLong(chunk -> chunk.length).sum();
@@ -224,6 +232,7 @@ public final class ReplicaStore {
     snapshot = image.position();
     snapshotBytes = bytes;
     oldestNeeded = oldestSegment;
+    shelf.closeFiles();
     saveNeeds();
   }
 

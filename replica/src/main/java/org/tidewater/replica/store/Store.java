@@ -125,7 +125,10 @@ public final class Store implements Closeable {
         }
       }
     }
-    if (wal.recover(known.newestSegment(), batch -> LogRecord.readAll(batch, this::recover))) {
+    if (wal.recover(
+        known.newestSegment(),
+        batch ->
+            LogRecord.readAll(batch, (name, record) -> replay(name, record, damaged, observer)))) {
       damaged.addAll(replicas.values());
     }
     lostManifest = used && manifest == null;
@@ -189,11 +192,33 @@ public final class Store implements Closeable {
       of(ledger).startFrom(saved);
       return true;
     } catch (PageLostException e) {
-      // Its pages will be written again with no sync, so no later start may count on them.
-      disk.rename(file, "refused-" + file);
-      observer.warn(
-          ledger + ": " + e.getMessage() + "; what " + file + " held must come from peers");
+      refuseSnapshot(ledger, e, observer);
       return false;
+    }
+  }
+
+  private void refuseSnapshot(LedgerName ledger, PageLostException cause, Observer observer)
+      throws IOException {
+    String file = SnapshotFile.name(ledger);
+    // Its pages will be written again with no sync, so no later start may count on them.
+    disk.rename(file, "refused-" + file);
+    observer.warn(
+        ledger + ": " + cause.getMessage() + "; what " + file + " held must come from peers");
+  }
+
+  /** An entry may need an old page that the start has not checked. */
+  private void replay(
+      LedgerName ledger, LogRecord record, Set<ReplicaStore> damaged, Observer observer) {
+    try {
+      recover(ledger, record);
+    } catch (PageLostException e) {
+      of(ledger).startFromNothing();
+      damaged.add(of(ledger));
+      try {
+        refuseSnapshot(ledger, e, observer);
+      } catch (IOException failed) {
+        throw new UncheckedIOException(failed);
+      }
     }
   }
 
@@ -363,6 +388,7 @@ public final class Store implements Closeable {
 
   @Override
   public void close() throws IOException {
+    replicas.values().forEach(replica -> replica.shelf().closeFiles());
     wal.close();
   }
 }

@@ -77,9 +77,12 @@ public final class OverloadFilter {
   private Result refusalOrRepeat(Command.Request request, long wallMillis) {
     Ledger books = group.books();
     Command.Instruct sale = (Command.Instruct) Access.unsigned(request);
-    return books.lookUpBriefly(sale.client(), sale.reference()) == null
-        ? PUT_OFF
-        : books.rehearse(List.of(request), wallMillis).getFirst();
+    // Any other refusal must be logged, or it would not bind the request's copies.
+    return books.lookUpBriefly(sale.client(), sale.reference()) != null
+            && books.rehearse(List.of(request), wallMillis).getFirst()
+                instanceof Result.Accepted repeat
+        ? repeat
+        : PUT_OFF;
   }
 
   /** {@code unlogged} answers each request that is put off, once the books are fresh. */

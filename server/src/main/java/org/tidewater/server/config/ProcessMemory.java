@@ -13,13 +13,7 @@ import org.tidewater.protocol.value.LedgerName;
  * one heap, and ledgers may have no limit. Any thread may use it.
  */
 public final class ProcessMemory {
-  public static final ProcessMemory OWN = new ProcessMemory(Heap.ownMib(), DirectMemory.ownBytes());
-
-  /**
-   * Of what connections leave. A copy builds a second index beside the first, and what is open has
-   * its outcomes still to come.
-   */
-  private static final int INDEX_EIGHTHS = 3;
+  public static final ProcessMemory OWN = new ProcessMemory(Heap.ownMib());
 
   /**
    * How much of what the others take counts against a ledger. It is less than all, so the one that
@@ -27,17 +21,14 @@ public final class ProcessMemory {
    */
   private static final int OTHERS_PERCENT = 80;
 
-  /** The same for indexes, which grow by whole tables, so that one may overshoot by much. */
-  private static final int OTHER_INDEXES_PERCENT = 50;
-
   /**
    * One ledger's part.
    *
    * @param usedBytes what counts against its limit
    * @param copying whether its replica is taking a peer's copy, to hold beside it
    */
-  public record Use(int limitMib, long usedBytes, long directBytes, boolean copying) {
-    static final Use NONE = new Use(Limits.NO_MEMORY_LIMIT, 0, 0, false);
+  public record Use(int limitMib, long usedBytes, boolean copying) {
+    static final Use NONE = new Use(Limits.NO_MEMORY_LIMIT, 0, false);
 
     long copyBytes() {
       return copying ? usedBytes : 0;
@@ -50,20 +41,17 @@ public final class ProcessMemory {
   }
 
   private final long heapMib;
-  private final long directLimitBytes;
   private final Map<LedgerName, Use> ledgers = new HashMap<>();
   private final Map<LedgerName, Long> shares = new HashMap<>();
   private long usedBytes;
   private long sharedBytes;
   private long limitsMib;
-  private long directBytes;
   private long copyBytes;
   private long frozenBytes;
   private long fileBytes;
 
-  public ProcessMemory(long heapMib, long directLimitBytes) {
+  public ProcessMemory(long heapMib) {
     this.heapMib = heapMib;
-    this.directLimitBytes = directLimitBytes;
   }
 
   /** Notes a ledger's part, and returns what it should refuse, if anything. */
@@ -73,7 +61,6 @@ public final class ProcessMemory {
     usedBytes += use.usedBytes() - before.usedBytes();
     limitsMib += use.limitMib() - before.limitMib();
     copyBytes += use.copyBytes() - before.copyBytes();
-    directBytes += use.directBytes() - before.directBytes();
     long roomBytes = (Heap.heldMib(heapMib) - limitsMib) << 20;
     long othersBytes = noteShare(ledger, use, roomBytes);
     long percent =
@@ -81,7 +68,7 @@ public final class ProcessMemory {
     if (percent >= 100) {
       return Shortage.EXPECTS;
     }
-    if (percent >= Memory.NEW_WORK_PERCENT || isIndexFull(use)) {
+    if (percent >= Memory.NEW_WORK_PERCENT) {
       return Shortage.INSTRUCTIONS;
     }
     return percent >= Memory.ACCOUNTS_PERCENT ? Shortage.ACCOUNTS : null;
@@ -102,16 +89,7 @@ public final class ProcessMemory {
   private static long percentFull(Use use, long othersBytes, long roomBytes) {
     return roomBytes <= 0
         ? 100
-        : 100 * charge(use.sharedBytes(), othersBytes, OTHERS_PERCENT) / roomBytes;
-  }
-
-  private boolean isIndexFull(Use use) {
-    return charge(use.directBytes(), directBytes - use.directBytes(), OTHER_INDEXES_PERCENT)
-        > DirectMemory.besideConnections(directLimitBytes) / 8 * INDEX_EIGHTHS;
-  }
-
-  private static long charge(long ownBytes, long othersBytes, int othersPercent) {
-    return ownBytes + othersBytes * othersPercent / 100;
+        : 100 * (use.sharedBytes() + othersBytes * OTHERS_PERCENT / 100) / roomBytes;
   }
 
   /** The heap is sized for the ledgers and either files or frozen ledgers, but not for both. */

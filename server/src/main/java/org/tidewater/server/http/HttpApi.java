@@ -120,18 +120,17 @@ public final class HttpApi {
   Body expect(Request request, Reply reply) {
     Caller caller = request.caller();
     return request.endpoint() == Endpoint.UPLOAD
-        ? new Upload(request, reply, row -> writes.instructions.command(caller, row))
+        ? new Upload(request, reply, writes.instructions.commands(request))
         : new ShortBody(caller.quota(), body -> read(request, body, reply));
   }
 
   private CompletableFuture<Runnable> read(Request request, ByteBuf body, Reply reply) {
-    Caller caller = request.caller();
     return switch (request.endpoint()) {
-      case OPEN_BATCH -> writes.opens.batch(caller, body, reply);
-      case INSTRUCT_BATCH -> writes.instructions.batch(caller, body, reply);
-      case MOVE_BATCH -> writes.moves.batch(caller, body, reply);
-      case ISSUE_BATCH -> writes.issues.batch(caller, body, reply);
-      case REDEEM_BATCH -> writes.redemptions.batch(caller, body, reply);
+      case OPEN_BATCH -> writes.opens.batch(request, body, reply);
+      case INSTRUCT_BATCH -> writes.instructions.batch(request, body, reply);
+      case MOVE_BATCH -> writes.moves.batch(request, body, reply);
+      case ISSUE_BATCH -> writes.issues.batch(request, body, reply);
+      case REDEEM_BATCH -> writes.redemptions.batch(request, body, reply);
       default -> CompletableFuture.completedFuture(() -> serve(request, body, reply));
     };
   }
@@ -143,11 +142,11 @@ public final class HttpApi {
       Documents.requireNoFields(body);
     }
     switch (request.endpoint()) {
-      case OPEN -> writes.opens.one(caller, body, reply);
-      case INSTRUCT -> writes.instructions.one(caller, body, reply);
-      case MOVE -> writes.moves.one(caller, body, reply);
-      case ISSUE -> writes.issues.one(caller, body, reply);
-      case REDEEM -> writes.redemptions.one(caller, body, reply);
+      case OPEN -> writes.opens.one(request, body, reply);
+      case INSTRUCT -> writes.instructions.one(request, body, reply);
+      case MOVE -> writes.moves.one(request, body, reply);
+      case ISSUE -> writes.issues.one(request, body, reply);
+      case REDEEM -> writes.redemptions.one(request, body, reply);
       case CANCEL -> DeskEndpoints.cancel(request, reply);
       case HOLD -> DeskEndpoints.hold(request, true, reply);
       case RELEASE -> DeskEndpoints.hold(request, false, reply);

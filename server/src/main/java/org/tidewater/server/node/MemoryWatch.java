@@ -50,11 +50,7 @@ final class MemoryWatch {
   private void check(Replica replica, long nowMillis) {
     Ledger books = replica.inspect();
     ProcessMemory.Use use =
-        new ProcessMemory.Use(
-            books.limits().memoryMib(),
-            books.usedBytes(),
-            books.directBytes(),
-            replica.isCopying());
+        new ProcessMemory.Use(books.limits().memoryMib(), books.usedBytes(), replica.isCopying());
     Shortage shortage = memory.shortageWith(replica.name(), use);
     Squeezed before = squeezed.get(replica.name());
     if (shortage == null) {
@@ -64,7 +60,7 @@ final class MemoryWatch {
     boolean worse = before == null || shortage.compareTo(before.shortage()) > 0;
     if (worse) {
       LOG.warn(
-          "{} takes no new {} while this process is short of memory; raise -Xmx, and -XX:MaxDirectMemorySize if it is set",
+          "{} takes no new {} while this process is short of memory; raise -Xmx",
           replica.name(),
           refusedIn(shortage));
     }

@@ -10,6 +10,9 @@ import org.tidewater.replica.answer.Failure;
 
 /** The API's errors for what a ledger or a replica refuses. */
 public final class Refusals {
+  private static final String STANDS =
+      "; that was the answer to an earlier copy, and it stands, so a new try needs ";
+
   private Refusals() {}
 
   public static ApiError of(Refusal reason, Field field) {
@@ -18,12 +21,23 @@ public final class Refusals {
   }
 
   public static ApiError of(Result.Refused refused) {
-    if (refused.allocation().isEmpty()) {
-      return of(refused.reason(), refused.field());
+    ApiError first = of(refused.reason(), refused.field());
+    String field = first.field();
+    if (refused.allocation().isPresent()) {
+      String leg = refused.field() == Field.CASH_ACCOUNT ? "cash" : "securities";
+      field = leg + "_allocations[" + refused.allocation().getAsInt() + "].account";
     }
-    String leg = refused.field() == Field.CASH_ACCOUNT ? "cash" : "securities";
-    String field = leg + "_allocations[" + refused.allocation().getAsInt() + "].account";
-    return ApiError.of(code(refused.reason()), field, refused.reason().explanation());
+    String remedy = refused.repeated() ? STANDS + newTry(first.code()) : "";
+    return ApiError.of(first.code(), field, first.message() + remedy);
+  }
+
+  private static String newTry(ErrorCode code) {
+    return switch (code) {
+      case CREDENTIAL_CONFLICT, TOO_MANY_CREDENTIALS -> "a new token";
+      case DEADLINE_TOO_NEAR, DEADLINE_TOO_FAR, TICKET_IN_USE, UNKNOWN_ACCOUNT ->
+          "a new reference, or for an instruction after_refusal";
+      default -> "a new reference";
+    };
   }
 
   public static ApiError of(Failure failure) {
@@ -72,7 +86,8 @@ public final class Refusals {
       case NOT_A_ROOT -> ErrorCode.NOT_A_ROOT;
       case INSUFFICIENT_BALANCE -> ErrorCode.INSUFFICIENT_BALANCE;
       case TOO_LARGE -> ErrorCode.AMOUNT_TOO_LARGE;
-      case REFERENCE_CONFLICT, TWIN_REFERENCE -> ErrorCode.REFERENCE_CONFLICT;
+      case REFERENCE_CONFLICT, TWIN_REFERENCE, REFERENCE_REFUSED, REFERENCE_CONTROLLED ->
+          ErrorCode.REFERENCE_CONFLICT;
       case UNCLEAR_REFERENCE -> ErrorCode.INVALID_VALUE;
       case UNKNOWN_REFERENCE -> ErrorCode.UNKNOWN_REFERENCE;
       case DEADLINE_TOO_NEAR -> ErrorCode.DEADLINE_TOO_NEAR;
@@ -90,12 +105,12 @@ public final class Refusals {
       case NOT_INTERNAL -> ErrorCode.NOT_INTERNAL;
       case DATE_TOO_LATE -> ErrorCode.DEADLINE_TOO_NEAR;
       case REVOKED -> ErrorCode.UNAUTHENTICATED;
-      case FORBIDDEN, OUTSIDE_SUBTREE, HELD_FROM_ABOVE -> ErrorCode.FORBIDDEN;
+      case FORBIDDEN, OUTSIDE_SUBTREE, HELD_FROM_ABOVE, CONTROLLED_TOO_SOON -> ErrorCode.FORBIDDEN;
       case REVISION_CONFLICT -> ErrorCode.REVISION_CONFLICT;
       case UNKNOWN_CREDENTIAL -> ErrorCode.UNKNOWN_CREDENTIAL;
       case CREDENTIAL_CONFLICT, CLIENT_CONFLICT, TOKEN_USED -> ErrorCode.CREDENTIAL_CONFLICT;
       case TOO_MANY_CREDENTIALS -> ErrorCode.TOO_MANY_CREDENTIALS;
-      case OVERLOADED, MEMORY_FULL -> ErrorCode.OVERLOADED;
+      case OVERLOADED, MEMORY_FULL, HISTORY_FULL, OUT_OF_TURN -> ErrorCode.OVERLOADED;
       case FROZEN, WITHHELD -> ErrorCode.FROZEN;
       case DRAINING -> ErrorCode.DRAINING;
       case NOT_WAITING, CHILD_NEEDED, LIMIT_LOWERED -> ErrorCode.INVALID_VALUE;

@@ -41,10 +41,14 @@ export class Ledger {
     return documentOf(await this.#call(path, query, {}, PATIENCE_MILLIS), {});
   }
 
-  /** `resent` says that an earlier copy is in doubt, so that the ledger calls no passing refusal final. */
-  async post(path, query, document, resent) {
-    const request = { method: 'POST', body: document && JSON.stringify(document), resent };
+  async post(path, query, document) {
+    const request = { method: 'POST', body: document && JSON.stringify(document) };
     return documentOf(await this.#call(path, query, request, PATIENCE_MILLIS), request);
+  }
+
+  /** The parameter that lets instructions take references which refusals have used up until now. */
+  async newTry() {
+    return { after_refusal: (await this.get('whoami')).last_refusal };
   }
 
   /** Returns the response. */
@@ -53,19 +57,19 @@ export class Ledger {
   }
 
   /** Sends a file of instructions, and returns its answer as CSV. */
-  async upload(query, body, resent) {
-    const request = { method: 'POST', body, resent };
-    const response = await this.#call('files', { ...query, format: 'csv' }, request, FILE_PATIENCE_MILLIS);
+  async upload(query, body) {
+    const request = { method: 'POST', body };
+    const response = await this.#call('files', { ...query, ...await this.newTry(), format: 'csv' }, request, FILE_PATIENCE_MILLIS);
     return response.text().catch(() => Promise.reject(unanswered(request)));
   }
 
-  async #call(path, query, { resent, ...request }, patienceMillis) {
+  async #call(path, query, request, patienceMillis) {
     const given = Object.entries(query ?? {}).filter(([, value]) => value || value === 0);
     let response;
     try {
       response = await fetch(this.#base + path + (given.length ? `?${new URLSearchParams(given)}` : ''), {
         ...request,
-        headers: { Authorization: `Bearer ${this.#token}`, ...(resent && { 'Tidewater-Resent': 'true' }) },
+        headers: { Authorization: `Bearer ${this.#token}` },
         signal: AbortSignal.timeout(patienceMillis),
       });
     } catch {

@@ -41,7 +41,7 @@ export function offerInstructForm(session) {
     const resent = doubts.has(reference);
     // A browser sends a request again by itself if its connection is reset, so a repeat may be of this very press.
     const ours = resent || reference === drawn || await isUnused(session.ledger, reference);
-    const { created, status } = await doubts.during(reference, () => session.ledger.post('instructions', {}, terms, resent));
+    const { created, status } = await doubts.during(reference, async () => session.ledger.post('instructions', await session.ledger.newTry(), terms));
     doubts.set(reference, false);
     const isNew = created || (ours && !UNSETTLED.includes(status));
     if (isNew) dialog.close();

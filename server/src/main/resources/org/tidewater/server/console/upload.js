@@ -55,7 +55,7 @@ async function check(session, file, conventions) {
 
 /** An edited file may hold rows that are in doubt, but only the same content can end that doubt. */
 async function send(session, file, digest, conventions, doubts) {
-  const answer = await doubts.during(digest, (resent) => session.ledger.upload(conventions, file, resent), file.name);
+  const answer = await doubts.during(digest, () => session.ledger.upload(conventions, file), file.name);
   const rows = rowsOf(answer);
   const inDoubt = rows.filter((row) => leavesDoubt(row.error_code)).length;
   doubts.set(digest, inDoubt > 0, file.name);

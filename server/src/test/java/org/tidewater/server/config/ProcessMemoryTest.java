@@ -12,8 +12,8 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.ProcessMemory.Use;
 
 class ProcessMemoryTest {
-  /** Its heap holds 100 MiB of ledgers, and its direct memory 30 MiB of indexes. */
-  private final ProcessMemory memory = new ProcessMemory(314, 120L << 20);
+  /** Its heap holds 100 MiB of ledgers. */
+  private final ProcessMemory memory = new ProcessMemory(314);
 
   @Test
   void aLedgerAloneIsRefusedAccountsThenInstructionsThenExpects() {
@@ -58,34 +58,17 @@ class ProcessMemoryTest {
 
   @Test
   void aLimitKeepsItsWholeRoomFromLedgersThatHaveNone() {
-    assertThat(memory.shortageWith(new LedgerName("limited"), new Use(80, 0, 0, false))).isNull();
+    assertThat(memory.shortageWith(new LedgerName("limited"), new Use(80, 0, false))).isNull();
     assertThat(use("alder", 19)).isEqualTo(Shortage.INSTRUCTIONS);
-    assertThat(memory.shortageWith(new LedgerName("limited"), new Use(80, 79 << 20, 0, false)))
+    assertThat(memory.shortageWith(new LedgerName("limited"), new Use(80, 79 << 20, false)))
         .isNull();
-  }
-
-  @Test
-  void theLargestIndexIsRefusedFirstAndStopsNoChild() {
-    assertThat(index("large", 30)).isNull();
-    assertThat(index("large", 46)).isEqualTo(Shortage.INSTRUCTIONS);
-    assertThat(index("small", 7)).isNull();
-    assertThat(index("small", 8)).isEqualTo(Shortage.INSTRUCTIONS);
-  }
-
-  @Test
-  void aLimitTooSmallForBusyConnectionsStillHasRoomForAnIndex() {
-    ProcessMemory small = new ProcessMemory(314, 16 << 20);
-    LedgerName quiet = new LedgerName("quiet");
-
-    assertThat(small.shortageWith(quiet, new Use(10, 0, 6 << 20, false))).isNull();
-    assertThat(small.shortageWith(quiet, new Use(10, 0, 7 << 20, false))).isNotNull();
   }
 
   /** Returns how many MiB they then hold together. */
   private int fillFiftyUntil(Shortage shortage) {
     for (int mib = 1; ; mib++) {
       assertThat(mib).isLessThan(200);
-      Use each = new Use(NO_MEMORY_LIMIT, ((long) mib << 20) / 50, 0, false);
+      Use each = new Use(NO_MEMORY_LIMIT, ((long) mib << 20) / 50, false);
       IntStream.range(1, 50).forEach(n -> memory.shortageWith(new LedgerName("l" + n), each));
       if (memory.shortageWith(new LedgerName("l0"), each) == shortage) {
         return mib;
@@ -94,11 +77,6 @@ class ProcessMemoryTest {
   }
 
   private @Nullable Shortage use(String ledger, long mib) {
-    return memory.shortageWith(
-        new LedgerName(ledger), new Use(NO_MEMORY_LIMIT, mib << 20, 0, false));
-  }
-
-  private @Nullable Shortage index(String ledger, long mib) {
-    return memory.shortageWith(new LedgerName(ledger), new Use(10, 0, mib << 20, false));
+    return memory.shortageWith(new LedgerName(ledger), new Use(NO_MEMORY_LIMIT, mib << 20, false));
   }
 }

@@ -39,6 +39,7 @@ import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.pki.Authority;
@@ -97,11 +98,14 @@ class ClientFailoverTest extends WithClient {
   }
 
   @Test
-  void doesNotCallAMoveRefusedWhileACopyMayStillArrive() {
-    rig.replicas.getFirst().connected = false;
+  void callsAMoveRefusedBecauseTheCopyThatMayStillArriveCannotAct() {
+    rig.replicas.getFirst().delaying = true;
 
     assertThat(code(client.move(MoveRequest.of("m", "a", "b", SHARES, 1))))
-        .isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
+        .isEqualTo(ErrorCode.INSUFFICIENT_BALANCE);
+    client.issue(SupplyRequest.of("funds", "a", SHARES, 1)).join();
+    assertThat(rig.replicas.getFirst().deliverDelayed().getFirst())
+        .isInstanceOf(Result.Refused.class);
   }
 
   @Test

@@ -58,6 +58,10 @@ import org.tidewater.server.pki.Identity;
 class ClientPatienceTest {
   private static final String OK = "HTTP/1.1 200 OK\r\n";
   private static final String NO_EVENTS = "content-length: 22\r\n\r\n{\"events\":[],\"last\":0}";
+  private static final String ME_JSON =
+      "{'ledger':'csd','client':'c','role':'trader','last_event':0,'last_refusal':0}";
+  private static final String ME =
+      "%scontent-length: %d\r\n\r\n%s".formatted(OK, ME_JSON.length(), ME_JSON.replace('\'', '"'));
   private static final String BUSY =
       "HTTP/1.1 429 Busy\r\nretry-after: 60\r\ncontent-length: 61\r\n\r\n"
           + "{\"error\":{\"code\":\"overloaded\",\"message\":\"busy\",\"retry\":true}}";
@@ -196,14 +200,11 @@ class ClientPatienceTest {
     LedgerClient client =
         serve(
             ClientOptions.DEFAULT,
-            (_, path, channel) -> {
+            (replica, path, channel) -> {
               if (path.contains("stream")) {
                 say(channel, 0, ENDLESS);
               } else {
-                say(
-                    channel,
-                    path.contains("whoami") ? 0 : 2_000,
-                    path.contains("whoami") ? BUSY : OK + NO_EVENTS);
+                answeringAfter(2_000).answer(replica, path, channel);
               }
             });
     var _ = client.follow(0, _ -> {});
@@ -277,7 +278,11 @@ class ClientPatienceTest {
   }
 
   private static Script answeringAfter(int millis) {
-    return (_, path, channel) -> say(channel, path.contains("card") ? 0 : millis, OK + NO_EVENTS);
+    return (_, path, channel) ->
+        say(
+            channel,
+            path.contains("card") || path.contains("whoami") ? 0 : millis,
+            path.contains("whoami") ? ME : OK + NO_EVENTS);
   }
 
   /** One address, which sends no heartbeats. */

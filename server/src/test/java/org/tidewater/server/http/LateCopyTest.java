@@ -197,13 +197,6 @@ class LateCopyTest extends WithClient {
         .containsOnly(new Closures.Closure(true, new Revision(1)));
   }
 
-  @Test
-  void doesNotCallARevocationRefusedWhileACopyMayStillArrive() {
-    rig.replicas.getFirst().delaying = true;
-
-    assertThat(code(client.credentials().revoke("not-yet"))).isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
-  }
-
   private void assertLateCopyIsRefused(Field field) {
     assertThat(rig.replicas.getFirst().deliverDelayed())
         .containsExactly(new Result.Refused(Refusal.REVISION_CONFLICT, field));

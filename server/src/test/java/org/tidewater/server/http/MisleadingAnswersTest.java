@@ -100,15 +100,18 @@ class MisleadingAnswersTest extends WithClient {
 
   @Test
   void aDeadlineFromNowCountsFromTheTryThatIsTaken() {
-    rig.replicas.getFirst().failures.add(Failure.OVERLOADED);
     Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(600);
     AtomicInteger tries = new AtomicInteger();
 
     client
-        .instructAfresh(() ->
-            InstructionRequest.receive("in", start.plusSeconds(tries.incrementAndGet()))
-                .leg(SHARES, 1, "a")
-                .build())
+        .instructAfresh(() -> {
+          if (tries.incrementAndGet() == 1) {
+            rig.replicas.getFirst().failures.add(Failure.OVERLOADED);
+          }
+          return InstructionRequest.receive("in", start.plusSeconds(tries.get()))
+              .leg(SHARES, 1, "a")
+              .build();
+        })
         .join();
 
     assertThat(Instant.parse(client.lookUp("in").join().instruction().deadline()))

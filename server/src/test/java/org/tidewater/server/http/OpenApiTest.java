@@ -104,6 +104,8 @@ class OpenApiTest {
               operation
                   .get("parameters")
                   .valueStream()
+                  .map(one ->
+                      one.has("$ref") ? document.at(one.get("$ref").asString().substring(1)) : one)
                   .filter(parameter -> parameter.path("in").asString("").equals("query"))
                   .map(parameter -> parameter.get("name").asString()))
           .containsExactlyElementsOf(endpoint.parameters());

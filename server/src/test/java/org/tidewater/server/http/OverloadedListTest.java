@@ -52,12 +52,35 @@ class OverloadedListTest {
 
   @Test
   void aLaterBatchOfMovesWaitsForThoseThatAreSentAgain() {
+    assertOnlyTheLastIsShort(moveOneTooMany());
+  }
+
+  private List<ItemResult<Receipt>> moveOneTooMany() {
     List<MoveRequest> moves = new ArrayList<>();
     for (int i = 0; i < LONG; i++) {
       moves.add(MoveRequest.of("m" + i, "b", "c", SHARES, 1));
     }
+    return client.move(moves).join();
+  }
 
-    assertOnlyTheLastIsShort(client.move(moves).join());
+  @Test
+  void andSoItDoesAfterACopyThatWentUnanswered() {
+    rig.replicas.getFirst().delaying = true;
+    rig.replicas.get(1).afterNextWrite.addAll(rig.replicas.getFirst().afterNextWrite);
+    rig.replicas.getFirst().afterNextWrite.clear();
+
+    assertOnlyTheLastIsShort(moveOneTooMany());
+  }
+
+  @Test
+  void aLedgerThatIsFullIsNotReadyAndNamesTheRemedy() throws Exception {
+    assertThat(rig.send(ApiRig.OPERATOR, "GET", "health", "").body())
+        .contains("unavailable", "raises kept_instructions");
+
+    client.open("d").join();
+    client.open("e").join(); // The raise comes between the two.
+
+    assertThat(rig.send(ApiRig.OPERATOR, "GET", "health", "").statusCode()).isEqualTo(200);
   }
 
   @Test
@@ -71,13 +94,13 @@ class OverloadedListTest {
   }
 
   @Test
-  void aMoveIsNotSentAgainOnceOneBehindItIsBooked() {
+  void aRepeatBehindAMoveDoesNotStopItBeingSentAgain() {
     List<MoveRequest> moves =
         List.of(
             MoveRequest.of("pay", "b", "c", SHARES, 1),
             MoveRequest.of("old", "a", "b", SHARES, LONG - 1));
 
-    assertThat(codes(client.move(moves).join())).containsExactly(ErrorCode.OVERLOADED, null);
+    assertThat(codes(client.move(moves).join())).containsExactly(null, null);
   }
 
   @Test

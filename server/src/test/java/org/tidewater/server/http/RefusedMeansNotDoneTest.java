@@ -20,11 +20,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.FileClient;
@@ -59,31 +59,46 @@ class RefusedMeansNotDoneTest extends WithClient {
   private final Instant deadline = Instant.now().plusSeconds(600);
 
   @Test
-  void aRowIsInDoubtWhileACopyOfItsFileLiesAtAnotherReplica() {
-    rig.replicas.getFirst().connected = false;
+  void aRefusedRowStaysSoThoughACopyOfItsFileComesLater() {
+    ScriptedReplica first = rig.replicas.getFirst();
+    first.delayingOnce = true;
     byte[] file = (HEADER + row("good", "a", "") + row("early", "not-yet", "")).getBytes(UTF_8);
 
     FileClient.Answer answer = client.files().offer(file, Map.of("format", "csv")).join();
+    client.open("not-yet").join();
+    first.deliverDelayed();
 
-    assertThat(answer.text())
-        .containsSubsequence("good,accepted", "early,send_again", "unknown_outcome");
+    assertThat(answer.text()).containsSubsequence("good,accepted", "early,refused");
     assertThat(List.of(answer.accepted(), answer.refused(), answer.inDoubt()))
-        .containsExactly(1, 0, 1);
+        .containsExactly(1, 1, 0);
+    assertThat(code(client.lookUp("early"))).isEqualTo(ErrorCode.UNKNOWN_REFERENCE);
   }
 
   @Test
-  void aRowIsInDoubtWhileItsFirstBatchMayStillArrive() throws Exception {
+  void aRefusalEndsTheDoubtAboutARowsFirstBatch() throws Exception {
     rig.replicas.getFirst().failures.add(Failure.UNKNOWN_OUTCOME);
 
-    HttpResponse<String> answer =
-        upload(row("good", "a", "") + row("early", "not-yet", "") + row("never", "a/under", ""));
+    HttpResponse<String> answer = upload(row("good", "a", "") + row("early", "not-yet", ""));
 
     FileReport report = Json.MAPPER.readValue(answer.body(), FileReport.class);
-    assertThat(answer.statusCode()).isEqualTo(504);
+    assertThat(answer.statusCode()).isEqualTo(200);
     assertThat(report.rows().getFirst().created()).as("new, though sent twice").isTrue();
-    assertThat(report.rows().get(1).error().code()).isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
-    assertThat(report.error().code()).isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
-    assertThat(report.accepted() + report.refused() + report.inDoubt()).isEqualTo(3);
+    assertThat(report.rows().get(1).error().code()).isEqualTo(ErrorCode.UNKNOWN_ACCOUNT);
+  }
+
+  @Test
+  void aFileThatIsSentAnewTriesItsRefusedRowsAgainAndAMereCopyDoesNot() throws Exception {
+    String rows = row("early", "not-yet", "") + row("typo", "bb", "");
+    assertThat(client.files().upload((HEADER + rows).getBytes(UTF_8), Map.of()).join().refused())
+        .isEqualTo(2);
+    client.open("not-yet").join();
+    rows = rows.replace("bb", "b");
+
+    assertThat(upload(rows).body())
+        .containsSubsequence(
+            "unknown_account", "after_refusal", "reference_conflict", "after_refusal");
+    assertThat(client.files().upload((HEADER + rows).getBytes(UTF_8), Map.of()).join().accepted())
+        .isEqualTo(2);
   }
 
   @Test
@@ -108,11 +123,11 @@ class RefusedMeansNotDoneTest extends WithClient {
 
   @Test
   void aPlainUploadDoesNotSucceedWithARowInDoubt() {
-    rig.replicas.getFirst().failures.add(Failure.UNKNOWN_OUTCOME);
-    byte[] file = (HEADER + row("early", "not-yet", "")).getBytes(UTF_8);
+    client.operator().drain().join();
+    rig.replicas.getFirst().delayingOnce = true;
+    byte[] file = (HEADER + row("good", "a", "")).getBytes(UTF_8);
 
     assertThat(code(client.files().upload(file, Map.of()))).isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
-    assertThat(client.files().upload(file, Map.of()).join().refused()).isOne();
   }
 
   @Test
@@ -145,22 +160,25 @@ class RefusedMeansNotDoneTest extends WithClient {
 
   @Test
   void anInstructionThatIsBuiltAfreshDoesNotConflictWithItsOwnLostTry() {
-    rig.replicas.getFirst().failures.add(Failure.UNKNOWN_OUTCOME);
     AtomicInteger tries = new AtomicInteger();
     Supplier<InstructionRequest> afresh =
-        () ->
-            InstructionRequest.receive("in", deadline.plusSeconds(tries.incrementAndGet()))
-                .leg(SHARES, 1, "a")
-                .build();
+        () -> {
+          if (tries.incrementAndGet() % 2 == 1) {
+            rig.replicas.get(tries.get() / 2).failures.add(Failure.UNKNOWN_OUTCOME);
+          }
+          return InstructionRequest.receive("in", deadline.plusSeconds(tries.get()))
+              .leg(SHARES, 1, "a")
+              .build();
+        };
 
     assertThat(client.instructAfresh(afresh).join().ticket()).isNotNull();
 
-    rig.replicas.forEach(replica -> replica.failures.add(Failure.UNKNOWN_OUTCOME));
+    assertThat(tries).hasValue(2);
     assertThat(code(client.instructAfresh(afresh))).isEqualTo(ErrorCode.REFERENCE_CONFLICT);
   }
 
   @Test
-  void aNameThatIsTakenMayBeFreeWhenAnEarlierCopyComes() {
+  void aCredentialThatWasRefusedNeverComesAlive() {
     client.credentials().issue("desk", null, CredentialRole.READER, null, Tokens.draw()).join();
     rig.replicas.getFirst().delaying = true;
 
@@ -169,28 +187,39 @@ class RefusedMeansNotDoneTest extends WithClient {
                 client
                     .credentials()
                     .issue("desk", null, CredentialRole.READER, null, Tokens.draw())))
-        .isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
+        .isEqualTo(ErrorCode.CREDENTIAL_CONFLICT);
+    client.credentials().revoke("desk").join();
+
+    assertThat(rig.replicas.getFirst().deliverDelayed()).allMatch(Result.Refused.class::isInstance);
   }
 
-  /** A ledger's widening can shrink. */
   @Test
-  void aDeadlineThatIsTooNearMayNotBeWhenAnEarlierCopyComes() {
+  void aRevocationThatFoundNothingSparesTheNextCredential() {
     rig.replicas.getFirst().delaying = true;
+    assertThat(code(client.credentials().revoke("desk"))).isEqualTo(ErrorCode.UNKNOWN_CREDENTIAL);
+    client.credentials().issue("desk", null, CredentialRole.READER, null, Tokens.draw()).join();
+
+    assertThat(rig.replicas.getFirst().deliverDelayed().getFirst())
+        .isInstanceOf(Result.Refused.class);
+  }
+
+  /** A ledger's widening can shrink, and another run of a command has another deadline. */
+  @Test
+  void aDeadlineThatIsTooNearEndsEveryEarlierTry() throws Exception {
+    ScriptedReplica first = rig.replicas.getFirst();
+    first.delayingOnce = true;
+    String far =
+        Json.MAPPER.writeValueAsString(
+            InstructionRequest.receive("in", deadline).leg(SHARES, 1, "a").build());
+    assertThat(rig.send(OPERATOR, "POST", "instructions", far).statusCode()).isEqualTo(504);
     Instant near = Instant.now().plusSeconds(5);
 
     assertThat(
             code(
                 client.instruct(
                     InstructionRequest.receive("in", near).leg(SHARES, 1, "a").build())))
-        .isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
-  }
-
-  @Test
-  void anyClientCanSayThatItsWriteIsACopy() throws IOException {
-    assertThat(resend("moves", MOVE)).contains(" 504 ", "unknown_outcome");
-    assertThat(resend("credentials/revoke", "{\"name\": \"later\"}")).contains("unknown_outcome");
-    assertThat(resend("moves/batch", "{\"items\": [" + MOVE + "]}")).contains("unknown_outcome");
-    assertThat(resend("moves", MOVE.replace("\"b\"", "\"a\""))).contains(" 422 ", "same_account");
+        .isEqualTo(ErrorCode.DEADLINE_TOO_NEAR);
+    assertThat(first.deliverDelayed().getFirst()).isInstanceOf(Result.Refused.class);
   }
 
   @ParameterizedTest
@@ -210,7 +239,7 @@ class RefusedMeansNotDoneTest extends WithClient {
             resumed.join();
           });
       paused.join();
-      socket.getOutputStream().write(request(path, "", body).getBytes(UTF_8));
+      socket.getOutputStream().write(request(path, body).getBytes(UTF_8));
     } finally {
       resumed.complete(null);
     }
@@ -220,7 +249,6 @@ class RefusedMeansNotDoneTest extends WithClient {
   }
 
   @Test
-  @ExpectedToFail(value = "refused-then-succeeds", withExceptions = AssertionError.class)
   void aCopyThatComesAfterItsRefusalIsRefusedToo() throws Exception {
     ScriptedReplica first = rig.replicas.getFirst();
     first.delaying = true;
@@ -247,9 +275,6 @@ class RefusedMeansNotDoneTest extends WithClient {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "late-first-copy-runs-out-of-order",
-      withExceptions = AssertionError.class)
   void soDoesOneWhoseFirstCopyComesLast() {
     client.open("c").join();
     client.issue(SupplyRequest.of("i", "a", SHARES, 1)).join();
@@ -261,94 +286,42 @@ class RefusedMeansNotDoneTest extends WithClient {
                 MoveRequest.of("1", "b", "c", SHARES, 1), MoveRequest.of("2", "a", "b", SHARES, 1)))
         .join();
 
-    assertThat(first.deliverDelayed().getFirst()).isInstanceOf(Result.Refused.class);
+    assertThat(first.deliverDelayed().get(1)).isInstanceOf(Result.Refused.class);
   }
 
-  @Test
-  void itsMovesStillSpendWhatWasThereAndWhatThoseAheadBring() throws IOException {
-    client.open("c").join();
+  /** Each list has a move that is short until one behind it is booked. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "short:b>c in:a>b out:b>a out:b>a",
+        "pay:b>c on:c>d fill:a>b pay:b>c",
+        "old:a>c old:a>c pay:b>d fill:a>b",
+        "pay:b>d fill:a>b on:b>c"
+      })
+  void aListThatIsSentAgainBooksNothingMore(String list) {
+    client.open(List.of("c", "d")).join();
     client.issue(SupplyRequest.of("i", "a", SHARES, 2)).join();
-    MoveRequest repeat = MoveRequest.of("old", "a", "b", SHARES, 1);
-    client.move(List.of(repeat)).join();
     List<MoveRequest> moves =
-        List.of(
-            MoveRequest.of("1", "a", "b", SHARES, 1),
-            MoveRequest.of("2", "b", "c", SHARES, 1),
-            repeat,
-            MoveRequest.of("3", "b", "c", SHARES, 1));
+        Stream.of(list.split(" "))
+            .map(move -> List.of(move.split("[:>]", -1)))
+            .map(words -> MoveRequest.of(words.get(0), words.get(1), words.get(2), SHARES, 1))
+            .toList();
+    List<Boolean> booked = client.move(moves).join().stream().map(one -> one.ok() != null).toList();
 
-    assertThat(resend("moves/batch", Json.MAPPER.writeValueAsString(Map.of("items", moves))))
-        .contains(" 200 ", "\"reference\":\"3\"")
-        .doesNotContain("error");
+    assertThat(booked).contains(true, false);
+    assertThat(client.move(moves).join()).map(one -> one.ok() != null).isEqualTo(booked);
   }
 
   @Test
-  void aMoveThatIsRepeatedInItsBatchCountsOnce() throws IOException {
-    client.open("c").join();
-    client.issue(SupplyRequest.of("i", "a", SHARES, 2)).join();
-    MoveRequest out = MoveRequest.of("out", "b", "a", SHARES, 1);
-    List<MoveRequest> moves =
-        List.of(
-            MoveRequest.of("short", "b", "c", SHARES, 1),
-            MoveRequest.of("in", "a", "b", SHARES, 2),
-            out,
-            out);
-    client.move(moves).join();
-
-    assertThat(resend("moves/batch", Json.MAPPER.writeValueAsString(Map.of("items", moves))))
-        .contains("unknown_outcome");
-  }
-
-  @Test
-  void andMayHaveBeenBookedOnlyAtItsSecondPlace() throws IOException {
-    client.open(List.of("c", "d")).join();
+  void aBatchThatOvertakesTheOneBeforeItIsPutOff() throws Exception {
     client.issue(SupplyRequest.of("i", "a", SHARES, 1)).join();
-    MoveRequest pay = MoveRequest.of("pay", "b", "c", SHARES, 1);
-    List<MoveRequest> moves =
-        List.of(
-            pay,
-            MoveRequest.of("on", "c", "d", SHARES, 1),
-            MoveRequest.of("fill", "a", "b", SHARES, 1),
-            pay);
-    client.move(moves).join();
+    String second = "{\"items\": [" + MOVE.replace("\"m\"", "\"n\"") + "]}";
 
-    assertThat(resend("moves/batch", Json.MAPPER.writeValueAsString(Map.of("items", moves))))
-        .contains("unknown_outcome");
-  }
-
-  @Test
-  void anOlderDebitThatABatchRepeatsHidesNoCredit() throws IOException {
-    client.open(List.of("c", "d")).join();
-    client.issue(SupplyRequest.of("i", "a", SHARES, 1)).join();
-    client.issue(SupplyRequest.of("j", "b", SHARES, 1)).join();
-    MoveRequest old = MoveRequest.of("old", "a", "c", SHARES, 1);
-    client.move(List.of(old)).join();
-    List<MoveRequest> moves =
-        List.of(
-            MoveRequest.of("pay", "a", "d", SHARES, 1),
-            MoveRequest.of("fill", "b", "a", SHARES, 1),
-            old);
-    client.move(moves).join();
-
-    assertThat(resend("moves/batch", Json.MAPPER.writeValueAsString(Map.of("items", moves))))
-        .contains("unknown_outcome");
-  }
-
-  @Test
-  void whatMovesBehindBroughtAndTookAgainIsNotHeldBack() throws IOException {
-    client.open(List.of("c", "d")).join();
-    client.issue(SupplyRequest.of("i", "b", SHARES, 1)).join();
-    List<MoveRequest> moves =
-        List.of(
-            MoveRequest.of("pay", "a", "d", SHARES, 1),
-            MoveRequest.of("fill", "b", "a", SHARES, 1),
-            MoveRequest.of("on", "a", "c", SHARES, 1));
-    client.move(moves).join();
-    client.issue(SupplyRequest.of("j", "a", SHARES, 1)).join();
-
-    assertThat(resend("moves/batch", Json.MAPPER.writeValueAsString(Map.of("items", moves))))
-        .contains(" 200 ", "\"reference\":\"pay\"")
-        .doesNotContain("error");
+    assertThat(rig.send(OPERATOR, "POST", "moves/batch?after=m", second).body())
+        .contains("overloaded", "ahead of it");
+    assertThat(rig.send(OPERATOR, "POST", "moves", MOVE).statusCode()).isEqualTo(201);
+    assertThat(rig.send(OPERATOR, "POST", "moves/batch?after=m", second).body())
+        .contains("insufficient_balance");
   }
 
   @Test
@@ -431,21 +404,15 @@ class RefusedMeansNotDoneTest extends WithClient {
     return rig.send(OPERATOR, "POST", "files", HEADER + rows);
   }
 
-  private String resend(String path, String body) throws IOException {
-    try (SSLSocket socket = rig.open(request(path, "Tidewater-Resent: true\r\n", body))) {
-      return new String(socket.getInputStream().readAllBytes(), UTF_8);
-    }
-  }
-
-  private static String request(String path, String headers, String body) {
+  private static String request(String path, String body) {
     return """
     POST /v1/ledgers/csd/%s HTTP/1.1\r
     Authorization: Bearer %s\r
-    %sConnection: close\r
+    Connection: close\r
     Content-Length: %d\r
     \r
     %s\
     """
-        .formatted(path, OPERATOR, headers, body.length(), body);
+        .formatted(path, OPERATOR, body.length(), body);
   }
 }

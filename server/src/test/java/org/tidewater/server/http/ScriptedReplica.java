@@ -59,6 +59,9 @@ final class ScriptedReplica implements Replica {
   /** While true, it sits on writes and says that their outcome is unknown. Later they arrive. */
   volatile boolean delaying;
 
+  /** The same, for the next write only. */
+  volatile boolean delayingOnce;
+
   /** While true, it carries writes out and keeps their answers, to give them all together. */
   volatile boolean answeringLate;
 
@@ -146,7 +149,8 @@ final class ScriptedReplica implements Replica {
       BooleanSupplier awaited,
       Consumer<Answer<List<Result>>> done) {
     submissions.incrementAndGet();
-    if (delaying) {
+    if (delaying || delayingOnce) {
+      delayingOnce = false;
       delayed.addAll(requests);
       calls.add(() -> done.accept(new Answer.Failed<>(Failure.UNKNOWN_OUTCOME)));
       return;

@@ -96,7 +96,7 @@ class SlowDownloadTest {
     var _ =
         ProcessMemory.OWN.shortageWith(
             new LedgerName("neighbour"),
-            new ProcessMemory.Use(Limits.NO_MEMORY_LIMIT, bytes, 0, true));
+            new ProcessMemory.Use(Limits.NO_MEMORY_LIMIT, bytes, true));
   }
 
   private static void fillWithMoreHistoryThanASocketHolds(ApiRig rig) {
@@ -106,6 +106,9 @@ class SlowDownloadTest {
       for (int i = 0; i < 140_000; i++) {
         Reference reference = new Reference("r".repeat(120) + i);
         rig.csd.apply(0, new Command.Instruct(new ClientId("desk"), reference, issue, null));
+      }
+      for (int i = 0; rig.csd.usedBytes() < 1_600_000; i++) {
+        rig.csd.apply(0, new Command.Open(new AccountPath("spare-" + i)));
       }
     }
   }

@@ -28,13 +28,21 @@ final class EventFollower implements SimulatedMachine.Watcher {
   private final ClientHistory history;
   private final Set<LedgerName> restored = new HashSet<>();
   private final IdentityHashMap<Replica, Cursor> cursors = new IdentityHashMap<>();
+  private boolean stopped;
 
   EventFollower(ClientHistory history) {
     this.history = history;
   }
 
+  void stop() {
+    stopped = true;
+  }
+
   @Override
   public void turned(SimulatedMachine machine, Host host) {
+    if (stopped) {
+      return;
+    }
     try {
       followAll(machine, host);
     } catch (UncheckedIOException | PageLostException e) {

@@ -48,6 +48,7 @@ public final class SimulatedClients {
   private final Scheduler timeline;
   private final Dice dice;
   private final Map<String, Integer> calls = new HashMap<>();
+  private final EventFollower follower;
   private boolean bids = true;
 
   public SimulatedClients(Cluster cluster, ClientHistory history, Faults faults) {
@@ -56,12 +57,18 @@ public final class SimulatedClients {
     this.faults = faults;
     this.timeline = cluster.world().timeline();
     this.dice = cluster.world().dice().fork("clients");
-    cluster.watch(new EventFollower(history));
+    follower = new EventFollower(history);
+    cluster.watch(follower);
   }
 
   /** From now on buyers get no tag, so that a script can stage the path that retries take. */
   public void makeNoBids() {
     bids = false;
+  }
+
+  /** For a script with clients of its own, or whose ledgers forget their events. */
+  public void stopFollowing() {
+    follower.stop();
   }
 
   /** Describes a move, an issue or a redemption, without instructing it. */

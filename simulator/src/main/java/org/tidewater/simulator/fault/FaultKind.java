@@ -31,7 +31,8 @@ public enum FaultKind {
   HANDOVER,
   SUSPENSION,
   DRAIN,
-  FORGED_MESSAGE;
+  FORGED_MESSAGE,
+  LATE_COPY;
 
   public String label() {
     return name().toLowerCase(Locale.ROOT).replace('_', ' ');

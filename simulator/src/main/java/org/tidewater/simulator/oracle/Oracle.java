@@ -100,9 +100,14 @@ public final class Oracle {
     ending.awaitRecovery(limitMillis);
   }
 
+  /** Runs until each ledger's replicas have met at one index, and demands the same books there. */
+  public void compareReplicas() {
+    ending.compareReplicas();
+  }
+
   /** The checks that need every outcome, given a last read of each protected ledger. */
   public void judge(List<BalanceReading> closing) {
-    ending.compareReplicas();
+    compareReplicas();
     for (SimulatedParty party : history.parties()) {
       if (trust.protects(party.ledger())) {
         durability.judge(party);

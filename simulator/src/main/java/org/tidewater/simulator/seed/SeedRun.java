@@ -107,7 +107,18 @@ public final class SeedRun {
       BriefOutage.stage(simulation, traffic, dice.fork("brief outage"));
     }
     simulation.finish();
-    return tally(deals);
+    RunCounts counts = tally(deals);
+    Dice lateness = dice.fork("late copies");
+    return lateness.percent(40) ? counts.plus(sendLateCopies(lateness)) : counts;
+  }
+
+  private RunCounts sendLateCopies(Dice lots) {
+    LateCopies late = new LateCopies(lots);
+    Trace trace = late.simulation().world().trace();
+    trace.continueFrom(simulation.world().trace());
+    trace.note(() -> "a second network, for late copies");
+    late.run();
+    return new RunCounts(0, 0, 0, 0, 0, 0, trace.digest(), late.simulation().faults().counts());
   }
 
   /** From here on, their parents know them only from logs, snapshots and copies. */

@@ -24,6 +24,11 @@ public final class Trace {
     this.reader = reader;
   }
 
+  /** Tells this story to whoever reads the other. */
+  public void continueFrom(Trace earlier) {
+    reader = earlier.reader;
+  }
+
   public void note(Supplier<String> line) {
     if (reader != null) {
       reader.accept(seconds(timeline.micros()) + "  " + line.get());

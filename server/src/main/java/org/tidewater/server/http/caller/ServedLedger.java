@@ -91,13 +91,23 @@ public final class ServedLedger {
     }
     Ledger books = replica.inspect();
     if (!books.isFrozen()) {
-      return replica.isOpen() ? null : STARTING;
+      return replica.isOpen() ? whyClosed(books) : STARTING;
     }
     if (books.recovery().isServing() && books.recovery().awaitsParent()) {
       return Refusals.of(Failure.PARENT_UNHEARD);
     }
     return Refusals.of(
         books.recovery().isServing() ? Refusal.FROZEN : Refusal.WITHHELD, Field.NONE);
+  }
+
+  /** Never a 429, which a client would wait out and a supervisor might take for health. */
+  private static @Nullable ApiError whyClosed(Ledger books) {
+    Refusal reason = books.whyClosed();
+    if (reason == null) {
+      return null;
+    }
+    ErrorCode code = reason == Refusal.DRAINING ? ErrorCode.DRAINING : ErrorCode.UNAVAILABLE;
+    return ApiError.of(code, null, reason.explanation());
   }
 
   public void addLeaderHint(HttpHeaders headers) {

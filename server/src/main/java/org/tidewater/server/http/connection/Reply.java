@@ -60,7 +60,6 @@ public final class Reply {
   private final boolean modern;
   private final boolean keepsAlive;
   private final boolean wantsHeartbeats;
-  private final boolean resent;
   private final int headBytes;
   private Expectation expectation;
   private @Nullable Caller caller;
@@ -89,7 +88,6 @@ public final class Reply {
         modern
             && head.headers().containsValue(HttpHeaderNames.CONNECTION, Wire.HEARTBEAT_HEADER, true)
             && head.headers().contains(Wire.HEARTBEAT_HEADER);
-    resent = head.headers().contains(Wire.RESENT_HEADER, "true", true);
     headBytes = BoundedDecoder.heapBytes(head);
     expectation = HttpUtil.is100ContinueExpected(head) ? Expectation.UNDECIDED : Expectation.NONE;
   }
@@ -165,16 +163,6 @@ public final class Reply {
   /** All that it is to be made from has been confirmed since. */
   public void noteConfirmed() {
     needsConfirmation &= response != null;
-  }
-
-  /** Whether the client says that an earlier copy of this write went unanswered. */
-  public boolean isResent() {
-    return resent;
-  }
-
-  /** The ledger's refusal of a write, as far as it holds for every copy. */
-  public ApiError verdict(ApiError refusal) {
-    return resent ? refusal.afterDoubt() : refusal;
   }
 
   public void ok(Object document) {

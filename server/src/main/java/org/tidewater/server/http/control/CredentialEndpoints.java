@@ -108,7 +108,7 @@ public final class CredentialEndpoints {
         reply::canBeSent,
         reply.onAnswer(results -> {
           if (results.getFirst() instanceof Result.Refused refused) {
-            throw new ApiException(reply.verdict(Refusals.of(refused)));
+            throw new ApiException(Refusals.of(refused));
           }
           // A replica answers a write only once it has applied it.
           reply.ok(
@@ -147,6 +147,7 @@ public final class CredentialEndpoints {
         Grants.role(caller.rights()),
         Grants.account(caller.subtree()),
         ledger.events(caller.client(), 0, 1).last(),
+        ledger.lastRefusal(caller.client()),
         List.copyOf(lastEvents.keySet()),
         lastEvents);
   }

@@ -2,6 +2,7 @@ package org.tidewater.server.http.route;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.server.http.connection.RequestOrder;
 
@@ -180,6 +181,8 @@ public enum Endpoint {
 
   public List<String> parameters() {
     return switch (this) {
+      case INSTRUCT, INSTRUCT_BATCH -> List.of(Wire.AFTER_REFUSAL);
+      case MOVE_BATCH, ISSUE_BATCH, REDEEM_BATCH -> List.of(Wire.AFTER);
       case LOOK_UP, ADVICE -> List.of("client", "consistency");
       case CANCEL, CONFIRMATION -> List.of("client");
       case PRIORITISE -> List.of("client", "priority_revision");
@@ -217,7 +220,8 @@ public enum Endpoint {
               "control_total",
               "quantity_total",
               "ignore_elements",
-              "ignore_columns");
+              "ignore_columns",
+              Wire.AFTER_REFUSAL);
 
       case ADVICES -> List.of("after", "limit", "client", "consistency");
       case HOLDINGS -> List.of("account");

@@ -60,11 +60,8 @@ final class FileSubmission {
   private final Function<InstructionRequest, Command.Request> commands;
   private final List<RowVerdict> verdicts = new ArrayList<>();
 
-  /** The rows of which some copy went unanswered, and may yet arrive. */
+  /** The rows of which a copy went unanswered, and may yet arrive. */
   private final BitSet unanswered = new BitSet();
-
-  /** The rows of which this upload's own copy went unanswered. */
-  private final BitSet sentUnanswered = new BitSet();
 
   /** The log's time before any row was sent. It tells this upload's own copy from a repeat. */
   private OptionalLong beganMillis = OptionalLong.empty();
@@ -84,13 +81,8 @@ final class FileSubmission {
     rows.forEach(row -> verdicts.add(new RowVerdict.Refused(row, NOT_SENT)));
   }
 
-  /**
-   * Sends again for a while what met overload or a change of leader.
-   *
-   * @param resent whether an earlier copy of the whole file went unanswered
-   */
-  FileAnswers carryOut(boolean resent) {
-    unanswered.set(0, rows.size(), resent);
+  /** Sends again for a while what met overload or a change of leader. */
+  FileAnswers carryOut() {
     long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(Wire.FILE_RETRY_SECONDS);
     List<Integer> left = all();
     while (true) {
@@ -182,9 +174,6 @@ final class FileSubmission {
       }
       case Answer.Failed<List<Result>>(Failure failure) -> {
         places.forEach(place -> refuse(place, Refusals.of(failure)));
-        if (failure == Failure.UNKNOWN_OUTCOME) {
-          places.forEach(sentUnanswered::set);
-        }
         yield false;
       }
     };
@@ -208,7 +197,7 @@ final class FileSubmission {
 
   private boolean isOwn(int place, Instruction instruction) {
     Milestones timeline = instruction.timeline();
-    return sentUnanswered.get(place)
+    return unanswered.get(place)
         && timeline != null
         && timeline.instructedMillis() > beganMillis.orElseThrow();
   }

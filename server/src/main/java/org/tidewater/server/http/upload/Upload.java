@@ -214,6 +214,7 @@ public final class Upload implements Body {
     return new DefaultHttpHeaders()
         .setInt(Wire.ACCEPTED_HEADER, answers.accepted())
         .setInt(Wire.REFUSED_HEADER, answers.refused())
+        .setInt(Wire.PUT_OFF_HEADER, answers.putOff())
         .setInt(Wire.ENDED_HEADER, answers.ended())
         .setInt(Wire.IN_DOUBT_HEADER, answers.inDoubt());
   }
@@ -221,7 +222,7 @@ public final class Upload implements Body {
   /** Once a row may have gone, no error may say that nothing was done. */
   private FileAnswers carryOut(FileSubmission submission) {
     try {
-      return submission.carryOut(reply.isResent());
+      return submission.carryOut();
     } catch (ApiException | CompletionException e) {
       ApiError error = ApiException.errorOf(e);
       if (error == null) {
@@ -246,11 +247,7 @@ public final class Upload implements Body {
         ApiError.of(
             ErrorCode.MALFORMED_REQUEST,
             null,
-            (reply.isResent()
-                    ? "this copy of the file was refused: "
-                    : "nothing in the file was carried out: ")
-                + problems.getFirst()
-                + more),
+            "nothing in this copy of the file was carried out: " + problems.getFirst() + more),
         problems);
   }
 

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tidewater.api.json.ApiError;
@@ -19,18 +18,19 @@ import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.Done;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.ItemResult;
-import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.log.Requests;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.http.route.Request;
 import org.tidewater.server.translate.Documents;
 import org.tidewater.server.translate.Fields;
 import org.tidewater.server.translate.InstructionViews;
@@ -60,15 +60,18 @@ public final class Write<T> {
   private static final int LONG_BATCH_BYTES = 8 << 10;
 
   private final Class<T> type;
-  private final BiFunction<Caller, T, Command.Request> toCommand;
+  private final Function<Request, Function<T, Command.Request>> toCommands;
   private final ObjectReader reader;
   private final ObjectReader batchReader;
   private final Executor longBatches;
 
-  Write(Class<T> type, Executor longBatches, BiFunction<Caller, T, Command.Request> toCommand) {
+  Write(
+      Class<T> type,
+      Executor longBatches,
+      Function<Request, Function<T, Command.Request>> toCommands) {
     this.longBatches = longBatches;
     this.type = type;
-    this.toCommand = toCommand;
+    this.toCommands = toCommands;
     this.reader = Documents.readerFor(type);
     this.batchReader = Documents.batchReaderFor(type);
   }
@@ -104,32 +107,36 @@ public final class Write<T> {
   }
 
   private static void answer(Caller caller, Command.Request command, Result result, Reply reply) {
-    Object document = describe(caller, command, result, reply).orThrow();
+    Object document = describe(caller, command, result).orThrow();
     boolean created = document instanceof Receipt receipt && receipt.created();
     reply.json(created ? HttpResponseStatus.CREATED : HttpResponseStatus.OK, document);
   }
 
-  /** Any thread may call it. */
-  public Command.Request command(Caller caller, T document) {
-    return toCommand.apply(caller, document);
+  /** Reads the request's parameters. Any thread may use the result. */
+  public Function<T, Command.Request> commands(Request request) {
+    return toCommands.apply(request);
   }
 
-  public void one(Caller caller, ByteBuf body, Reply reply) {
-    submit(caller, toCommand.apply(caller, type.cast(Documents.read(reader, body))), reply);
+  public void one(Request request, ByteBuf body, Reply reply) {
+    submit(
+        request.caller(), commands(request).apply(type.cast(Documents.read(reader, body))), reply);
   }
 
   /**
    * A long batch is read and encoded beside the loop. Under overload most of what arrives is
    * refused, and reading it would take the time of the busiest loop, on which every trade waits.
    */
-  public CompletableFuture<Runnable> batch(Caller caller, ByteBuf body, Reply reply) {
+  public CompletableFuture<Runnable> batch(Request request, ByteBuf body, Reply reply) {
     return CompletableFuture.supplyAsync(
-        () -> prepare(caller, body, reply),
+        () -> prepare(request, body, reply),
         body.readableBytes() < LONG_BATCH_BYTES ? Runnable::run : longBatches);
   }
 
   /** Reads a batch on any thread, and gives the step that submits it on the loop. */
-  private Runnable prepare(Caller caller, ByteBuf body, Reply reply) {
+  private Runnable prepare(Request request, ByteBuf body, Reply reply) {
+    Caller caller = request.caller();
+    Function<T, Command.Request> toCommand = commands(request);
+    Reference after = request.parameter(Wire.AFTER, Reference::new);
     List<?> items =
         Fields.required(
             "items", ((Batch<?>) Documents.read(batchReader, body)).items(), Function.identity());
@@ -143,20 +150,18 @@ public final class Write<T> {
     Map<Integer, ApiError> invalid = new TreeMap<>();
     for (int i = 0; i < items.size(); i++) {
       try {
-        commands.add(toCommand.apply(caller, Fields.required("items", items.get(i), type::cast)));
+        commands.add(toCommand.apply(Fields.required("items", items.get(i), type::cast)));
       } catch (ApiException e) {
         invalid.put(i, e.error());
       }
     }
-    Consumer<List<Result>> answer =
-        results -> reply.ok(merge(caller, commands, results, invalid, reply));
+    Consumer<List<Result>> answer = results -> reply.ok(merge(caller, commands, results, invalid));
     if (commands.isEmpty()) {
       return () -> answer.accept(List.of());
     }
     List<Command.Request> sent = new ArrayList<>(caller.signed(commands));
-    // Of all that comes in batches, only a move can lift the refusal of an item before it.
-    if (reply.isResent() && type == MoveRequest.class) {
-      sent.addFirst(new Command.Resent(commands.size()));
+    if (request.endpoint().parameters().contains(Wire.AFTER)) {
+      sent.addFirst(new Command.InOrder(commands.size(), caller.client(), after));
     }
     int first = sent.size() - commands.size();
     List<Command.Request> encoded = Requests.encodeAhead(sent);
@@ -173,20 +178,19 @@ public final class Write<T> {
       Caller caller,
       List<Command.Request> commands,
       List<Result> results,
-      Map<Integer, ApiError> invalid,
-      Reply reply) {
+      Map<Integer, ApiError> invalid) {
     List<ItemResult<Object>> merged = new ArrayList<>(commands.size() + invalid.size());
     for (int i = 0; i < commands.size(); i++) {
-      merged.add(describe(caller, commands.get(i), results.get(i), reply));
+      merged.add(describe(caller, commands.get(i), results.get(i)));
     }
     invalid.forEach((place, error) -> merged.add(place, ItemResult.failed(error)));
     return new Batch.Reply<>(merged);
   }
 
   private static ItemResult<Object> describe(
-      Caller caller, Command.Request command, Result result, Reply reply) {
+      Caller caller, Command.Request command, Result result) {
     return switch (result) {
-      case Result.Refused refused -> ItemResult.failed(reply.verdict(Refusals.of(refused)));
+      case Result.Refused refused -> ItemResult.failed(Refusals.of(refused));
       case Result.Accepted accepted ->
           ItemResult.of(
               command instanceof Control control

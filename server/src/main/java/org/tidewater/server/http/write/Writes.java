@@ -8,6 +8,7 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.SupplyRequest;
+import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
@@ -29,7 +30,7 @@ public final class Writes {
       new Write<>(
           OpenAccount.class,
           longBatches,
-          (_, open) -> new Command.Open(Orders.account("account", open.account())));
+          _ -> open -> new Command.Open(Orders.account("account", open.account())));
   public final Write<InstructionRequest> instructions =
       instructing(
           InstructionRequest.class,
@@ -50,14 +51,21 @@ public final class Writes {
     return new Write<>(
         type,
         longBatches,
-        (caller, document) -> {
-          Reference reference = Orders.reference(references.apply(document));
-          return instruct(
-              caller.client(), caller.subtree(), reference, orders.apply(document, caller));
+        request -> {
+          Caller caller = request.caller();
+          long afterRefusal = request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0);
+          return document ->
+              instruct(
+                  caller.client(),
+                  caller.subtree(),
+                  Orders.reference(references.apply(document)),
+                  orders.apply(document, caller),
+                  afterRefusal);
         });
   }
 
-  Command.Instruct instruct(ClientId client, Subtree subtree, Reference reference, Order order) {
+  Command.Instruct instruct(
+      ClientId client, Subtree subtree, Reference reference, Order order, long afterRefusal) {
     boolean needsSecret = order instanceof Order.Settle settle && settle.holdsSecret();
     // A desk sends nothing for a ticket that another has used, so a bid would tell it that none
     // has.
@@ -69,6 +77,7 @@ public final class Writes {
         order,
         needsSecret ? entropy.nextSecret() : null,
         entropy.nextLong(),
-        needsTag ? new Tag(entropy.nextLong()) : Tag.NONE);
+        needsTag ? new Tag(entropy.nextLong()) : Tag.NONE,
+        afterRefusal);
   }
 }

@@ -17,7 +17,7 @@ import org.tidewater.server.config.ProcessMemory;
 class DownloadRoomTest {
   private final List<String> broken = new ArrayList<>();
   private long nanos;
-  private final ProcessMemory process = new ProcessMemory(64, Long.MAX_VALUE);
+  private final ProcessMemory process = new ProcessMemory(64);
   private long limitBytes = 100;
   private final DownloadRoom room = new DownloadRoom(() -> limitBytes, () -> nanos, process);
 
@@ -113,7 +113,7 @@ class DownloadRoomTest {
     var _ =
         process.shortageWith(
             new LedgerName(ledger),
-            new ProcessMemory.Use(Limits.NO_MEMORY_LIMIT, mib << 20, 0, copying));
+            new ProcessMemory.Use(Limits.NO_MEMORY_LIMIT, mib << 20, copying));
   }
 
   private void assertRefused(String client, Rights rights, long bytes) {

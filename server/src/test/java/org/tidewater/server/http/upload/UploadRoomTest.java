@@ -8,7 +8,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.server.config.ProcessMemory;
 
 class UploadRoomTest {
-  private final ProcessMemory process = new ProcessMemory(128, Long.MAX_VALUE);
+  private final ProcessMemory process = new ProcessMemory(128);
   private final UploadRoom room = new UploadRoom(64 << 20, process);
 
   @Test
@@ -24,7 +24,7 @@ class UploadRoomTest {
     long ledgerBytes = 24 << 20;
     var _ =
         process.shortageWith(
-            new LedgerName("alder"), new ProcessMemory.Use(25, ledgerBytes, 0, false));
+            new LedgerName("alder"), new ProcessMemory.Use(25, ledgerBytes, false));
     room.giveBack(room.take(room.maxBytes()));
 
     process.addFrozen(ledgerBytes);

@@ -61,6 +61,6 @@ class WritesTest {
   }
 
   private static Command.Instruct instruct(Writes writes, Subtree subtree, Order order) {
-    return writes.instruct(new ClientId("desk"), subtree, new Reference("r"), order);
+    return writes.instruct(new ClientId("desk"), subtree, new Reference("r"), order, 0);
   }
 }

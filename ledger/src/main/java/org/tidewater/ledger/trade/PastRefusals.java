@@ -1,0 +1,122 @@
+package org.tidewater.ledger.trade;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.archive.StoredRefusal;
+import org.tidewater.ledger.archive.Subject;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.OrderCodec;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.table.Damage;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * Sees that no copy of a request acts after that request was refused. A copy may be held up for any
+ * time, and has the same bytes as a new try, so a refusal that other books would lift is kept.
+ */
+final class PastRefusals {
+  private static final Result.Refused USED_BY_REFUSAL =
+      new Result.Refused(Refusal.REFERENCE_REFUSED, Field.REFERENCE);
+  private static final Result.Refused USED_BY_CONTROL =
+      new Result.Refused(Refusal.REFERENCE_CONTROLLED, Field.REFERENCE);
+  private static final Result.Refused TOO_SOON =
+      new Result.Refused(Refusal.CONTROLLED_TOO_SOON, Field.NONE);
+
+  private final Archive archive;
+
+  PastRefusals(Archive archive) {
+    this.archive = archive;
+  }
+
+  /** The answer that an earlier refusal of its reference dictates, if any does. */
+  Result.@Nullable Refused binding(Command.Instruct request) {
+    StoredRefusal latest =
+        archive.latestRefusal(Subject.reference(request.client(), request.reference()));
+    if (latest == null || isNewTry(request, latest)) {
+      return null;
+    }
+    if (latest.answer().equals(USED_BY_CONTROL)) {
+      return USED_BY_CONTROL;
+    }
+    return latest.content() == contentOf(request.order())
+        ? latest.answer().again()
+        : USED_BY_REFUSAL;
+  }
+
+  /** A number that was never given out shows nothing of when its request was sent. */
+  private boolean isNewTry(Command.Instruct request, StoredRefusal latest) {
+    return latest.number() <= request.afterRefusal()
+        && request.afterRefusal() <= archive.lastRefusal(request.client());
+  }
+
+  /** Even a refusal that is only repeated is numbered anew, since it too ends every earlier try. */
+  void note(Command.Instruct request, Result.Refused refused) {
+    if (!refused.reason().usesUpReferenceOf(request.order())) {
+      return;
+    }
+    Subject subject = Subject.reference(request.client(), request.reference());
+    StoredRefusal latest = archive.latestRefusal(subject);
+    if (isForGood(latest)) {
+      return;
+    }
+    StoredRefusal repeated = latest == null || isNewTry(request, latest) ? null : latest;
+    long number =
+        request.order() instanceof Order.Settle
+            ? archive.numberRefusal(request.client())
+            : StoredRefusal.FOR_GOOD;
+    archive.add(
+        subject,
+        repeated != null
+            ? new StoredRefusal(countAfter(latest), number, repeated.answer(), repeated.content())
+            : new StoredRefusal(countAfter(latest), number, refused, contentOf(request.order())));
+  }
+
+  /**
+   * A control found no instruction, and a copy of it must not find one later. So none may take that
+   * reference. Another client has no say in that, and instead loses its own say in the instruction.
+   */
+  void noteUnknown(Control control, ClientId sender) {
+    if (sender.equals(control.client())) {
+      keep(Subject.reference(sender, control.reference()), USED_BY_CONTROL);
+    } else {
+      keep(Subject.controlBy(sender, control), TOO_SOON);
+    }
+  }
+
+  Result.@Nullable Refused binding(Control control, ClientId sender) {
+    return sender.equals(control.client()) ? null : binding(Subject.controlBy(sender, control));
+  }
+
+  Result.@Nullable Refused binding(Subject subject) {
+    StoredRefusal latest = archive.latestRefusal(subject);
+    return latest == null ? null : latest.answer();
+  }
+
+  /** For good. */
+  void keep(Subject subject, Result.Refused answer) {
+    StoredRefusal latest = archive.latestRefusal(subject);
+    if (!isForGood(latest)) {
+      archive.add(
+          subject, new StoredRefusal(countAfter(latest), StoredRefusal.FOR_GOOD, answer, 0));
+    }
+  }
+
+  private static boolean isForGood(@Nullable StoredRefusal refusal) {
+    return refusal != null && refusal.number() == StoredRefusal.FOR_GOOD;
+  }
+
+  private static long countAfter(@Nullable StoredRefusal latest) {
+    return latest == null ? 0 : latest.count() + 1;
+  }
+
+  private static int contentOf(Order order) {
+    ByteWriter out = new ByteWriter();
+    OrderCodec.write(order, out);
+    return Damage.checksum(out.toArray(), 0, out.size());
+  }
+}
