@@ -224,13 +224,36 @@ class ComebackTest extends KeptNetwork {
   }
 
   @Test
-  void twoOfThreeGoOnAfterOneOfThemRestartsEvenWithAnEmptyDisk() {
+  void twoOfThreeGoOnAfterOneOfThemRestarts() {
+    Machine follower = rig.followers(SELLER).getFirst();
+    open(SELLER, "local");
+    Machine gone = rig.leader(SELLER);
+    gone.kill();
+    follower.restartWith(follower.disk);
+    assertHas(SELLER, "local");
+
+    gone.start();
+    assertHas(SELLER, "local");
+  }
+
+  @Test
+  void theyWaitForTheThirdIfTheKeeperShowsThatTheRestartedDiskIsOld() {
+    rig.run(2_000);
     List<Machine> followers = rig.followers(SELLER);
+    Machine restarted = followers.getLast();
+    MemoryDisk old = restarted.disk.backup();
     followers.getFirst().paused = true;
     open(SELLER, "local");
-    rig.leader(SELLER).kill();
-    followers.getLast().restartWith(new MemoryDisk());
+    rig.run(500);
+    Machine gone = rig.leader(SELLER);
+    gone.kill();
+    restarted.restartWith(old);
     followers.getFirst().paused = false;
+    rig.run(20_000);
+    assertThat(rig.findLeader(SELLER)).isNull();
+    assertThat(restarted.replica().vouchForDisk()).isFalse();
+
+    gone.start();
     assertHas(SELLER, "local");
   }
 

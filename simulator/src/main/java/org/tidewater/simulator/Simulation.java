@@ -37,7 +37,9 @@ import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.oracle.Oracle;
 import org.tidewater.simulator.oracle.Sent;
+import org.tidewater.simulator.world.KeeperMachine;
 import org.tidewater.simulator.world.SimulatedMachine;
+import org.tidewater.simulator.world.Violation;
 import org.tidewater.simulator.world.Violation.Promise;
 import org.tidewater.simulator.world.World;
 
@@ -89,6 +91,7 @@ public final class Simulation {
 
   /** Starts every machine, and runs until each ledger has a leader and its main account. */
   public void boot() {
+    cluster.keepers().forEach(KeeperMachine::start);
     cluster.machines().forEach(SimulatedMachine::start);
     runUntil("every ledger has a leader", cluster::isWhole);
     cluster.layout().latecomers().forEach(this::vouchForParents);

@@ -21,7 +21,11 @@ import org.tidewater.protocol.value.LedgerName;
  * unbroken run, that run holds everything that ever left the ledger.
  */
 public final class Protection {
-  private static final int REMEMBERED_TAGS = 32;
+  /** Of those before the granted one, which a referee that has gone back in time may hold. */
+  private static final int PAST_TAGS = 16;
+
+  /** The referee may hold any later one, and each start while it is away adds another. */
+  private static final int MOST_TAGS = 4_096;
 
   /** What a tag that the referee holds says about these books. */
   public enum Finding {
@@ -144,7 +148,7 @@ public final class Protection {
   }
 
   private void take(Protecting.Turn turn) {
-    if (recent.size() == REMEMBERED_TAGS) {
+    if (recent.size() == MOST_TAGS) {
       recent.removeFirst();
     }
     recent.add(turn.tag());
@@ -159,6 +163,7 @@ public final class Protection {
   private void grant(CoverTag tag) {
     if (tag.equals(tag()) && !owesTurn) {
       granted = tag;
+      recent.subList(0, Math.max(0, recent.size() - 1 - PAST_TAGS)).clear();
       waived = false;
       reloaded = false;
       adrift = false;

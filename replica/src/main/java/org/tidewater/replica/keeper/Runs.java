@@ -108,8 +108,10 @@ final class Runs {
     Run newest = opened != null ? opened : named;
     if (find(open.run()) == null
         && open.after().equals(newest == null ? CoverTag.NONE : newest.tag())
-        && (!open.continues() || (newest != null && newest.canBeContinuedFrom(open.from())))
         && !locker.vault().isFull()) {
+      if (open.continues() && (newest == null || !newest.canBeContinuedFrom(open.from()))) {
+        return new KeeperFrame.Kept(open.run(), open.term(), 0, Verdict.NEEDS_BASE, 0, 0, false, 0);
+      }
       closeAll();
       Chain chain =
           open.continues() && newest != null

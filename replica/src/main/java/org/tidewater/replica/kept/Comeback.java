@@ -27,6 +27,9 @@ public final class Comeback {
   /** Books that were not covered may go on without an answer, as they did before this start. */
   private static final int PATIENCE_MILLIS = 1_000;
 
+  /** Empty disks have everything to gain from an answer. */
+  private static final int WIPED_PATIENCE_MILLIS = 5_000;
+
   private static final int BLOCKED_RETRY_MILLIS = 5_000;
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -37,8 +40,10 @@ public final class Comeback {
    * @param run the run that covers that log at its end, or none
    * @param whole whether enough have answered to go on without a proof
    * @param unled whether every replica is starting, so that any leader is of other machines
+   * @param heardMillis when the oldest of their answers came
    */
-  public record Disks(Position best, CoverTag run, boolean whole, boolean unled) {}
+  public record Disks(
+      Position best, CoverTag run, boolean whole, boolean unled, long heardMillis) {}
 
   /** The replica that is starting. */
   public interface Replica {
@@ -47,8 +52,14 @@ public final class Comeback {
     /** Null while it has no need of the keeper, or has yet to hear its peers. */
     @Nullable Disks disks();
 
+    /** Whether every disk is empty, though this machine is not known to be new. */
+    boolean isWiped();
+
     /** The lost history may have used any term, so the next is far beyond this one. */
     void willLoad(int term);
+
+    /** From now on, only answers that a peer gives after this call are heard. */
+    void askPeersAfresh();
 
     boolean isForkedFrom(Position position, Lineage lineage);
 
@@ -85,6 +96,8 @@ public final class Comeback {
   private @Nullable Download download;
   private @Nullable Obstacle obstacle;
   private Position committed = Position.START;
+  private CoverTag seenRun = CoverTag.NONE;
+  private long seenMillis;
 
   public Comeback(
       LedgerName ledger, KeeperLine line, Replica replica, DiskShelf shelf, Observer observer) {
@@ -115,7 +128,8 @@ public final class Comeback {
       nonce = line.nonce();
       dueMillis = 0;
     }
-    if (!answered && nowMillis >= askedSinceMillis + PATIENCE_MILLIS) {
+    long patienceMillis = replica.isWiped() ? WIPED_PATIENCE_MILLIS : PATIENCE_MILLIS;
+    if (!answered && nowMillis >= askedSinceMillis + patienceMillis) {
       if (disks.whole() && disks.run().equals(CoverTag.NONE)) {
         settle(null);
         return nowMillis;
@@ -150,15 +164,18 @@ public final class Comeback {
               ? Position.START
               : last.committed();
       if (disks != null && askedSinceMillis != NEVER) {
-        judge(holdings, disks);
+        judge(holdings, disks, nowMillis);
       }
     }
   }
 
-  private void judge(KeeperFrame.Holdings holdings, Disks disks) {
+  private void judge(KeeperFrame.Holdings holdings, Disks disks, long nowMillis) {
     KeptRun last = holdings.named();
     if (!disks.whole()
-        && (last == null || !last.tag().equals(disks.run()) || last.status() == Status.BROKEN)) {
+        && (last == null
+            || !last.tag().equals(disks.run())
+            || last.status() == Status.BROKEN
+            || last.committed().isAfter(disks.best()))) {
       return; // Nothing proves what the silent peers may hold.
     }
     if (last == null) {
@@ -178,6 +195,8 @@ public final class Comeback {
       block(unreadable);
     } else if (unreadable != null) {
       settle(null); // As after an upgrade, which keeps all that was committed.
+    } else if (takes && !last.taken() && !isHeardSince(last, disks, nowMillis)) {
+      dueMillis = nowMillis + RETRY_MILLIS;
     } else if (holdings.hasOpenRun() || (takes && !last.taken())) {
       close(last, takes);
     } else if (last.last().isAfter(disks.best())) {
@@ -185,6 +204,16 @@ public final class Comeback {
     } else {
       settle(last);
     }
+  }
+
+  /** The peers may have begun this very run since they last said that they were starting. */
+  private boolean isHeardSince(KeptRun run, Disks disks, long nowMillis) {
+    if (!run.tag().equals(seenRun)) {
+      seenRun = run.tag();
+      seenMillis = nowMillis;
+      replica.askPeersAfresh();
+    }
+    return disks.heardMillis() > seenMillis;
   }
 
   private void close(KeptRun run, boolean takes) {

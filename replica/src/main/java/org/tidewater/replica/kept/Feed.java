@@ -150,18 +150,22 @@ public final class Feed {
     } else if (last != null && mayBeOutdated && last.committed().isAfter(raft.last())) {
       stage = Stage.OUTDATED;
     } else if (opens) {
-      boolean continues = from != null && adopt(from);
-      if (!continues) {
-        startFrom(books.applied());
-        beginBase();
-      }
-      CoverTag after = from == null ? CoverTag.NONE : from.tag();
-      Position start = raft.entriesAfter(sent, 0).previous();
-      open = new KeeperFrame.Open(run, term, after, line.label(run), start, continues);
-      stage = Stage.OPENING;
+      open(from == null ? CoverTag.NONE : from.tag(), from != null && adopt(from));
     } else {
       stage = from != null && adopt(from) ? Stage.FEEDING : Stage.SHUT;
     }
+    sentMillis = Long.MIN_VALUE;
+  }
+
+  private void open(CoverTag after, boolean continues) {
+    if (!continues) {
+      base = null;
+      startFrom(books.applied());
+      beginBase();
+    }
+    Position start = raft.entriesAfter(sent, 0).previous();
+    open = new KeeperFrame.Open(run, term, after, line.label(run), start, continues);
+    stage = Stage.OPENING;
     sentMillis = Long.MIN_VALUE;
   }
 
@@ -193,6 +197,11 @@ public final class Feed {
   private void receive(KeeperFrame.Kept kept, long nowMillis) {
     switch (kept.verdict()) {
       case SHUT -> stage = Stage.SHUT;
+      case NEEDS_BASE -> {
+        if (stage == Stage.OPENING && open != null && open.continues()) {
+          open(open.after(), false);
+        }
+      }
       case TAKEN -> stage = Stage.TAKEN;
       case FULL -> fail(Obstacle.KEEPER_FULL);
       case GAP -> {

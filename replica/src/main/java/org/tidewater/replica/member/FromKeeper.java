@@ -11,6 +11,7 @@ import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.rejoin.Fork;
 import org.tidewater.replica.rejoin.Rejoin;
+import org.tidewater.replica.rejoin.Sessions;
 import org.tidewater.replica.wire.KeptRun;
 
 /** Lets a {@link Comeback} see a starting replica's peers, and add to its log. */
@@ -18,6 +19,7 @@ final class FromKeeper implements Comeback.Replica {
   private final RaftContext context;
   private final AppliedLog log;
   private final Rejoin rejoin;
+  private final Sessions sessions;
   private final boolean firstStart;
   private final Consumer<String> diverge;
   private final Runnable wake;
@@ -26,12 +28,14 @@ final class FromKeeper implements Comeback.Replica {
       RaftContext context,
       AppliedLog log,
       Rejoin rejoin,
+      Sessions sessions,
       boolean firstStart,
       Consumer<String> diverge,
       Runnable wake) {
     this.context = context;
     this.log = log;
     this.rejoin = rejoin;
+    this.sessions = sessions;
     this.firstStart = firstStart;
     this.diverge = diverge;
     this.wake = wake;
@@ -45,13 +49,25 @@ final class FromKeeper implements Comeback.Replica {
   @Override
   public Comeback.@Nullable Disks disks() {
     boolean hasReferee = log.ledger().recovery().protection().referee() != null;
-    return rejoin.disks(hasReferee, context.clock().monotonicMillis());
+    return rejoin.disks(
+        hasReferee && !context.store().isDoubted(), context.clock().monotonicMillis());
+  }
+
+  @Override
+  public boolean isWiped() {
+    return !firstStart && rejoin.bestLast().equals(Position.START);
   }
 
   @Override
   public void willLoad(int term) {
     rejoin.skipTermsAfter(term);
     log.raft().start(rejoin.highestTerm());
+  }
+
+  @Override
+  public void askPeersAfresh() {
+    sessions.renew();
+    sessions.greetAll();
   }
 
   @Override
@@ -87,7 +103,7 @@ final class FromKeeper implements Comeback.Replica {
 
   @Override
   public void settled(@Nullable KeptRun run) {
-    if (run == null && !firstStart && rejoin.bestLast().equals(Position.START)) {
+    if (run == null && isWiped()) {
       // If the keeper has a run after all, no entry that is logged here must pass for one of its.
       rejoin.skipTermsAfter(0);
     }

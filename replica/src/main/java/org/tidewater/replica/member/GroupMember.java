@@ -129,7 +129,8 @@ public final class GroupMember {
     books =
         new KeptBooks(log, confirmation, store, host.tuning().logBytes() / LOG_PER_BASE_GAP, wake);
     this.keeper = keeper;
-    var loader = new FromKeeper(context, log, rejoin, host.firstStart(), this::diverge, wake);
+    var loader =
+        new FromKeeper(context, log, rejoin, sessions, host.firstStart(), this::diverge, wake);
     comeback =
         keeper == null
             ? null

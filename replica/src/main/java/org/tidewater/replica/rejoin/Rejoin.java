@@ -114,25 +114,30 @@ public final class Rejoin {
   /**
    * What the keeper's run is to be set against. Null unless that is needed, and either every peer
    * has answered, or a majority have been without a leader for a while.
+   *
+   * <p>A majority go on by themselves only if nothing shows this disk to be old. Otherwise the
+   * silent peer may have the one copy of an entry, and it is better to wait for that peer.
    */
-  public Comeback.@Nullable Disks disks(boolean hasReferee, long nowMillis) {
+  public Comeback.@Nullable Disks disks(boolean mayProve, long nowMillis) {
     if (!awaitsKeeper || !isMajorityHeard() || !needsKeeper()) {
       return null;
     }
     ReplicaStanding best = best();
-    boolean fresh =
-        reports.values().stream().allMatch(one -> nowMillis - one.heardMillis() <= FRESH_MILLIS);
+    long heardMillis = reports.values().stream().mapToLong(Report::heardMillis).min().orElseThrow();
+    boolean fresh = nowMillis - heardMillis <= FRESH_MILLIS;
     if (reportsSuffice()) {
-      boolean unled = fresh && standings().noneMatch(ReplicaStanding::voting);
-      return new Comeback.Disks(best.last(), best.run(), true, unled);
+      boolean unled = standings().noneMatch(ReplicaStanding::voting);
+      return new Comeback.Disks(best.last(), best.run(), true, unled, heardMillis);
     }
     boolean provable =
-        hasReferee
+        mayProve
             && fresh
             && !best.run().equals(CoverTag.NONE)
+            && best.run().equals(own.get().run())
+            && unreachedMark() == null
             && nowMillis - firstReportMillis >= SILENT_PEER_MILLIS
             && standings().allMatch(standing -> standing.leader() == Vote.NOBODY);
-    return provable ? new Comeback.Disks(best.last(), best.run(), false, false) : null;
+    return provable ? new Comeback.Disks(best.last(), best.run(), false, false, heardMillis) : null;
   }
 
   /** The end of the best log that it knows of. */

@@ -80,7 +80,9 @@ public sealed interface KeeperFrame extends Frame {
     SHUT,
     /** It is shut, and other machines are loading it. */
     TAKEN,
-    FULL
+    FULL,
+    /** The run was not opened, since the last cannot be continued from there. */
+    NEEDS_BASE
   }
 
   /**

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
@@ -15,6 +16,8 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.KeeperStatus;
+import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Violation.Promise;
 
@@ -64,7 +67,7 @@ final class EventFollower implements SimulatedMachine.Watcher {
         ClientId client = ClientHistory.client(replica.name());
         if (replica.readAsItStands(books -> allAfter(books, client, cursor.event()))
             instanceof Answer.Ok<Events>(Events events)) {
-          follow(replica, cursor, events);
+          follow(machine, replica, cursor, events);
         }
       }
     }
@@ -82,7 +85,7 @@ final class EventFollower implements SimulatedMachine.Watcher {
     return new Events(outcomes, page.expired(), page.last());
   }
 
-  private void follow(Replica replica, Cursor cursor, Events events) {
+  private void follow(SimulatedMachine machine, Replica replica, Cursor cursor, Events events) {
     long expected = cursor.event();
     for (Instruction outcome : events.outcomes()) {
       if (outcome.event() > ++expected && isLostInARestore(replica, expected)) {
@@ -91,7 +94,11 @@ final class EventFollower implements SimulatedMachine.Watcher {
       if (outcome.event() != expected || !outcome.status().isFinal()) {
         throw Promise.SAVED_ON_A_MAJORITY.broken("event " + expected + " is " + outcome);
       }
-      history.tell(outcome);
+    }
+    if (replica.keeper().state() == KeeperStatus.State.NONE) {
+      events.outcomes().forEach(history::tell);
+    } else {
+      tellThroughTheGate(machine, replica, events.outcomes());
     }
     long count = cursor.count() + events.outcomes().size();
     if (events.last() != expected || count != replica.inspect().outcomeCount()) {
@@ -103,6 +110,26 @@ final class EventFollower implements SimulatedMachine.Watcher {
               + events.last());
     }
     cursors.put(replica, new Cursor(expected, count));
+  }
+
+  /** As a real stream does, since an outcome that the keeper lacks may be lost with the ledger. */
+  private void tellThroughTheGate(
+      SimulatedMachine machine, Replica replica, List<Instruction> outcomes) {
+    Consumer<Boolean> done =
+        sound -> {
+          if (sound) {
+            machine.reply(() -> outcomes.forEach(history::tell));
+          } else {
+            machine.reply(() -> tellThroughTheGate(machine, replica, outcomes));
+          }
+        };
+    machine.call(
+        replica.name(),
+        running -> {
+          if (running.equals(replica) && replica.status().phase() != ReplicaStatus.Phase.DIVERGED) {
+            replica.whenConfirmed(done);
+          }
+        });
   }
 
   private boolean isLostInARestore(Replica replica, long event) {

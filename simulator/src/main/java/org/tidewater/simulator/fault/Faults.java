@@ -231,6 +231,10 @@ public final class Faults {
         () -> cures.forEach(Runnable::run));
   }
 
+  public KeeperFaults ofKeepers() {
+    return new KeeperFaults(cluster, this);
+  }
+
   public void healAll() {
     faults.forEach(Fault::heal);
     faults.clear();
@@ -274,7 +278,7 @@ public final class Faults {
     return down(kind, List.of(machine));
   }
 
-  private Fault down(FaultKind kind, List<SimulatedMachine> machines) {
+  Fault down(FaultKind kind, List<SimulatedMachine> machines) {
     count(kind);
     return track(
         kind.label() + ": " + machines, machines, () -> machines.forEach(SimulatedMachine::start));
@@ -292,7 +296,7 @@ public final class Faults {
     return track(kind.label() + ": " + what, victims, () -> wires.forEach(OneWayWire::mend));
   }
 
-  private Fault track(String what, List<SimulatedMachine> victims, Runnable cure) {
+  Fault track(String what, List<SimulatedMachine> victims, Runnable cure) {
     world.trace().note(() -> "FAULT " + what);
     faults.add(
         new Fault(

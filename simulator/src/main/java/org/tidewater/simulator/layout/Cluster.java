@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.port.HostId;
+import org.tidewater.simulator.world.KeeperMachine;
 import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.World;
 
@@ -27,12 +29,17 @@ public final class Cluster {
   private final Layout layout;
   private final List<SimulatedMachine> machines;
   private final Map<LedgerName, List<SimulatedMachine>> groups = new HashMap<>();
+  private final Map<HostId, KeeperMachine> keepers = new LinkedHashMap<>();
 
   public Cluster(World world, Layout layout) {
     this.world = world;
     this.layout = layout;
     this.machines =
         layout.hostConfigs().stream().map(host -> new SimulatedMachine(world, host)).toList();
+    layout
+        .keepers()
+        .values()
+        .forEach(id -> keepers.computeIfAbsent(id, _ -> new KeeperMachine(world, id)));
     Map<HostId, SimulatedMachine> byId = new HashMap<>();
     machines.forEach(machine -> byId.put(machine.id(), machine));
     layout.hosts().forEach((name, ids) -> groups.put(name, ids.stream().map(byId::get).toList()));
@@ -52,6 +59,15 @@ public final class Cluster {
 
   public List<SimulatedMachine> machines() {
     return machines;
+  }
+
+  public List<KeeperMachine> keepers() {
+    return List.copyOf(keepers.values());
+  }
+
+  public KeeperMachine keeper(LedgerName ledger) {
+    return requireNonNull(
+        keepers.get(layout.keepers().get(ledger)), () -> ledger + " has no keeper");
   }
 
   public void watch(SimulatedMachine.Watcher watcher) {

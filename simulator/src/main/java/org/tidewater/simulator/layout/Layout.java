@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.tidewater.ledger.config.LedgerConfig;
@@ -17,14 +18,18 @@ import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.config.KeeperConfig;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.config.Tuning;
 import org.tidewater.replica.port.HostId;
+import org.tidewater.replica.port.Sealer;
+import org.tidewater.replica.seal.LedgerKey;
 
 /**
  * A topology, the hosts of each ledger's replicas, and the settings that all of them share.
  *
  * @param latecomers are not in their parents' configuration, and must be admitted
+ * @param keepers of every ledger, or of none
  */
 public record Layout(
     Topology topology,
@@ -32,7 +37,8 @@ public record Layout(
     Tuning tuning,
     Ladder ladder,
     Limits limits,
-    List<LedgerName> latecomers) {
+    List<LedgerName> latecomers,
+    Map<LedgerName, HostId> keepers) {
   /** Small enough that a short run fills segments, takes snapshots and copies them. */
   public static final Tuning SMALL = new Tuning(32_768, 131_072, 32, 200);
 
@@ -41,7 +47,7 @@ public record Layout(
     Topology topology = sketch.topology();
     Map<LedgerName, List<HostId>> hosts = new TreeMap<>();
     topology.names().forEach(ledger -> hosts.put(ledger, hostsCalled(ledger.value(), 3)));
-    return new Layout(topology, hosts, SMALL, Ladder.DEFAULT, Limits.DEFAULT, List.of());
+    return new Layout(topology, hosts, SMALL, Ladder.DEFAULT, Limits.DEFAULT, List.of(), Map.of());
   }
 
   public static List<HostId> hostsCalled(String prefix, int count) {
@@ -52,19 +58,28 @@ public record Layout(
   public Layout placing(String ledger, List<HostId> members) {
     Map<LedgerName, List<HostId>> placed = new TreeMap<>(hosts);
     placed.put(new LedgerName(ledger), members);
-    return new Layout(topology, placed, tuning, ladder, limits, latecomers);
+    return new Layout(topology, placed, tuning, ladder, limits, latecomers, keepers);
   }
 
   public Layout with(Tuning other) {
-    return new Layout(topology, hosts, other, ladder, limits, latecomers);
+    return new Layout(topology, hosts, other, ladder, limits, latecomers, keepers);
   }
 
   public Layout with(Limits other) {
-    return new Layout(topology, hosts, tuning, ladder, other, latecomers);
+    return new Layout(topology, hosts, tuning, ladder, other, latecomers, keepers);
   }
 
   public Layout joiningLate(List<LedgerName> ledgers) {
-    return new Layout(topology, hosts, tuning, ladder, limits, ledgers);
+    return new Layout(topology, hosts, tuning, ladder, limits, ledgers, keepers);
+  }
+
+  /** Gives each ledger a keeper of its own, or all the same one. */
+  public Layout kept(boolean shared) {
+    Map<LedgerName, HostId> placed = new TreeMap<>();
+    topology
+        .names()
+        .forEach(ledger -> placed.put(ledger, new HostId(shared ? "keeper" : ledger + "/keeper")));
+    return new Layout(topology, hosts, tuning, ladder, limits, latecomers, placed);
   }
 
   /** What each of a ledger's parents is told about it. */
@@ -96,6 +111,16 @@ public record Layout(
     return new LedgerConfigs(topology, ladder, limits, without).of(ledger);
   }
 
+  private ReplicaConfig keptAt(HostId host, ReplicaConfig replica) {
+    HostId keeper = keepers.get(replica.name());
+    if (keeper == null) {
+      return replica;
+    }
+    LedgerKey key = LedgerKey.draw(new SplittableRandom(replica.name().hashCode()));
+    Sealer sealer = key.sealer(LedgerKey.Use.KEEP, new SplittableRandom(host.hashCode()));
+    return replica.keptBy(new KeeperConfig(keeper, sealer));
+  }
+
   List<HostConfig> hostConfigs() {
     Map<HostId, List<ReplicaConfig>> replicas = new LinkedHashMap<>();
     for (LedgerName ledger : topology.names()) {
@@ -104,7 +129,7 @@ public record Layout(
       config.neighbours().forEach(neighbour -> neighbours.put(neighbour, members(neighbour)));
       ReplicaConfig replica = new ReplicaConfig(config, members(ledger), neighbours);
       for (HostId host : members(ledger)) {
-        replicas.computeIfAbsent(host, _ -> new ArrayList<>()).add(replica);
+        replicas.computeIfAbsent(host, _ -> new ArrayList<>()).add(keptAt(host, replica));
       }
     }
     return replicas.entrySet().stream()

@@ -16,6 +16,11 @@ final class ElectionJudge implements SimulatedMachine.Watcher {
   /** A restarted replica is another object, and must not lead its old term again. */
   private final Map<Term, Replica> leaders = new HashMap<>();
 
+  /** A term in which nothing left the ledger is forgotten with the last of its disks. */
+  void forget(LedgerName ledger) {
+    leaders.keySet().removeIf(term -> term.ledger().equals(ledger));
+  }
+
   @Override
   public void turned(SimulatedMachine machine, Host host) {
     for (Replica replica : host.replicas()) {

@@ -9,11 +9,13 @@ import java.util.TreeMap;
 import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
+import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.SimulatedParty;
@@ -129,7 +131,8 @@ final class LeftoverJudge {
     Ledger books = cluster.books(ledger);
     long nowMillis = cluster.world().timeline().wallMillis();
     Health health = books.health(nowMillis);
-    if (health.isFrozen() || (trust.cheaters().isEmpty() && !health.alarms().isEmpty())) {
+    boolean alarmed = health.alarms().keySet().stream().anyMatch(alarm -> alarm != Alarm.UNCOVERED);
+    if (health.isFrozen() || (trust.cheaters().isEmpty() && alarmed)) {
       throw Promise.CONSERVATION.broken(ledger + " raised " + health.alarms());
     }
     long aheadMillis = books.nowMillis() - nowMillis;
@@ -140,6 +143,17 @@ final class LeftoverJudge {
     int records = health.openInstructions() + health.expects() + health.locks() + health.matching();
     if (records > 0 || aheadMillis > 0 || !health.stalledLinks().isEmpty()) {
       return Optional.of(ledger + " has " + health);
+    }
+    Optional<KeeperStatus> cover =
+        cluster
+            .leader(ledger)
+            .flatMap(leader -> leader.replica(ledger))
+            .map(Replica::keeper)
+            .filter(status ->
+                status.state() != KeeperStatus.State.NONE
+                    && status.state() != KeeperStatus.State.COVERED);
+    if (cover.isPresent()) {
+      return Optional.of(ledger + " is " + cover.get());
     }
     return books.links().all().stream()
         .filter(link -> trust.protects(link.neighbour()) && !isDrained(link))

@@ -1,6 +1,7 @@
 package org.tidewater.simulator.oracle;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -44,6 +45,14 @@ final class Omnibuses {
   long balance(LedgerName child, Asset asset, long position) {
     Map.Entry<Long, Long> last = history(child, asset).floorEntry(position);
     return last == null ? 0 : last.getValue();
+  }
+
+  /** Starts again from these messages. */
+  void rehear(List<Sent> transcript) {
+    expects.clear();
+    locks.clear();
+    balances.clear();
+    transcript.forEach(this::hear);
   }
 
   void hear(Sent sent) {

@@ -1,6 +1,8 @@
 package org.tidewater.simulator.oracle;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.network.topology.Topology;
@@ -10,9 +12,13 @@ import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.layout.Cluster;
+import org.tidewater.simulator.world.Violation;
 
 /** Watches a run from its start, and throws a {@link Violation} when a promise is broken. */
 public final class Oracle {
+  /** Longer than a covered ledger goes on applying entries that its keeper lacks. */
+  private static final long UNKEPT_MICROS = 300_000;
+
   private final Cluster cluster;
   private final ClientHistory history;
   private final Topology topology;
@@ -23,6 +29,12 @@ public final class Oracle {
   private final PrivacyJudge privacy;
   private final JournalJudge journals;
   private final LeftoverJudge ending;
+  private final Omnibuses omnibuses;
+
+  /** Reads of the books as they stood, which wait for no keeper, from just before a disaster. */
+  private final Set<BalanceReading> undone = new HashSet<>();
+
+  private final ElectionJudge elections = new ElectionJudge();
   private final DigestJudge digests = new DigestJudge();
 
   public Oracle(Cluster cluster, ClientHistory history) {
@@ -30,18 +42,18 @@ public final class Oracle {
     this.history = history;
     topology = cluster.topology();
     trust = new Trust(topology);
-    transcript = new Transcript(cluster.world());
+    transcript = new Transcript(cluster.world(), !cluster.keepers().isEmpty());
     outcomes = new OutcomeJudge(trust);
     durability = new DurabilityJudge(cluster);
     privacy = new PrivacyJudge(cluster);
     journals = new JournalJudge(cluster, trust);
     ending = new LeftoverJudge(cluster, history, trust);
-    Omnibuses omnibuses = new Omnibuses(trust);
+    omnibuses = new Omnibuses(trust);
     transcript.listen(omnibuses::hear);
     cluster.watch(transcript);
     cluster.watch(privacy);
     cluster.watch(digests);
-    cluster.watch(new ElectionJudge());
+    cluster.watch(elections);
     cluster.watch(new RecoveryJudge());
     history.listen(durability);
     history.listen(outcomes);
@@ -82,6 +94,18 @@ public final class Oracle {
     }
   }
 
+  /** For a ledger that has just lost every disk. All that left it must still come back. */
+  public void forgetWhatNeverLeft(LedgerName ledger) {
+    transcript.forgetWhatNeverLeft(ledger);
+    omnibuses.rehear(transcript.all());
+    elections.forget(ledger);
+    long sinceMicros = cluster.world().timeline().micros() - UNKEPT_MICROS;
+    history.readings().stream()
+        .filter(read -> read.ledger().equals(ledger) && !read.isFresh())
+        .filter(read -> read.page().isPresent() && read.endedMicros() >= sinceMicros)
+        .forEach(undone::add);
+  }
+
   /** For a script that tampers with a replica's books. */
   public void expectDigestsToDiffer() {
     digests.excuse();
@@ -119,7 +143,9 @@ public final class Oracle {
             topology, trust, history.parties(), transcript.all(), this::saysLegsDiffer);
     closing.forEach(balances::judgeClosing);
     for (BalanceReading reading : history.readings()) {
-      if (reading.page().isPresent() && trust.protects(reading.ledger())) {
+      if (reading.page().isPresent()
+          && trust.protects(reading.ledger())
+          && !undone.contains(reading)) {
         balances.judge(reading);
       }
     }

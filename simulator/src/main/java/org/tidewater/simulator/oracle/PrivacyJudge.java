@@ -11,6 +11,7 @@ import org.tidewater.replica.port.HostId;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.layout.Layout;
+import org.tidewater.simulator.world.KeeperMachine;
 import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Violation.Promise;
 
@@ -24,7 +25,10 @@ final class PrivacyJudge implements SimulatedMachine.Watcher {
 
   private final Map<SimulatedMachine, List<String>> forbidden = new LinkedHashMap<>();
 
+  private final List<KeeperMachine> keepers;
+
   PrivacyJudge(Cluster cluster) {
+    keepers = cluster.keepers();
     for (SimulatedMachine machine : cluster.machines()) {
       forbidden.put(machine, forbiddenAt(machine, cluster.layout()));
     }
@@ -64,6 +68,15 @@ final class PrivacyJudge implements SimulatedMachine.Watcher {
   }
 
   void judgeDisks() {
+    for (KeeperMachine keeper : keepers) {
+      if (keeper
+          .vault()
+          .records()
+          .map(record -> new String(record, StandardCharsets.ISO_8859_1))
+          .anyMatch(text -> text.contains(ClientHistory.MARKER_PREFIX))) {
+        throw Promise.PRIVACY.broken(keeper + " can read an account or a reference");
+      }
+    }
     for (SimulatedMachine machine : forbidden.keySet()) {
       machine.drive().contents().forEach((name, text) -> check(machine, "file " + name, text));
     }

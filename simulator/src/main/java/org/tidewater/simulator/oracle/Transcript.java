@@ -9,11 +9,16 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
+import org.tidewater.replica.wire.Envelope;
+import org.tidewater.replica.wire.Frame;
+import org.tidewater.replica.wire.LinkFrame;
+import org.tidewater.replica.wire.PacketCodec;
 import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Violation.Promise;
 import org.tidewater.simulator.world.World;
@@ -34,8 +39,14 @@ public final class Transcript implements SimulatedMachine.Watcher {
 
   private final List<Consumer<Sent>> listeners = new ArrayList<>();
 
-  Transcript(World world) {
+  /** How far each link has been put on a wire. It is followed only where ledgers have keepers. */
+  private final Map<Ends, Long> left = new HashMap<>();
+
+  private final boolean followsWires;
+
+  Transcript(World world, boolean followsWires) {
     this.world = world;
+    this.followsWires = followsWires;
   }
 
   /** A listener runs just after the turn that committed the message, and may have sent it. */
@@ -67,6 +78,32 @@ public final class Transcript implements SimulatedMachine.Watcher {
         i++;
       }
     }
+  }
+
+  @Override
+  public void sent(SimulatedMachine machine, List<byte[]> packets) {
+    for (byte[] packet : followsWires ? packets : List.<byte[]>of()) {
+      for (Envelope envelope : PacketCodec.decode(packet)) {
+        Frame frame =
+            envelope.frame() instanceof Frame.Detoured detoured
+                ? detoured.frame()
+                : envelope.frame();
+        if (frame instanceof LinkFrame.Messages batch) {
+          long last = batch.firstPosition() + batch.messages().size() - 1;
+          left.merge(new Ends(envelope.from(), envelope.to()), last, Math::max);
+        }
+      }
+    }
+  }
+
+  /** A ledger that has lost every replica may commit other messages in the place of these. */
+  void forgetWhatNeverLeft(LedgerName ledger) {
+    Predicate<Sent> neverLeft =
+        sent ->
+            sent.from().equals(ledger)
+                && sent.position() > left.getOrDefault(new Ends(ledger, sent.to()), 0L);
+    all.removeIf(neverLeft);
+    links.values().forEach(seen -> seen.removeIf(neverLeft));
   }
 
   private void read(LedgerName from, Link link, long after) {

@@ -43,12 +43,21 @@ final class FaultDraws {
     this.faults = simulation.faults();
     this.dice = dice;
     for (SimulatedMachine machine : cluster.machines()) {
-      Runnable remember = () -> moments.put(machine, machine.drive().remember());
+      Runnable remember = () -> remember(machine);
       remember.run();
       for (int left = dice.between(0, 4); left > 0; left--) {
         simulation.after(dice.nextInt(2 * ClientTraffic.BUSY_MILLIS), remember);
       }
     }
+  }
+
+  /** Its disk may later go back to now, but no further. */
+  void remember(SimulatedMachine machine) {
+    moments.put(machine, machine.drive().remember());
+  }
+
+  Drive.Moment momentOf(SimulatedMachine machine) {
+    return requireNonNull(moments.get(machine));
   }
 
   List<Function<SimulatedMachine, Fault>> onOneMachine() {
@@ -129,7 +138,7 @@ final class FaultDraws {
       case 0 -> faults.emptyDisk(machine);
       case 2 -> faults.corruptLastBatch(machine);
       case 1 -> faults.corruptDisk(machine);
-      default -> faults.oldDisk(machine, requireNonNull(moments.get(machine)));
+      default -> faults.oldDisk(machine, momentOf(machine));
     };
   }
 

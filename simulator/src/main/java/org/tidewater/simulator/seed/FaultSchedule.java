@@ -142,6 +142,20 @@ final class FaultSchedule {
     }
   }
 
+  /**
+   * Fails keepers, on top of any other fault. With {@code destroys}, it destroys whole ledgers too.
+   */
+  void strikeKeepers(Dice lots, int busyMillis, boolean destroys) {
+    Disasters disasters = new Disasters(simulation, draws, lots);
+    int longestMillis = lots.pick(List.of(300, 3_000, 10_000));
+    for (int left = lots.pick(List.of(0, 1, 3, 10)); left > 0; left--) {
+      ambush(lots.nextInt(busyMillis), ledger -> disasters.failKeeper(ledger, longestMillis));
+    }
+    for (int left = destroys ? lots.between(1, 10) : 0; left > 0; left--) {
+      ambush(lots.nextInt(busyMillis), disasters::strike);
+    }
+  }
+
   /** Strikes one ledger's replicas as they recover, on top of any other fault. */
   void causeRelapses(LedgerName ledger, int busyMillis) {
     new RecoveryFaults(simulation, draws, ledger, dice).strikeFor(2 * busyMillis);

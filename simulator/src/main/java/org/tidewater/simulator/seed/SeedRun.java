@@ -18,11 +18,15 @@ import org.tidewater.simulator.oracle.ClockNews;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Trace;
+import org.tidewater.simulator.world.Violation;
 
 /** One seed's run: build, fund, trade under faults, heal, trade once more, and judge. */
 public final class SeedRun {
   /** The longest that news of a healing may take to reach every ledger. */
   private static final int NEWS_MILLIS = 3_000;
+
+  /** The rest are as ledgers whose keepers have never run. */
+  private static final int KEPT_PERCENT = 60;
 
   private final Dice dice;
   private final boolean minorityOnly;
@@ -44,6 +48,8 @@ public final class SeedRun {
       int size = layout.members(cheater).size();
       layout = layout.placing(cheater.value(), Layout.hostsCalled(cheater.value(), size));
     }
+    Dice keepers = dice.fork("keepers");
+    layout = keepers.percent(KEPT_PERCENT) ? layout.kept(keepers.percent(30)) : layout;
     simulation = new Simulation(layout, seed);
     cheatings =
         cheaters.stream()
@@ -144,6 +150,11 @@ public final class SeedRun {
   private int unleashFaults(ClientTraffic traffic) {
     FaultSchedule faultSchedule = new FaultSchedule(simulation, dice.fork("nemesis"));
     faultSchedule.stepClocks(dice.fork("clock steps"), ClientTraffic.BUSY_MILLIS);
+    if (!simulation.cluster().keepers().isEmpty()) {
+      // A cheater overhears messages as they are committed, though a disaster may yet undo them.
+      boolean destroys = !minorityOnly && cheatings.isEmpty();
+      faultSchedule.strikeKeepers(dice.fork("disasters"), ClientTraffic.BUSY_MILLIS, destroys);
+    }
     if (minorityOnly) {
       simulation.oracle().demandDeadlines();
       return faultSchedule.strikeMinorities(ClientTraffic.LAST_DEADLINE_MILLIS);
@@ -214,6 +225,7 @@ public final class SeedRun {
     trace.note(() -> minorityOnly ? "only minorities fail" : "anything may fail");
     trace.note(() -> layout.tuning() + " " + layout.limits());
     trace.note(() -> "latecomers: " + layout.latecomers());
+    trace.note(() -> "keepers: " + simulation.cluster().keepers());
     trace.note(() -> "cheaters: " + simulation.oracle().trust().cheaters());
     for (Member member : layout.topology().members()) {
       trace.note(() -> member + " on " + layout.members(member.name()));

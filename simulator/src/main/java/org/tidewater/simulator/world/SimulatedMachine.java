@@ -50,7 +50,7 @@ public final class SimulatedMachine {
     this.dice = world.dice().fork("machine " + config.id());
     this.drive = new Drive(dice.fork("drive"));
     this.syncMicros = dice.between(100, 2_000);
-    world.wires().attach(this);
+    world.wires().attach(config.id(), new Endpoint(this::receive, this::lost));
   }
 
   public HostId id() {

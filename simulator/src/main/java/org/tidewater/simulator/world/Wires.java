@@ -11,7 +11,7 @@ public final class Wires {
   private final Scheduler timeline;
   private final Dice dice;
   private final Map<Ends, OneWayWire> wires = new LinkedHashMap<>();
-  private final Map<HostId, SimulatedMachine> machines = new LinkedHashMap<>();
+  private final Map<HostId, Endpoint> machines = new LinkedHashMap<>();
 
   Wires(Scheduler timeline, Dice dice) {
     this.timeline = timeline;
@@ -19,7 +19,7 @@ public final class Wires {
   }
 
   public OneWayWire between(HostId from, HostId to) {
-    SimulatedMachine receiver = machines.get(to);
+    Endpoint receiver = machines.get(to);
     if (receiver == null) {
       throw new IllegalArgumentException("no machine is called " + to);
     }
@@ -29,8 +29,8 @@ public final class Wires {
             new OneWayWire(
                 timeline,
                 dice.fork(from + ">" + to),
-                p -> receiver.receive(from, p),
-                () -> receiver.lost(from)));
+                p -> receiver.receiver().accept(from, p),
+                () -> receiver.onHangUp().accept(from)));
   }
 
   /** Whether it is cut or clogged. Asking lays no wire, which would change a run. */
@@ -47,7 +47,7 @@ public final class Wires {
     });
   }
 
-  void attach(SimulatedMachine machine) {
-    machines.put(machine.id(), machine);
+  void attach(HostId id, Endpoint machine) {
+    machines.put(id, machine);
   }
 }

@@ -159,7 +159,7 @@ class JudgesTest {
 
   @Test
   void aLinkHasOneMessageAtEachPosition() {
-    Transcript transcript = new Transcript(sim.world());
+    Transcript transcript = new Transcript(sim.world(), false);
     Simulation one = new Simulation(LAYOUT, 1);
     Simulation withOtherSecrets = new Simulation(LAYOUT, 2);
     one.cluster().watch(transcript);
@@ -171,7 +171,7 @@ class JudgesTest {
   @Test
   void nothingIsAcknowledgedBeforeItIsCommitted() {
     sim.runFor(2_000);
-    sim.cluster().watch(new Transcript(sim.world()));
+    sim.cluster().watch(new Transcript(sim.world(), false));
     assertObjects("acknowledged a message before", () -> sim.runFor(1_000));
   }
 

@@ -1,0 +1,8 @@
+package org.tidewater.simulator.world;
+
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.tidewater.replica.port.HostId;
+
+/** What a wire leads to. */
+record Endpoint(BiConsumer<HostId, byte[]> receiver, Consumer<HostId> onHangUp) {}

@@ -1,0 +1,102 @@
+package org.tidewater.simulator.world;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.port.Vault;
+
+/**
+ * A keeper's storage. It writes a second behind, and a crash takes any part of that from each file.
+ */
+public final class SimulatedVault implements Vault {
+  private static final long SYNC_MICROS = 1_000_000;
+
+  private static final class Records {
+    final List<byte[]> all = new ArrayList<>();
+    int durable;
+  }
+
+  private final Scheduler timeline;
+  private final Dice dice;
+  private final Map<LedgerName, Map<String, Records>> ledgers = new TreeMap<>();
+  private long syncedMicros;
+  private int fillings;
+
+  SimulatedVault(Scheduler timeline, Dice dice) {
+    this.timeline = timeline;
+    this.dice = dice;
+  }
+
+  private Map<String, Records> of(LedgerName ledger) {
+    return ledgers.computeIfAbsent(ledger, _ -> new TreeMap<>());
+  }
+
+  @Override
+  public List<String> files(LedgerName ledger) {
+    return dice.shuffled(of(ledger).keySet());
+  }
+
+  @Override
+  public int count(LedgerName ledger, String file) {
+    Records records = of(ledger).get(file);
+    return records == null ? 0 : records.all.size();
+  }
+
+  @Override
+  public byte[] read(LedgerName ledger, String file, int record) throws IOException {
+    if (record >= count(ledger, file)) {
+      throw new IOException(file + " has no record " + record);
+    }
+    return Objects.requireNonNull(of(ledger).get(file)).all.get(record);
+  }
+
+  @Override
+  public void append(LedgerName ledger, String file, byte[] record) {
+    if (timeline.micros() >= syncedMicros + SYNC_MICROS) {
+      sync();
+    }
+    of(ledger).computeIfAbsent(file, _ -> new Records()).all.add(record);
+  }
+
+  @Override
+  public void delete(LedgerName ledger, String file) {
+    sync();
+    of(ledger).remove(file);
+  }
+
+  @Override
+  public boolean isFull() {
+    return fillings > 0;
+  }
+
+  /** It is full until each filling has been undone. */
+  public Runnable fill() {
+    fillings++;
+    return () -> fillings--;
+  }
+
+  void sync() {
+    syncedMicros = timeline.micros();
+    allFiles().forEach(file -> file.durable = file.all.size());
+  }
+
+  void crash() {
+    for (Records file : allFiles().toList()) {
+      file.all.subList(dice.between(file.durable, file.all.size()), file.all.size()).clear();
+    }
+    sync();
+  }
+
+  private Stream<Records> allFiles() {
+    return ledgers.values().stream().flatMap(files -> files.values().stream());
+  }
+
+  public Stream<byte[]> records() {
+    return allFiles().flatMap(file -> file.all.stream());
+  }
+}
