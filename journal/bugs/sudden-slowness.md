@@ -20,9 +20,8 @@ A network that was quick until then gave no cause to refuse the trade. The lock 
 That proves less than that every late outcome here is inevitable:
 
 - **A given slowness could be outlasted** by a longer ladder, at the price of ten-second deadlines. The 19 s above are what our failovers take, and no lower bound. But each ledger must miss its leader, vote and commit before it may pass the outcome on. That is three and a half round trips with its link, or 9.6 s for seven, against a descent of 5.75.
-- **Slow disks could be foreseen, and are not.** Round trips that stay slow are [measured and allowed for](failovers-exceed-ladder.md), but the quickest of them wait for no sync. With every disk 120, 150 and 250 ms slow for 90 s beforehand, seven failovers took 5.7, 6.5 and 9.5 s, and nothing was widened.
-  An idle ledger makes no sync to measure. At a busy one, a widening would take over 9 s from every open trade in each [slow spell](slow-spell-refuses.md), which is far likelier than seven failovers in turn. So this is open, and not impossible.
+- **Slow disks could be foreseen, and are not.** That is [a bug of its own](slow-disks-make-late.md).
 
 ## Test
 
-`FailoversInTurnTest.aRefundIsBookedByTheDeadlineWhenEveryStepIsSlow` and `aRefundIsBookedByTheDeadlineWhenEveryDiskHasLongBeenSlow`. Both are expected to fail.
+`FailoversInTurnTest.aRefundIsBookedByTheDeadlineWhenEveryStepIsSlow`. It is expected to fail.

@@ -103,13 +103,23 @@ class FailoversInTurnTest {
 
   /** A descent is widened by round trips, and those that wait for no sync are quick. */
   @Test
-  @ExpectedToFail(value = "sudden-slowness", withExceptions = Violation.class)
+  @ExpectedToFail(value = "slow-disks-make-late", withExceptions = Violation.class)
   void aRefundIsBookedByTheDeadlineWhenEveryDiskHasLongBeenSlow() {
+    refundOnSlowDisks(150, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soIsItWithSyncsOfATenthOfASecond(boolean bids) {
+    refundOnSlowDisks(100, bids);
+  }
+
+  private static void refundOnSlowDisks(int syncMillis, boolean bids) {
     Simulation sim = deepest(0);
-    sim.cluster().machines().forEach(machine -> sim.faults().slowDisk(machine, 150_000));
+    sim.cluster().machines().forEach(machine -> sim.faults().slowDisk(machine, 1_000 * syncMillis));
     sim.runFor(60_000);
-    Scripts.choosePath(sim, false);
-    refundThroughFailovers(sim, sellAtTheLastMoment(sim), Failure.PAUSE, false, () -> {});
+    Scripts.choosePath(sim, bids);
+    refundThroughFailovers(sim, sellAtTheLastMoment(sim), Failure.PAUSE, bids, () -> {});
   }
 
   @ParameterizedTest
