@@ -62,6 +62,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Misread files](misread-files.md) | Which columns are passed over, how is a shifted cell seen, and when are two references one? |
 | [True listings and messages](true-listings.md) | How does a listing miss no row, and what may an ISO 20022 message say or leave unread? |
 | [Whole pages](whole-pages.md) | How does a torn write spare what was synced, and how is rot told from a write that never ended? |
+| [Lost files](lost-files.md) | How does a running process notice that its files are gone, without slowing a commit? |
 | [History on disk](history-on-disk.md) | Where do outcomes and postings live, and how is a reference found without reading the disk? |
 | [Index on disk](index-on-disk.md) | How is a new reference known to be new, with 500 million on disk and fixed memory? |
 | [At most once](at-most-once.md) | What stops a late copy of a write, and how is a refused one tried again? |

@@ -14,6 +14,9 @@ public interface Disk {
   /** A write that is cut short may damage all of each aligned page that it touches. */
   int PAGE_BYTES = 4096;
 
+  /** A file whose name begins so is of no more use to the host, and an operator may delete it. */
+  String SET_ASIDE = "refused-";
+
   /** Every file's name, in any order. */
   List<String> list() throws IOException;
 
@@ -45,7 +48,10 @@ public interface Disk {
     /** Writes all that remains in the buffer, growing the file if need be, and does not keep it. */
     void write(long offset, ByteBuffer bytes) throws IOException;
 
-    /** Makes the contents and the size durable, as {@code fdatasync} does. */
+    /**
+     * Makes the contents and the size durable, as {@code fdatasync} does. It fails if somebody else
+     * has deleted or replaced the file, since the next start would not find them.
+     */
     void sync() throws IOException;
   }
 }

@@ -201,7 +201,7 @@ public final class Store implements Closeable {
       throws IOException {
     String file = SnapshotFile.name(ledger);
     // Its pages will be written again with no sync, so no later start may count on them.
-    disk.rename(file, "refused-" + file);
+    disk.rename(file, Disk.SET_ASIDE + file);
     observer.warn(
         ledger + ": " + cause.getMessage() + "; what " + file + " held must come from peers");
   }

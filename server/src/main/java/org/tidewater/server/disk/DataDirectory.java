@@ -26,6 +26,7 @@ public final class DataDirectory implements Closeable {
 
   private final Path path;
   private final FileChannel lockFile;
+  private final HeldFiles held = new HeldFiles();
 
   private DataDirectory(Path path, FileChannel lockFile) {
     this.path = path;
@@ -55,9 +56,23 @@ public final class DataDirectory implements Closeable {
 
   /** The host syncs what it finds there. */
   public Disk disk(HostId host) throws IOException {
+    return disk(host, new HeldFiles());
+  }
+
+  /** The same for a host that is to run, whose files {@link #checkSomeFiles} looks at. */
+  public Disk watchedDisk(HostId host) throws IOException {
+    return disk(host, held);
+  }
+
+  /** Fails if a running host has lost one of the next few files. */
+  public void checkSomeFiles() throws IOException {
+    during(held::checkSome);
+  }
+
+  private Disk disk(HostId host, HeldFiles files) throws IOException {
     Path folder = path.resolve(host.value()).toAbsolutePath();
     createDurably(folder);
-    return new FileDisk(folder);
+    return new FileDisk(folder, files);
   }
 
   /** Fails if it holds another host's data and none of these hosts', which would start empty. */
@@ -87,7 +102,7 @@ public final class DataDirectory implements Closeable {
 
   /** A folder of a host's files, under any name. It takes no lock, and creates no folder. */
   public static Disk diskAt(Path folder) {
-    return new FileDisk(folder.toAbsolutePath());
+    return new FileDisk(folder.toAbsolutePath(), new HeldFiles());
   }
 
   public Path path() {

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -20,8 +21,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.disk.Sync;
 import org.tidewater.replica.port.Disk;
+import org.tidewater.server.disk.DiskFailedException.Action;
 
-/** One host's folder. A name is durable only once its folder is synced, so each change syncs it. */
+/**
+ * One host's folder. A name is durable only once its folder is synced, so each change syncs it. A
+ * file is held from when its contents are first used, so one that is not the host's never is.
+ */
 final class FileDisk implements Disk {
   /** Only a snapshot grows past this. */
   private static final long LARGE_BYTES = 32 << 20;
@@ -29,9 +34,11 @@ final class FileDisk implements Disk {
   private static final long FREED_AT_ONCE_BYTES = 8 << 20;
 
   private final Path folder;
+  private final HeldFiles held;
 
-  FileDisk(Path folder) {
+  FileDisk(Path folder, HeldFiles held) {
     this.folder = folder;
+    this.held = held;
   }
 
   @Override
@@ -48,18 +55,32 @@ final class FileDisk implements Disk {
 
   @Override
   public File open(String name) throws IOException {
-    return new OpenFile(
-        around(() ->
-            FileChannel.open(
-                folder.resolve(name), Set.of(CREATE, READ, WRITE), PrivateFiles.FILE)));
+    Path path = folder.resolve(name);
+    return new OpenFile(around(() -> openOrCreate(path)), path, held);
+  }
+
+  /** One that has been lost must not be made anew, empty. */
+  private FileChannel openOrCreate(Path path) throws IOException {
+    try {
+      return FileChannel.open(path, READ, WRITE);
+    } catch (NoSuchFileException _) {
+      held.check(path);
+      return FileChannel.open(path, Set.of(CREATE, READ, WRITE), PrivateFiles.FILE);
+    }
   }
 
   @Override
   public void rename(String from, String to) throws IOException {
+    Path source = folder.resolve(from);
     Path target = folder.resolve(to);
+    Action move = () -> Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
     during(() -> {
       try (FileChannel replaced = openIfLargeAndUnshared(target)) {
-        Files.move(folder.resolve(from), target, StandardCopyOption.ATOMIC_MOVE);
+        if (to.startsWith(SET_ASIDE)) {
+          held.release(source, move);
+        } else {
+          held.follow(source, target, move);
+        }
         Sync.one(folder);
         if (replaced != null) {
           freeGradually(replaced);
@@ -87,7 +108,8 @@ final class FileDisk implements Disk {
 
   @Override
   public void delete(String name) throws IOException {
-    during(() -> Files.deleteIfExists(folder.resolve(name)));
+    Path path = folder.resolve(name);
+    during(() -> held.release(path, () -> Files.deleteIfExists(path)));
     syncNames();
   }
 
@@ -96,14 +118,16 @@ final class FileDisk implements Disk {
     during(() -> Sync.one(folder));
   }
 
-  private record OpenFile(FileChannel channel) implements File {
+  private record OpenFile(FileChannel channel, Path path, HeldFiles held) implements File {
     @Override
     public long size() throws IOException {
+      hold();
       return around(channel::size);
     }
 
     @Override
     public byte[] read(long offset, int length) throws IOException {
+      hold();
       byte[] bytes = new byte[length];
       ByteBuffer buffer = ByteBuffer.wrap(bytes);
       while (buffer.hasRemaining()) {
@@ -116,6 +140,7 @@ final class FileDisk implements Disk {
 
     @Override
     public void write(long offset, ByteBuffer bytes) throws IOException {
+      hold();
       long origin = offset - bytes.position();
       while (bytes.hasRemaining()) {
         during(() -> channel.write(bytes, origin + bytes.position()));
@@ -124,7 +149,14 @@ final class FileDisk implements Disk {
 
     @Override
     public void sync() throws IOException {
-      during(() -> channel.force(false));
+      during(() -> {
+        channel.force(false);
+        held.checkAfterSync(path);
+      });
+    }
+
+    private void hold() throws IOException {
+      during(() -> held.hold(path));
     }
 
     @Override

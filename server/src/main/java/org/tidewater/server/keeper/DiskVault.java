@@ -15,6 +15,7 @@ import org.tidewater.api.disk.Sync;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.port.Vault;
 import org.tidewater.server.disk.Folders;
+import org.tidewater.server.disk.HeldFiles;
 import org.tidewater.server.disk.PrivateFiles;
 
 /**
@@ -31,24 +32,26 @@ final class DiskVault implements Vault, Closeable {
 
   /**
    * @param mostUnwrittenBytes past this it is full
-   * @param onHalt told if the disk fails, or the folder goes
+   * @param onHalt told if the disk fails, or a file goes
    */
   DiskVault(Path folder, Set<LedgerName> kept, long mostUnwrittenBytes, Consumer<Throwable> onHalt)
       throws IOException {
     this.folder = folder;
+    HeldFiles held = new HeldFiles();
     for (LedgerName ledger : kept) {
       Map<String, RecordFile> files = new HashMap<>();
       for (Path file : Folders.filesIn(PrivateFiles.createDirectories(folderOf(ledger)))) {
         String name = file.getFileName().toString();
         if (name.endsWith(SUFFIX)) {
           files.put(name.substring(0, name.length() - SUFFIX.length()), RecordFile.open(file));
+          held.hold(file);
         }
       }
       ledgers.put(ledger, files);
     }
     // A process that was killed left its last writes in the cache, and deletions will rely on them.
     Sync.tree(folder);
-    scribe = new Scribe(folder, mostUnwrittenBytes, onHalt);
+    scribe = new Scribe(folder, held, mostUnwrittenBytes, onHalt);
   }
 
   @Override

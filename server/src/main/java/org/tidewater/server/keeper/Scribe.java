@@ -6,7 +6,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.tidewater.api.disk.Sync;
+import org.tidewater.server.disk.HeldFiles;
 
 /** The thread that writes, syncs and deletes a keeper's files, so that no reply waits for them. */
 final class Scribe implements Closeable {
@@ -47,7 +47,7 @@ final class Scribe implements Closeable {
   }
 
   private final Path folder;
-  private final Object folderIdentity;
+  private final HeldFiles held;
   private final long mostUnwrittenBytes;
   private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicLong unwrittenBytes = new AtomicLong();
@@ -60,10 +60,11 @@ final class Scribe implements Closeable {
   private volatile boolean diskFull;
   private volatile boolean closing;
 
-  Scribe(Path folder, long mostUnwrittenBytes, Consumer<Throwable> onHalt) throws IOException {
+  Scribe(Path folder, HeldFiles held, long mostUnwrittenBytes, Consumer<Throwable> onHalt)
+      throws IOException {
     this.folder = folder;
     this.mostUnwrittenBytes = mostUnwrittenBytes;
-    folderIdentity = identityOf(folder);
+    this.held = held;
     checkFolder();
     Thread.ofPlatform().name("scribe").daemon().start(() -> run(onHalt));
   }
@@ -108,14 +109,11 @@ final class Scribe implements Closeable {
 
   /** A keeper whose files have been deleted must not go on saying that it holds them. */
   private void checkFolder() throws IOException {
-    if (!Files.exists(folder) || !identityOf(folder).equals(folderIdentity)) {
-      throw new IOException(folder + " has been deleted or replaced");
+    held.checkSome();
+    if (!Files.isDirectory(folder)) {
+      throw new IOException(folder + " has been deleted or moved");
     }
     diskFull = folder.toFile().getUsableSpace() < LEAST_FREE_BYTES + mostUnwrittenBytes;
-  }
-
-  private static Object identityOf(Path folder) throws IOException {
-    return Files.readAttributes(folder, BasicFileAttributes.class).fileKey();
   }
 
   private void doTasks() throws IOException {
@@ -143,7 +141,9 @@ final class Scribe implements Closeable {
       if (file.isNew()) {
         unsynced.add(requireNonNull(file.path().getParent()));
       }
+      held.check(file.path());
       file.write(each.getValue());
+      held.hold(file.path());
       unsynced.add(file.path());
     }
     counts.clear();
@@ -154,7 +154,7 @@ final class Scribe implements Closeable {
     Path ledger = requireNonNull(file.getParent());
     unsynced.remove(file);
     sync(unsynced.stream().filter(path -> path.startsWith(ledger)).toList());
-    Files.delete(file);
+    held.release(file, () -> Files.delete(file));
     unsynced.add(ledger);
   }
 

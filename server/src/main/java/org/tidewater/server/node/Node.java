@@ -28,9 +28,11 @@ import org.tidewater.server.upgrade.Upgrade;
 public final class Node implements AutoCloseable {
   private final DataDirectory data;
   private final KeyWatch keys;
+  private final DiskWatch diskWatch;
   private final List<RunningHost> hosts = new ArrayList<>();
 
-  private Node(DataDirectory data, KeyWatch keys) {
+  private Node(DataDirectory data, KeyWatch keys, Consumer<Throwable> onHalt) {
+    diskWatch = new DiskWatch(data, onHalt);
     this.keys = keys;
     this.data = data;
   }
@@ -52,7 +54,7 @@ public final class Node implements AutoCloseable {
     Path folder = Objects.requireNonNull(configFile.toAbsolutePath().getParent());
     CredentialList credentials = CredentialList.read(folder.resolve(config.credentials()));
     KeyWatch keys = new KeyWatch(config, folder);
-    Node node = new Node(DataDirectory.lock(folder.resolve(config.dataDirectory())), keys);
+    Node node = new Node(DataDirectory.lock(folder.resolve(config.dataDirectory())), keys, onHalt);
 
     try {
       node.data.checkIsOf(config.loops().stream().map(LoopConfig::host).toList());
@@ -93,6 +95,7 @@ public final class Node implements AutoCloseable {
         host.serve();
       }
       keys.start(node.hosts.stream().map(RunningHost::connections).toList());
+      node.diskWatch.start();
       return node;
     } catch (IOException | RuntimeException e) {
       node.close();
@@ -113,6 +116,7 @@ public final class Node implements AutoCloseable {
   @Override
   public void close() throws IOException {
     keys.close();
+    diskWatch.close();
     try (data) {
       for (RunningHost host : hosts) {
         host.close();

@@ -80,7 +80,7 @@ final class RunningHost implements AutoCloseable {
             .ownedBy(owner(files))
             .withMarks(marks.read())
             .withFirstStart(new Known(files.folder()).isFirstStart());
-    Disk disk = files.data().disk(id);
+    Disk disk = files.data().watchedDisk(id);
     dataFolder = files.data().file(id.value()).toFile();
     loop =
         isLoneRoot(files.config())

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.Set;
@@ -125,5 +126,29 @@ class DiskVaultTest {
 
     assertThat(halt.join()).isInstanceOf(IOException.class);
     assertThatThrownBy(vault::close).hasMessageContaining("could not write");
+  }
+
+  @Test
+  void soDoesOneOfItsFilesThoughNothingIsAppended() throws IOException {
+    Path file = fill();
+    DiskVault vault = open();
+
+    Files.delete(file);
+
+    assertThat(halt).succeedsWithin(Duration.ofSeconds(30)).asString().contains("run.records");
+    assertThatThrownBy(vault::close).hasMessageContaining("could not write");
+  }
+
+  @Test
+  void anOlderCopyOfAFileIsNotAppendedTo() throws IOException {
+    Path file = fill();
+    byte[] older = Arrays.copyOf(Files.readAllBytes(file), STRIDE);
+    DiskVault vault = open();
+
+    Files.write(file, older);
+    vault.append(ALDER, "run", record(RECORDS));
+
+    assertThatThrownBy(vault::close).hasMessageContaining("could not write");
+    assertThat(file).hasBinaryContent(older);
   }
 }
