@@ -255,13 +255,17 @@ public final class Ledger {
 
   /** Looks at every open instruction. {@code wallMillis} judges what is overdue. */
   public Scan<OpenInstructions> openInstructions(OpenInstructions.Query query, long wallMillis) {
-    return new OpenWorkLister(parts.parties).open(query, wallMillis).map(shortfalls()::explain);
+    return new OpenWorkLister(parts.parties)
+        .open(query, wallMillis)
+        .map(page -> shortfalls().explain(page));
   }
 
   /** All that the query matches, as of now. Any thread may take the answer, once. */
   public Supplier<OpenInstructions> allOpenInstructions(
       OpenInstructions.Query query, long wallMillis) {
-    return new OpenWorkLister(parts.parties).allOpen(query, wallMillis);
+    Supplier<OpenInstructions> all = new OpenWorkLister(parts.parties).allOpen(query, wallMillis);
+    Shortfalls frozen = new Shortfalls(parts.book.frozenFreeBalances());
+    return () -> frozen.explainEachInTurn(all.get());
   }
 
   /** For reading only. */
@@ -270,10 +274,11 @@ public final class Ledger {
   }
 
   public @Nullable Instruction lookUp(ClientId client, Reference reference) {
-    return parts.reception.lookUp(client, reference, Abridgement.NONE);
+    Instruction found = parts.reception.lookUp(client, reference, Abridgement.NONE);
+    return found == null ? null : shortfalls().explain(found);
   }
 
-  /** The same, with a block's order {@link Abridgement#BRIEF}. */
+  /** The same, with a block's order {@link Abridgement#BRIEF}, and no shortfall. */
   public @Nullable Instruction lookUpBriefly(ClientId client, Reference reference) {
     return parts.reception.lookUp(client, reference, Abridgement.BRIEF);
   }
@@ -286,14 +291,14 @@ public final class Ledger {
     if (brief.order().weight() == 1) {
       return shortfalls().explain(brief);
     }
-    Instruction whole = lookUp(client, brief.reference());
+    Instruction whole = parts.reception.lookUp(client, brief.reference(), Abridgement.NONE);
     return whole != null && Objects.equals(whole.hash(), brief.hash())
         ? shortfalls().explain(brief.withOrder(whole.order()))
         : null;
   }
 
   private Shortfalls shortfalls() {
-    return new Shortfalls(parts.book);
+    return new Shortfalls(parts.book.freeBalances());
   }
 
   /**

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param legToCome only once the trade is decided and one leg is booked here: the other
  * @param pausedUntil only while it sits out the pause that hides which credit funded it: when that
  *     ends. It ends sooner if a more urgent instruction waits behind it.
- * @param shortfall in a look-up or a page of a listing, if an account lacks part of its share
+ * @param shortfall in a look-up or a listing, if an account lacks part of its share
  */
 public record Waiting(
     Cause cause,

@@ -239,6 +239,16 @@ public final class Book {
     return new BalanceSheet(frozen, frozen::sum, query);
   }
 
+  /** For use before the book next changes. */
+  public FreeBalances freeBalances() {
+    return new FreeBalances(accounts);
+  }
+
+  /** For use on any one thread, later. */
+  public FreeBalances frozenFreeBalances() {
+    return new FreeBalances(frozenAccounts());
+  }
+
   /** The accounts as they are now, for any thread to read. It costs a few bytes for every 64. */
   public Accounts frozenAccounts() {
     return accounts.freeze();

@@ -126,7 +126,7 @@ final class Figures {
     return (2 * (key ^ (key >>> Integer.SIZE)) + 1) * (first + ODD * second);
   }
 
-  private static void verify(long[] table) {
+  static void verify(long[] table) {
     long sum = 0;
     int rows = 0;
     for (int row = HEADER; row < table.length; row += WIDTH) {

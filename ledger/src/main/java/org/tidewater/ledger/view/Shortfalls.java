@@ -2,17 +2,20 @@ package org.tidewater.ledger.view;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.AbstractList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.FreeBalances;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Shortfall;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.view.OpenInstructions.Row;
 
 /** Adds to the view of a short instruction which account is short, and by how much. */
-public record Shortfalls(Book book) {
+public record Shortfalls(FreeBalances free) {
   /** Its order must be whole. */
   public Instruction explain(Instruction instruction) {
     return instruction.status() == Status.SHORT && instruction.order() instanceof Order.Settle order
@@ -22,19 +25,32 @@ public record Shortfalls(Book book) {
 
   public OpenInstructions explain(OpenInstructions page) {
     return new OpenInstructions(
-        page.rows().stream()
-            .map(row ->
-                new OpenInstructions.Row(row.stage(), row.place(), explain(row.instruction())))
-            .toList(),
-        page.counts(),
-        page.next());
+        List.copyOf(explainEachInTurn(page).rows()), page.counts(), page.next());
+  }
+
+  /** For a whole listing, whose rows are never all in memory. */
+  public OpenInstructions explainEachInTurn(OpenInstructions all) {
+    List<Row> rows =
+        new AbstractList<>() {
+          @Override
+          public Row get(int index) {
+            Row row = all.rows().get(index);
+            return new Row(row.stage(), row.place(), explain(row.instruction()));
+          }
+
+          @Override
+          public int size() {
+            return all.rows().size();
+          }
+        };
+    return new OpenInstructions(rows, all.counts(), all.next());
   }
 
   /** Null if every account has its share, which is then kept for other instructions. */
   private @Nullable Shortfall of(Split leg) {
     Shortfall found = null;
     for (Allocation share : leg.allocations()) {
-      long lacks = share.amount().units() - book.get(share.account()).available(leg.asset());
+      long lacks = share.amount().units() - free.of(share.account(), leg.asset());
       if (lacks > 0) {
         found =
             found == null

@@ -85,7 +85,9 @@ class MisleadingAnswersTest extends WithClient {
     assertThat(waiting.shortfall()).isEqualTo(new Waiting.Shortfall("b1", SHARES.code(), "10", 2));
     assertThat(waiting.text()).contains(words);
     assertThat(client.files().advice("out").join().text()).contains("LACK", words);
-    assertThat(rig.send(OPERATOR, "GET", "instructions", "").body()).contains(words);
+    for (String listing : List.of("instructions", "instructions?all=true")) {
+      assertThat(rig.send(OPERATOR, "GET", listing, "").body()).contains(words);
+    }
   }
 
   @Test

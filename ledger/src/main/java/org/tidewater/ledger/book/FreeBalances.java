@@ -1,0 +1,27 @@
+package org.tidewater.ledger.book;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.protocol.value.Asset;
+
+/** What accounts have that is not locked, for one read. Each account is checked for damage once. */
+public final class FreeBalances {
+  private final Accounts accounts;
+  private final Map<AccountPath, long[]> checked = new HashMap<>();
+
+  FreeBalances(Accounts accounts) {
+    this.accounts = accounts;
+  }
+
+  public long of(AccountPath leaf, Asset asset) {
+    return accounts.figures.available(checked.computeIfAbsent(leaf, this::check), asset);
+  }
+
+  /** By order of path, since frozen accounts have no index of names. */
+  private long[] check(AccountPath leaf) {
+    long[] table = accounts.table(accounts.order.accountsWithin(leaf).findFirst().orElseThrow());
+    Figures.verify(table);
+    return table;
+  }
+}
