@@ -24,6 +24,8 @@ page cache, was 1.4% of the servers' CPU samples.
 
 ## Finding a reference
 
+*An [index on disk](index-on-disk.md) has since replaced the one chosen here.*
+
 | Option | Memory for each outcome | Catch |
 |---|---|---|
 | The old tables | 43 bytes or more, on the heap | A table is rehashed in one step |

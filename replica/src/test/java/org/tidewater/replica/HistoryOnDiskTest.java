@@ -135,6 +135,58 @@ class HistoryOnDiskTest {
   }
 
   @Test
+  void soIsADamagedIndex() {
+    follower.disk.named("register_").forEach(file -> follower.disk.flipBit(file, 100));
+    follower.restartWith(follower.disk);
+
+    assertThat(follower.warnings).anyMatch(text -> text.contains("REGISTER_"));
+    assertWhole(follower, COUNT);
+    assertThat(Orders.has(follower.replica().inspect(), "kept0")).isTrue();
+  }
+
+  @Test
+  void aStartReadsNoOldPageButOneThatWasMissed() {
+    damageAnOldMove();
+    follower.restartWith(follower.disk);
+    assertThat(follower.warnings).isEmpty();
+
+    assertThatThrownBy(() -> Orders.has(follower.replica().inspect(), "kept0"))
+        .isInstanceOf(PageLostException.class);
+    follower.restartWith(follower.disk);
+
+    assertCopiedForTheOldMove();
+  }
+
+  @Test
+  void norDoesAStartFailIfItsLogNeedsSuchAPage() {
+    String file = follower.disk.named("register-").getFirst();
+    damageAnOldMove();
+    follower.disk.flipBit(file, 100);
+    rig.commit(leader, Orders.issue("kept0", Orders.SHARE));
+    Orders.write(rig, leader, "later", 2);
+    rig.settled();
+
+    follower.disk.flipBit(file, 100);
+    follower.restartWith(follower.disk);
+
+    assertCopiedForTheOldMove();
+  }
+
+  private void damageAnOldMove() {
+    for (int batch = 0; batch < 100; batch++) {
+      rig.submit(leader, issues("more" + batch + "-"));
+    }
+    rig.settled();
+    follower.disk.flipBit(follower.disk.named("register-").getFirst(), 100);
+  }
+
+  private void assertCopiedForTheOldMove() {
+    assertThat(follower.warnings).anyMatch(text -> text.contains("REGISTER tape is damaged"));
+    rig.assertAgreed(Rig.CSD);
+    assertThat(Orders.has(follower.replica().inspect(), "kept0")).isTrue();
+  }
+
+  @Test
   void aLookUpThatMeetsADamagedPageFailsAndThePageIsReplaced() {
     follower.disk.flipBit(follower.disk.named("register-").getFirst(), 100);
     assertThat(rig.read(follower, books -> Orders.has(books, "kept0")))

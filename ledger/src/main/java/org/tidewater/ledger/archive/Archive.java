@@ -53,6 +53,9 @@ public final class Archive {
 
   private static final long FILTERS_BYTES_WITH_NO_LIMIT = 64 << 20;
 
+  /** Smaller pages get hardly any, so that reading filters from the disk can be made common. */
+  private static final int SMALL_PAGE_BYTES = 512;
+
   private static final class Client {
     final ClientId id;
     final int number;
@@ -112,6 +115,9 @@ public final class Archive {
 
   private long mostFilterBytes() {
     Limits limits = context.limits();
+    if (limits.pageBytes() < SMALL_PAGE_BYTES) {
+      return 2L * limits.pageBytes();
+    }
     return limits.memoryMib() == Limits.NO_MEMORY_LIMIT
         ? FILTERS_BYTES_WITH_NO_LIMIT
         : limits.memoryBytes() / FILTERS_SHARE;

@@ -35,6 +35,21 @@ class DiskShelfTest {
   }
 
   @Test
+  void pagesThatABackupHoldsOutlastALaterSnapshot() throws IOException {
+    write(0);
+    write(IN_SECOND_FILE);
+    List<Extent> later = List.of(new Extent(Series.POSTINGS, IN_SECOND_FILE, IN_SECOND_FILE + 1));
+    Runnable release = shelf.hold(List.of(new Extent(Series.POSTINGS, 0, 1)));
+
+    shelf.discardBefore(later);
+    assertThat(shelf.find(Series.POSTINGS, 0)).isNotNull();
+    release.run();
+    shelf.discardBefore(later);
+
+    assertThat(shelf.find(Series.POSTINGS, 0)).isNull();
+  }
+
+  @Test
   void anyOtherMissingPageIs() {
     write(0);
     disk.list().forEach(disk::delete);
