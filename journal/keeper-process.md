@@ -1,0 +1,51 @@
+# The keeper as a process
+
+## The problem
+
+The keeper's protocol says what a keeper must hold and when a ledger may trust it. An operator needs more: a process that exists without being asked for,
+a key that survives the disaster, and one command at three in the morning. Before this, a custodian that lost its disks five seconds after a backup never served again.
+
+## Choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How does a replica reach it? | As one more host of the peer network | A two-way connection of its own would need no open port at the replicas, but also its own redialling, receipts, limits and cards. Sharing them, a card that replaces a ledger's machines shuts the old ones out at the keeper with no new code |
+| Who signs its certificate? | An authority that signs only that one, and whose key is thrown away | The operator's. Any certificate of an operator can speak for any of its hosts, so the keeper could have posed as a replica and asked for a copy in clear |
+| Where are the key and the keeper's address? | `ledger-keys.json` and `kept-by.json`, beside `node.json` | In `node.json`. An upgrade has the *old* release read that file, and it refuses a setting that it does not know. For the same reason `network.json` does not list keepers |
+| What is a nonce? | A count, under a key that each sealer derives from a random salt. It costs 40 bytes an entry | Term and index cost nothing, but a ledger that goes back to a snapshot writes other entries at the same positions. Random 96-bit nonces under one key last for 2^32 entries, which is 25 days at 2,000 a second |
+| How is a backup encrypted? | As an envelope around the old stream, with checksums outside | Inside the backup's blocks. `backup` and `restore --check` run where there is no key, and must still tell a whole file from a damaged one |
+| Where does a restore run? | In the new replicas, as they start on empty disks | In the command. The books would pass through the operator's machine, and there would be two ways to load them. So `recover` only issues a card and watches |
+| How many keepers? | One for each operator, and one for all on a local network | One for each machine is fewer processes, but a keeper sees when an institution's entries come |
+
+## Writing behind
+
+The loop only adds a record to a list. A second thread writes each 200 ms, or after 4 MiB, and syncs the four files that have waited longest.
+One operator's files are thus all synced in each round. A rig's keeper of 667 ledgers takes half a minute to get round, where syncing all each second would add 667 syncs a second
+to the disk that the replicas' logs wait for. That is safe, since a run that was open at a crash counts as broken anyway. Only a stop and a deletion need everything synced, and they wait for it.
+
+A head with only a length and a checksum cannot tell a torn end from damage in the middle, and cutting the file there would throw away the only copy of all that follows.
+So each head has the record's number and a checksum of its own, and a start slides past damage to the next sound one.
+
+## Wrong guesses
+
+- **That the operator's folder holds the processes' settings.** On a local network `nodes/` *is* the machines, so a true wipe took `node.json` too. There is now a spare copy in `authorities/`.
+- **That replaced machines would halt when they heard of it.** Nobody tells them: every neighbour hangs up and dials the new addresses. They stay up, and can confirm nothing.
+- **That an obstacle in a replica's status is current.** After the keeper's disk had been mended, `recover` failed again on the replicas' last failure. It now waits for ten seconds of the same answer.
+- **That a halted ledger should be recovered onto new machines.** Its own disks may hold more than the keeper does, so `recover` leaves it in place.
+
+## Figures
+
+`bench --wipe` on `small`, 500 trades a second, on 8 cores of a busy machine. The time runs from the kill until the ledger is covered and serves a fresh read, and includes starting three JVMs.
+
+| Wiped | Back in | Settled, of the ideal count |
+|---|---|---|
+| A custodian | 11 s | All 28,823 |
+| The cash root | 10 s | All 28,823 |
+
+## Left undone
+
+- A base has no cards. If a ledger and its neighbour have both moved every machine, neither knows the other's addresses, and an operator must pass `--neighbour-card`.
+- A keeper has one loop, no metrics of its own, and reads a restore's records on that loop. It reads all its files through at a start.
+- A keeper's certificate lasts ten years, and the only way to change it is `replace --keeper`, with a restart of each replica in turn.
+- A ledger key cannot be changed.
+- The keeper does not hold the release's jar, so a recovery needs the release that the ledger ran.
