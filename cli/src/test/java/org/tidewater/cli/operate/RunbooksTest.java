@@ -28,6 +28,7 @@ import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Settings;
 import org.tidewater.cli.live.LiveNetwork;
 import org.tidewater.cli.live.Trading;
+import org.tidewater.cli.local.KeeperProcess;
 import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.cli.manual.Manual;
 import org.tidewater.cli.manual.Terminal;
@@ -134,6 +135,10 @@ class RunbooksTest {
 
   @Test
   void vouch() throws IOException, InterruptedException {
+    // A keeper would stand in for the missing replica.
+    KeeperProcess keeper = live.network().keepers().getFirst();
+    keeper.stop();
+    trading.awaitMoreSettled();
     List<NodeProcess> replicas = replicas(ALDER);
     replicas.get(2).kill();
     assertThat(live.fail("restart --ledger alder --wait 1 --with", "exit 7"))
@@ -150,6 +155,8 @@ class RunbooksTest {
     follow("vouch");
     trading.awaitMoreSettled();
     replicas.get(2).start();
+    keeper.start();
+    live.network().awaitCovered();
   }
 
   @Test

@@ -89,6 +89,18 @@ class BenchCommandTest {
 
   @Test
   void settlesAfterARootsLeaderIsKilled() throws IOException {
+    assertThat(benchOneLateTrade("--faults=1"))
+        .containsPattern("killing .*, the leader of (meridian-csd|caldera-reserve)");
+  }
+
+  @Test
+  void settlesASaleWhoseLedgerLostEveryMachine() throws IOException {
+    assertThat(benchOneLateTrade("--wipe=alder"))
+        .contains("killed alder, which was covered", "alder is serving, with nothing lost");
+    assertThat(ProcessHandle.current().descendants()).isEmpty();
+  }
+
+  private String benchOneLateTrade(String fault) throws IOException {
     LedgerAccount seller = new LedgerAccount(new LedgerName("alder"), "desk");
     LedgerAccount buyer = new LedgerAccount(new LedgerName("birch"), "desk");
     Asset isin = Instruments.isin(1);
@@ -101,12 +113,11 @@ class BenchCommandTest {
         folder);
     String path = folder.toString();
 
-    int exit = run("bench", "--workload", path, "--out", path, "--faults", "1", "--warm-up", "0");
+    int exit = run("bench", "--workload", path, "--out", path, fault, "--warm-up", "0");
 
     assertThat(exit).as(printed.toString()).isZero();
-    assertThat(printed.toString())
-        .containsPattern("killing .*, the leader of (meridian-csd|caldera-reserve)")
-        .contains("Settled:  1 of 1 trades");
+    assertThat(printed.toString()).contains("Settled:  1 of 1 trades");
+    return printed.toString();
   }
 
   @Test
